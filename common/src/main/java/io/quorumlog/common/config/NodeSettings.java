@@ -1,0 +1,141 @@
+package io.quorumlog.common.config;
+
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.StartupException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The settings that identify a node and locate it and the controller quorum. */
+public final class NodeSettings {
+  /** The listener name on which a broker serves Kafka clients. */
+  public static final String CLIENT_LISTENER = "PLAINTEXT";
+
+  /** The listener name on which a broker serves other nodes. */
+  public static final String INTERNAL_LISTENER = "INTERNAL";
+
+  /** The listener name on which a controller serves other nodes. */
+  public static final String CONTROLLER_LISTENER = "CONTROLLER";
+
+  public static final Setting<Integer> NODE_ID =
+      new Setting<>(
+          "node.id",
+          null,
+          NodeSettings::parseNodeId,
+          "The id of this node, unique among all brokers and controllers.");
+
+  public static final Setting<String> LOG_DIRS =
+      Setting.ofString("log.dirs", null, "The data directory. A node has exactly one.");
+
+  public static final Setting<SortedMap<Integer, Endpoint>> VOTERS =
+      new Setting<>(
+          "controller.quorum.voters",
+          null,
+          NodeSettings::parseVoters,
+          "The controllers, as a comma-separated list of id@host:port.");
+
+  public static final Setting<Map<String, Endpoint>> LISTENERS =
+      new Setting<>(
+          "listeners",
+          "",
+          NodeSettings::parseListeners,
+          "The addresses to bind, as a comma-separated list of NAME://host:port. A broker has PLAINTEXT for clients (default 127.0.0.1:9092) and INTERNAL for other nodes (default 127.0.0.1:9192). A controller has CONTROLLER (default: its entry in controller.quorum.voters).");
+
+  public static final Setting<Map<String, Endpoint>> ADVERTISED_LISTENERS =
+      new Setting<>(
+          "advertised.listeners",
+          "",
+          NodeSettings::parseListeners,
+          "The addresses at which others reach this broker, where they differ from listeners.");
+
+  public static final Setting<String> RACK =
+      Setting.ofString(
+          "broker.rack",
+          "",
+          "The rack of this broker. Replicas of a partition are placed in different racks.");
+
+  public static final List<Setting<?>> CONTROLLER_SETTINGS =
+      List.of(NODE_ID, LOG_DIRS, VOTERS, LISTENERS);
+
+  public static final List<Setting<?>> BROKER_SETTINGS =
+      List.of(NODE_ID, LOG_DIRS, VOTERS, LISTENERS, ADVERTISED_LISTENERS, RACK);
+
+  private NodeSettings() {}
+
+  /** Returns the address that this node binds for {@code listenerName}. */
+  public static Endpoint getBindEndpoint(Settings settings, String listenerName) {
+    Endpoint configured = settings.get(LISTENERS).get(listenerName);
+    if (configured != null) {
+      return configured;
+    }
+    return switch (listenerName) {
+      case CLIENT_LISTENER -> new Endpoint("127.0.0.1", 9092);
+      case INTERNAL_LISTENER -> new Endpoint("127.0.0.1", 9192);
+      default -> getVoterEndpoint(settings);
+    };
+  }
+
+  /** Returns the address at which others reach this broker's {@code listenerName}. */
+  public static Endpoint getAdvertisedEndpoint(Settings settings, String listenerName) {
+    Endpoint endpoint =
+        settings
+            .get(ADVERTISED_LISTENERS)
+            .getOrDefault(listenerName, getBindEndpoint(settings, listenerName));
+    if (endpoint.host().equals("0.0.0.0") || endpoint.host().equals("::")) {
+      throw new StartupException(
+          "listener %s binds the wildcard address %s: set advertised.listeners to an address that other machines can reach"
+              .formatted(listenerName, endpoint));
+    }
+    return endpoint;
+  }
+
+  /** Returns this controller's entry in {@link #VOTERS}. */
+  public static Endpoint getVoterEndpoint(Settings settings) {
+    Endpoint endpoint = settings.get(VOTERS).get(settings.get(NODE_ID));
+    if (endpoint == null) {
+      throw new StartupException(
+          "node.id=%d is not among the ids %s of controller.quorum.voters"
+              .formatted(settings.get(NODE_ID), settings.get(VOTERS).keySet()));
+    }
+    return endpoint;
+  }
+
+  private static int parseNodeId(String text) {
+    return (int) Setting.parseBoundedLong(text, 0, Integer.MAX_VALUE);
+  }
+
+  private static SortedMap<Integer, Endpoint> parseVoters(String text) {
+    SortedMap<Integer, Endpoint> voters = new TreeMap<>();
+    for (String entry : text.split(",", -1)) {
+      String[] parts = entry.strip().split("@", 2);
+      if (parts.length != 2) {
+        throw new IllegalArgumentException("expected id@host:port, got '%s'".formatted(entry));
+      }
+      if (voters.put(parseNodeId(parts[0]), Endpoint.parse(parts[1])) != null) {
+        throw new IllegalArgumentException("voter id %s is listed twice".formatted(parts[0]));
+      }
+    }
+    return Collections.unmodifiableSortedMap(voters);
+  }
+
+  private static Map<String, Endpoint> parseListeners(String text) {
+    Map<String, Endpoint> listeners = new TreeMap<>();
+    for (String entry : text.isEmpty() ? new String[0] : text.split(",", -1)) {
+      String[] parts = entry.strip().split("://", 2);
+      if (parts.length != 2
+          || !List.of(CLIENT_LISTENER, INTERNAL_LISTENER, CONTROLLER_LISTENER).contains(parts[0])) {
+        throw new IllegalArgumentException(
+            "expected PLAINTEXT, INTERNAL or CONTROLLER followed by ://host:port, got '%s'"
+                .formatted(entry));
+      }
+      // As in Kafka, an empty host means all interfaces.
+      String address = parts[1].startsWith(":") ? "0.0.0.0" + parts[1] : parts[1];
+      if (listeners.put(parts[0], Endpoint.parse(address)) != null) {
+        throw new IllegalArgumentException("listener %s is listed twice".formatted(parts[0]));
+      }
+    }
+    return Collections.unmodifiableMap(listeners);
+  }
+}

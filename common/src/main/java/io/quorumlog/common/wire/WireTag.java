@@ -1,0 +1,16 @@
+package io.quorumlog.common.wire;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/**
+ * The number that identifies a record among the implementations of a sealed interface. Never reuse
+ * one.
+ */
+@Retention(RetentionPolicy.RUNTIME)
+@Target(ElementType.TYPE)
+public @interface WireTag {
+  int value();
+}

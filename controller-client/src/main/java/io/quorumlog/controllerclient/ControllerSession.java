@@ -1,0 +1,57 @@
+package io.quorumlog.controllerclient;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** This broker process's session with the controller quorum. */
+public interface ControllerSession {
+  long UNREGISTERED = -1;
+
+  /** Starts registration and heartbeats, which report on {@code localReplicas}. */
+  void start(LocalReplicas localReplicas);
+
+  /**
+   * Returns the broker epoch of this incarnation once its registration is in the applied image, and
+   * {@link #UNREGISTERED} before. It is derived from the image, so it is current in every metadata
+   * listener.
+   */
+  long getBrokerEpoch();
+
+  /** Returns whether a controller that knows a quorum leader has answered a heartbeat recently. */
+  boolean isQuorumReachable();
+
+  /**
+   * Proposes ISR changes, and repeats the request across controller failovers until an active
+   * controller answers. The new states arrive through the metadata log.
+   *
+   * @param callback receives one outcome for each proposal, in order
+   */
+  void proposeIsrChanges(List<IsrProposal> proposals, Consumer<List<IsrProposal.Outcome>> callback);
+
+  /**
+   * Runs an administrative request on the active controller, and repeats it across failovers, so it
+   * must be idempotent. The callback runs after the local image includes the result.
+   *
+   * @param callback receives the encoded response, or null if {@code timeoutNanos} elapsed and the
+   *     outcome is unknown
+   */
+  void sendAdminRequest(byte[] request, long timeoutNanos, Consumer<byte @Nullable []> callback);
+
+  /** Describes the quorum as its leader sees it, or reports null after {@code timeoutNanos}. */
+  void describeQuorum(long timeoutNanos, Consumer<@Nullable QuorumStatus> callback);
+
+  /**
+   * Waits until the local image includes everything that was committed before the call, and the
+   * outcome of any broker failure that the controller is deciding. Calls are coalesced.
+   *
+   * @param callback receives false if {@code timeoutNanos} elapsed first or no quorum is reachable
+   */
+  void waitForCurrentMetadata(long timeoutNanos, Consumer<Boolean> callback);
+
+  /**
+   * Asks the controller to move this broker's leaderships and ISR memberships, and calls back once
+   * that is applied locally or has timed out.
+   */
+  void requestControlledShutdown(Runnable onComplete);
+}

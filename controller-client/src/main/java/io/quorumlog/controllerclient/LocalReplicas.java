@@ -1,0 +1,38 @@
+package io.quorumlog.controllerclient;
+
+import io.quorumlog.common.PartitionId;
+
+/** What a broker's data plane reports to the controllers. */
+public interface LocalReplicas {
+  /**
+   * Returns the synced WAL position, which never decreases on an intact disk, even across restarts.
+   */
+  long getSyncedWalPosition();
+
+  /** Returns whether recovery found that synced data is missing or damaged. */
+  boolean hasLostSyncedData();
+
+  /** Returns how long the oldest unfinished WAL sync has been running, or 0. */
+  long getSyncStallNanos();
+
+  /** Returns the replication peers that currently answer. */
+  int[] getReachablePeerIds();
+
+  /** Returns the replication peers that refuse connections or have stopped answering. */
+  int[] getUnreachablePeerIds();
+
+  /**
+   * Describes a replica for an election among unverified candidates. The controller asks only after
+   * this broker has applied the leader epoch that has no leader, so the log cannot change.
+   */
+  ReplicaPosition describeReplica(PartitionId partitionId);
+
+  /**
+   * How complete a replica's log is. Logs are ordered by {@code caughtUpEpoch}, then {@code
+   * endOffset}.
+   *
+   * @param caughtUpEpoch the last leader epoch whose start the log has durably reached, or -1
+   * @param damaged whether records that this replica synced may be missing or unreadable
+   */
+  record ReplicaPosition(int caughtUpEpoch, long endOffset, boolean damaged) {}
+}

@@ -1,0 +1,23 @@
+package io.quorumlog.controller;
+
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataRecord;
+import java.util.List;
+
+/**
+ * Decides the administrative requests that brokers forward. Runs on the active controller's event
+ * loop.
+ */
+public interface AdminOperations {
+  /**
+   * Decodes and decides one request. A repeated request gets the response of its first attempt.
+   *
+   * @throws io.quorumlog.common.wire.MalformedMessageException if {@code request} cannot be decoded
+   */
+  Decision<byte[]> decideRequest(ClusterImage image, byte[] request);
+
+  /**
+   * Returns the records that create the offsets topic if it is due, or none. Called periodically.
+   */
+  List<MetadataRecord> planInternalTopics(ClusterImage image);
+}

@@ -1,0 +1,49 @@
+package io.quorumlog.metadata;
+
+import io.quorumlog.common.PartitionId;
+import java.util.Collection;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All cluster metadata at one log offset. Immutable. Collections have the same order on every node.
+ */
+public interface ClusterImage {
+  /** Returns the offset after the last applied entry. */
+  long getEndOffset();
+
+  /** Returns the highest broker epoch ever assigned, or 0. */
+  long getLastBrokerEpoch();
+
+  @Nullable BrokerRegistration getBroker(int brokerId);
+
+  /** Returns all registered brokers, by id. */
+  Collection<BrokerRegistration> getBrokers();
+
+  @Nullable TopicImage getTopic(UUID topicId);
+
+  @Nullable TopicImage getTopic(String name);
+
+  Collection<TopicImage> getTopics();
+
+  @Nullable PartitionState getPartition(PartitionId partitionId);
+
+  /** Returns the number of partitions in all topics. */
+  int getPartitionCount();
+
+  /**
+   * Returns the partitions with a replica on {@code brokerId}, in time proportional to their
+   * number.
+   */
+  List<PartitionId> listPartitionsOfBroker(int brokerId);
+
+  /**
+   * Returns the image after one atomic batch, with the end offset {@code endOffset}. Costs
+   * O(changes).
+   */
+  MetadataDelta applyRecords(long endOffset, List<MetadataRecord> records);
+
+  /** Returns a hash of the contents, which is equal on all nodes at equal offsets. */
+  long computeHash();
+}

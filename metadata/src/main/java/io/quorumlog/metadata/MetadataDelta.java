@@ -1,0 +1,20 @@
+package io.quorumlog.metadata;
+
+import io.quorumlog.common.PartitionId;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The difference between two images. After a snapshot load it is found by comparing them.
+ *
+ * @param changedPartitions created or changed partitions that exist in {@code image}, each once
+ * @param reconfiguredTopicIds topics in both images whose configuration differs
+ * @param deletedTopicIds topics of {@code previousImage} that {@code image} lacks
+ */
+public record MetadataDelta(
+    ClusterImage previousImage,
+    ClusterImage image,
+    List<Integer> changedBrokerIds,
+    List<PartitionId> changedPartitions,
+    List<UUID> reconfiguredTopicIds,
+    List<UUID> deletedTopicIds) {}

@@ -1,0 +1,60 @@
+package io.quorumlog.metadata;
+
+import io.quorumlog.common.wire.WireTag;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** One change to the cluster image. A log entry is a list of them, applied atomically. */
+public sealed interface MetadataRecord {
+  /** Adds a broker or replaces its previous incarnation. */
+  @WireTag(1)
+  record RegisterBroker(BrokerRegistration registration) implements MetadataRecord {}
+
+  /** Removes a broker's registration. */
+  @WireTag(2)
+  record UnregisterBroker(int brokerId) implements MetadataRecord {}
+
+  /** Changes the mutable part of a broker's registration. */
+  @WireTag(3)
+  record ChangeBroker(
+      int brokerId, BrokerRegistration.State state, long walPosition, boolean rolledBack)
+      implements MetadataRecord {}
+
+  /** Creates a topic. An {@link AddPartitions} follows in the same batch. */
+  @WireTag(4)
+  record CreateTopic(UUID topicId, String name, Map<String, String> configOverrides)
+      implements MetadataRecord {}
+
+  /** Appends partitions to a topic, with both epochs at 0. */
+  @WireTag(5)
+  record AddPartitions(UUID topicId, List<NewPartition> partitions) implements MetadataRecord {}
+
+  /** Deletes a topic and permits brokers to delete its data. */
+  @WireTag(6)
+  record DeleteTopic(UUID topicId) implements MetadataRecord {}
+
+  /** Replaces all configuration overrides of a topic. */
+  @WireTag(7)
+  record SetTopicConfig(UUID topicId, Map<String, String> configOverrides)
+      implements MetadataRecord {}
+
+  /** Changes the leadership of partitions of one topic. */
+  @WireTag(8)
+  record ChangePartitions(UUID topicId, List<PartitionChange> changes) implements MetadataRecord {}
+
+  /** A partition's initial state. */
+  record NewPartition(int[] replicas, int leaderId, int isrMask) {}
+
+  /**
+   * A partition's next state. The partition epoch grows by one, as does the leader epoch if {@code
+   * startsLeaderEpoch}.
+   */
+  record PartitionChange(
+      int partitionIndex,
+      int leaderId,
+      boolean startsLeaderEpoch,
+      int isrMask,
+      int elrMask,
+      int unverifiedMask) {}
+}

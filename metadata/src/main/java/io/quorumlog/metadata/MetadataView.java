@@ -1,0 +1,25 @@
+package io.quorumlog.metadata;
+
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A node's committed metadata. Confined to the event loop that applies it. */
+public interface MetadataView {
+  ClusterImage getImage();
+
+  /** Returns null until the node has joined a cluster. */
+  @Nullable UUID getClusterId();
+
+  /**
+   * Calls {@code listener} for each later delta, in registration order, after {@link #getImage}
+   * reflects it.
+   */
+  void addListener(Consumer<MetadataDelta> listener);
+
+  /**
+   * Reports, after the listeners ran, whether the image reached {@code endOffset} within {@code
+   * timeoutNanos}.
+   */
+  void waitForOffset(long endOffset, long timeoutNanos, Consumer<Boolean> callback);
+}

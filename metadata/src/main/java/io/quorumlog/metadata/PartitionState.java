@@ -1,0 +1,54 @@
+package io.quorumlog.metadata;
+
+/**
+ * The replicas and leadership of one partition. Bit i of each mask stands for {@code replicas[i]},
+ * and the three masks are disjoint.
+ *
+ * @param replicas broker ids, with the preferred leader first; must not be modified
+ * @param leaderEpoch grows whenever the leader changes, including to none and to a new incarnation
+ *     of the same broker
+ * @param partitionEpoch grows with every change
+ * @param isrMask the in-sync replicas, all of which sync a write before it is acknowledged
+ * @param elrMask the eligible leader replicas (KIP-966): dropped while the ISR was below the
+ *     minimum, so they hold every committed record
+ * @param unverifiedMask former ISR or ELR members that have restarted, and whose disks may have
+ *     been rolled back
+ */
+public record PartitionState(
+    int[] replicas,
+    int leaderId,
+    int leaderEpoch,
+    int partitionEpoch,
+    int isrMask,
+    int elrMask,
+    int unverifiedMask) {
+  public static final int NO_LEADER = -1;
+
+  /** The most replicas that a partition can have, counting both sides of a reassignment. */
+  public static final int MAX_REPLICA_COUNT = 16;
+
+  /** Returns the mask bit of {@code brokerId}, or 0 if it is not a replica. */
+  public int getReplicaBit(int brokerId) {
+    for (int index = 0; index < replicas.length; index++) {
+      if (replicas[index] == brokerId) {
+        return 1 << index;
+      }
+    }
+    return 0;
+  }
+
+  public boolean isInSync(int brokerId) {
+    return (isrMask & getReplicaBit(brokerId)) != 0;
+  }
+
+  /** Returns the broker ids that {@code mask} selects, in replica order. */
+  public int[] selectReplicas(int mask) {
+    int[] brokerIds = new int[Integer.bitCount(mask)];
+    int remainingMask = mask;
+    for (int index = 0; index < brokerIds.length; index++) {
+      brokerIds[index] = replicas[Integer.numberOfTrailingZeros(remainingMask)];
+      remainingMask &= remainingMask - 1;
+    }
+    return brokerIds;
+  }
+}

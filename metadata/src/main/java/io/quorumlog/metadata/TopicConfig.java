@@ -1,0 +1,26 @@
+package io.quorumlog.metadata;
+
+import java.util.Map;
+
+/**
+ * A topic's effective configuration: its overrides on top of the built-in defaults. It depends on
+ * the metadata log alone, so all nodes agree on it.
+ *
+ * @param overrides the explicitly set keys, sorted
+ * @param retentionMillis -1 for no limit
+ * @param retentionBytes -1 for no limit
+ */
+public record TopicConfig(
+    Map<String, String> overrides,
+    int minInSyncReplicas,
+    int maxMessageBytes,
+    boolean usesLogAppendTime,
+    boolean deletionEnabled,
+    boolean compactionEnabled,
+    long retentionMillis,
+    long retentionBytes) {
+  /** Returns the ISR size below which the high watermark of {@code partition} stops. */
+  public int getEffectiveMinIsr(PartitionState partition) {
+    return Math.min(minInSyncReplicas, partition.replicas().length);
+  }
+}

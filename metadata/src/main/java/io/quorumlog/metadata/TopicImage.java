@@ -1,0 +1,25 @@
+package io.quorumlog.metadata;
+
+import java.util.UUID;
+
+/**
+ * One topic in a {@link ClusterImage}. An unchanged topic is the same object in successive images.
+ */
+public interface TopicImage {
+  /** The topic that holds consumer groups. Its partition count never changes. */
+  String OFFSETS_TOPIC_NAME = "__consumer_offsets";
+
+  UUID getId();
+
+  String getName();
+
+  TopicConfig getConfig();
+
+  int getPartitionCount();
+
+  /** Builds the state of an existing partition from the columns. */
+  PartitionState getPartition(int partitionIndex);
+
+  /** Returns the leader of an existing partition without allocating. */
+  int getLeaderId(int partitionIndex);
+}

@@ -1,0 +1,38 @@
+package io.quorumlog.protocol;
+
+import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/**
+ * One client request in progress. The handler completes it exactly once, at any later time, and the
+ * response leaves in request order. Completing it after the client has disconnected does nothing.
+ */
+public interface RequestContext {
+  short getApiVersion();
+
+  /** Returns the client id, or an empty string. */
+  String getClientId();
+
+  String getClientHost();
+
+  boolean isConnected();
+
+  /**
+   * Completes the request with {@code response}, which is encoded at the request's version before
+   * this method returns.
+   */
+  void sendResponse(ApiMessage response);
+
+  /**
+   * Completes the request with a body that {@code encoder} writes, after the header, before this
+   * method returns.
+   */
+  void sendEncodedResponse(Consumer<ByteBuf> encoder);
+
+  /** Completes a request that has no response: a Produce with {@code acks=0}. */
+  void completeWithoutResponse();
+
+  /** Completes the request by closing its connection. */
+  void closeConnection(String reason);
+}

@@ -1,0 +1,13 @@
+package io.quorumlog.raft;
+
+/**
+ * A broker's copy of the committed log, which it fetches from any controller. Called on the
+ * application's event loop.
+ */
+public interface Observer {
+  /**
+   * Reports that {@code voterId} has committed the entries below {@code commitOffset}, so that a
+   * frozen or lagging source is replaced.
+   */
+  void handleCommitHint(int voterId, long commitOffset);
+}

@@ -1,0 +1,23 @@
+package io.quorumlog.raft;
+
+import io.quorumlog.common.Endpoint;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The quorum as one voter sees it. Only the leader knows the progress of other replicas.
+ *
+ * @param commitOffset the offset after the last committed entry
+ */
+public record QuorumDescription(
+    int leaderEpoch, int leaderId, long commitOffset, List<VoterProgress> voters) {
+  /** One voter's log. Times are wall clock milliseconds; unknown numbers are -1. */
+  public record VoterProgress(
+      int nodeId,
+      Endpoint endpoint,
+      @Nullable UUID directoryId,
+      long endOffset,
+      long lastContactMillis,
+      long lastCaughtUpMillis) {}
+}

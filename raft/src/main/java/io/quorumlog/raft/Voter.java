@@ -1,0 +1,55 @@
+package io.quorumlog.raft;
+
+import java.util.function.Consumer;
+
+/**
+ * A controller's member of the quorum. Called on the application's event loop, where all callbacks
+ * run too.
+ */
+public interface Voter {
+  int NO_LEADER = -1;
+
+  /** The largest entry payload. */
+  int MAX_ENTRY_BYTES = 16 * 1024 * 1024;
+
+  /** Learns who leads the quorum. */
+  @FunctionalInterface
+  interface LeaderListener {
+    /**
+     * Reports a new leader or {@link #NO_LEADER}. It names this node only after the first entry of
+     * {@code leaderEpoch} has committed and been applied. Any later call ends that leadership.
+     */
+    void handleLeaderChange(int leaderEpoch, int leaderId);
+  }
+
+  /**
+   * Appends a non-empty entry if this node still leads {@code leaderEpoch}. The entries that commit
+   * are a prefix of the calls made in that epoch. Until the next leader change, each non-empty
+   * {@link StateMachine#applyEntry} is the oldest outstanding append; the outcome of those
+   * outstanding at the change is unknown.
+   */
+  void appendEntry(int leaderEpoch, byte[] payload);
+
+  /**
+   * Reports whether a majority still followed this node in {@code leaderEpoch} at some time after
+   * the call. Calls are coalesced.
+   */
+  void confirmLeadership(int leaderEpoch, Consumer<Boolean> callback);
+
+  /**
+   * Gives up {@code leaderEpoch}, to {@code successorId} or, for {@link #NO_LEADER}, to the most
+   * current voter.
+   */
+  void resign(int leaderEpoch, int successorId);
+
+  /**
+   * Names the observers (the unfenced brokers) whose committed offsets vouch for a candidate when
+   * too few voters are verified.
+   */
+  void setWitnessIds(int[] observerIds);
+
+  void describeQuorum(Consumer<QuorumDescription> callback);
+
+  /** Resigns if it leads, then calls {@code onStopped} within a bounded time. */
+  void shutDown(Runnable onStopped);
+}

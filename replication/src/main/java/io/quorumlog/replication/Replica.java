@@ -1,0 +1,88 @@
+package io.quorumlog.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.storage.ReadableLog;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+
+/** One partition's replica. The object stays the same until the partition leaves this broker. */
+public interface Replica {
+  PartitionId getPartitionId();
+
+  /**
+   * Returns whether this replica leads, and has learned of no later leader epoch from the log or
+   * from a peer.
+   */
+  boolean isLeader();
+
+  /** Returns the leader epoch in the applied metadata. */
+  int getLeaderEpoch();
+
+  /**
+   * Returns whether this leader's high watermark has reached the start of its epoch, so that it
+   * covers all acknowledged records (KIP-207).
+   */
+  boolean isHighWatermarkCurrent();
+
+  /**
+   * Returns the log. Consumers may read only below its high watermark, which followers also
+   * maintain.
+   */
+  ReadableLog getLog();
+
+  /**
+   * Appends one validated batch as the leader: checks its producer sequence, writes the base offset
+   * and leader epoch into {@code batch}, and copies it. The callback may run before this method
+   * returns.
+   *
+   * <p>Success is reported once the whole ISR has synced the batch in this leader epoch, also for a
+   * duplicate. Successes are reported in log order. There is no timeout; the caller has its own.
+   */
+  void appendBatch(ByteBuf batch, AppendCallback callback);
+
+  /**
+   * Reports whether this replica still led, with a current high watermark, at some time after the
+   * call. It answers within a bounded time. Calls for all partitions share one exchange per peer.
+   */
+  void confirmLeadership(Consumer<Boolean> callback);
+
+  /**
+   * Raises the start offset to at most the high watermark, and reports once the whole ISR has
+   * synced that.
+   */
+  void deleteRecordsBefore(long startOffset, Consumer<Errors> callback);
+
+  /** Adds a listener in constant time. Listeners may be added and removed during a notification. */
+  Subscription addListener(Listener listener);
+
+  /** The outcome of an append. */
+  @FunctionalInterface
+  interface AppendCallback {
+    /**
+     * Reports an error code that is valid in a Produce response. For {@link Errors#NONE}, the other
+     * values describe the stored batch, which for a duplicate is the original.
+     */
+    void completeAppend(Errors error, long baseOffset, long maxTimestampMillis);
+  }
+
+  /** Observes one replica. */
+  interface Listener {
+    /**
+     * Called on leaders and followers, before the appends that the advance completes are reported.
+     */
+    void handleHighWatermarkAdvance(Replica replica);
+
+    /**
+     * Called when {@link #isLeader}, the leader epoch or {@link #isHighWatermarkCurrent} changes,
+     * or the log is reset or removed.
+     */
+    void handleRoleChange(Replica replica);
+  }
+
+  /** The registration of a {@link Listener}. */
+  interface Subscription {
+    /** Removes the listener in constant time. */
+    void cancel();
+  }
+}

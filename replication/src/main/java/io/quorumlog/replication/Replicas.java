@@ -1,0 +1,22 @@
+package io.quorumlog.replication;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.controllerclient.LocalReplicas;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicas on this broker. Their roles follow the applied metadata before any other listener
+ * sees it.
+ */
+public interface Replicas extends LocalReplicas {
+  /**
+   * Returns null if this broker holds no replica of {@code partitionId} or is not registered yet.
+   */
+  @Nullable Replica getReplica(PartitionId partitionId);
+
+  /**
+   * Returns whether this broker hears from neither a controller quorum nor any of its peers, so
+   * that its metadata may be stale.
+   */
+  boolean isIsolated();
+}

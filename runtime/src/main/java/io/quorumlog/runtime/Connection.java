@@ -1,0 +1,43 @@
+package io.quorumlog.runtime;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.wire.WireCodec;
+import java.util.function.Consumer;
+
+/**
+ * An ordered stream of frames: the peer receives a prefix of what was sent. Confined to its event
+ * loop.
+ */
+public interface Connection {
+  /**
+   * Calls {@code encoder} at once to append one frame's bytes at the writer index of a buffer that
+   * it must not keep. Frames sent in one loop iteration leave in one system call. Does nothing if
+   * the connection is closed.
+   */
+  void sendFrame(Consumer<ByteBuf> encoder);
+
+  /** Sends {@code message} as one frame. */
+  default <T> void sendMessage(WireCodec<T> codec, T message) {
+    sendFrame(output -> codec.encode(message, output));
+  }
+
+  /**
+   * Returns false while the unsent bytes exceed a limit. Bulk senders then wait for {@link
+   * ConnectionHandler#handleWritable}.
+   */
+  boolean isWritable();
+
+  /** Suspends or resumes the delivery of frames, which applies TCP backpressure to the peer. */
+  void setReadEnabled(boolean enabled);
+
+  /**
+   * Closes after a best-effort flush. No callback follows, not even {@link
+   * ConnectionHandler#handleClose}.
+   */
+  void close();
+
+  boolean isOpen();
+
+  /** Returns the peer's host address. */
+  String getRemoteHost();
+}

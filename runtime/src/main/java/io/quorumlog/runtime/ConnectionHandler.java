@@ -1,0 +1,36 @@
+package io.quorumlog.runtime;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.wire.MalformedMessageException;
+
+/**
+ * Receives the events of one {@link Connection}. No callback is invoked from inside a call to the
+ * connection.
+ */
+public interface ConnectionHandler {
+  /** Why a connection ended. */
+  enum CloseReason {
+    /** Nothing listens on the port. This is evidence that the peer's process is dead. */
+    REFUSED,
+    /** The peer closed or reset the connection, or does not serve that {@link Service}. */
+    CLOSED_BY_PEER,
+    /** An unreachable host, a protocol version mismatch or a malformed frame. */
+    ERROR
+  }
+
+  /** Called for an outbound connection once the peer's runtime has accepted the handshake. */
+  default void handleConnect() {}
+
+  /**
+   * Handles one frame, without its length prefix. The handler may modify {@code frame}, which is
+   * valid only during the call. A {@link MalformedMessageException} closes the connection with
+   * {@link CloseReason#ERROR}.
+   */
+  void handleFrame(ByteBuf frame);
+
+  /** Called when {@link Connection#isWritable} becomes true again. */
+  default void handleWritable() {}
+
+  /** Called once, unless the connection was closed locally. */
+  void handleClose(CloseReason reason);
+}

@@ -1,0 +1,35 @@
+package io.quorumlog.runtime;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * A directory with POSIX durability: file contents survive power loss only after {@link
+ * DiskFile#sync}, and creations, renames and deletions only after {@link #syncDirectory}. Methods
+ * block, so call them during start-up or on a {@link Worker}. Thread-safe.
+ */
+public interface Disk {
+  /** Returns the subdirectory {@code name}, after creating it durably if it is absent. */
+  Disk openDirectory(String name) throws IOException;
+
+  /** Opens a file for reading and writing, and creates it if it is absent. */
+  DiskFile openFile(String name) throws IOException;
+
+  boolean containsFile(String name) throws IOException;
+
+  /** Returns the names of the regular files, sorted. */
+  List<String> listFiles() throws IOException;
+
+  /** Renames atomically and replaces {@code targetName}. Open handles stay valid. */
+  void renameFile(String sourceName, String targetName) throws IOException;
+
+  /** Deletes the file if it exists. Open handles stay valid. */
+  void deleteFile(String name) throws IOException;
+
+  void syncDirectory() throws IOException;
+
+  long getUsableBytes() throws IOException;
+
+  /** Returns the path, for messages. */
+  String getPath();
+}

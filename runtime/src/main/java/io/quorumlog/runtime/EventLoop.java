@@ -1,0 +1,37 @@
+package io.quorumlog.runtime;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * One thread and the timers, connections and workers that call back on it. Only {@link #execute},
+ * {@link #getNanos} and {@link #getWallClockMillis} may be called from other threads, except during
+ * start-up, before the loop has been given any work.
+ */
+public interface EventLoop extends Executor {
+  /**
+   * Runs {@code task} on this loop, in submission order. A task submitted from a network callback
+   * runs after the input that is already available has been handled, which makes it the way to
+   * batch work.
+   */
+  @Override
+  void execute(Runnable task);
+
+  /** Runs {@code task} after at least {@code delayNanos}. */
+  Timer schedule(long delayNanos, Runnable task);
+
+  /**
+   * Returns monotonic time. Values are positive and comparable between the loops of one process.
+   */
+  long getNanos();
+
+  /** Returns the time since the Unix epoch, which can jump in either direction. */
+  long getWallClockMillis();
+
+  RandomGenerator getRandom();
+
+  Network getNetwork();
+
+  /** Starts a thread for blocking work whose results are delivered on this loop. */
+  Worker createWorker(String name);
+}

@@ -1,0 +1,38 @@
+package io.quorumlog.runtime;
+
+import io.quorumlog.common.Endpoint;
+import java.util.function.Function;
+
+/** Connections that carry length-prefixed frames, with all callbacks on one {@link EventLoop}. */
+public interface Network {
+  /** The largest node-to-node frame. */
+  int MAX_NODE_FRAME_BYTES = 128 * 1024 * 1024;
+
+  /**
+   * Accepts Kafka clients on {@code endpoint}. A frame above {@code maxFrameBytes} closes its
+   * connection.
+   *
+   * @throws io.quorumlog.common.StartupException if the address cannot be bound
+   */
+  Listener listenForClients(
+      Endpoint endpoint, int maxFrameBytes, Function<Connection, ConnectionHandler> acceptor);
+
+  /**
+   * Accepts connections for {@code service} on the node's internal port, which the runtime has
+   * bound.
+   */
+  Listener serve(Service service, Function<Connection, ConnectionHandler> acceptor);
+
+  /**
+   * Opens a connection to another node's internal port. Frames may be sent at once. There is no
+   * connect timeout: the caller closes a connection that takes too long. No callback runs before
+   * this method returns.
+   */
+  Connection connect(Endpoint endpoint, Service service, ConnectionHandler handler);
+
+  /** A source of inbound connections. */
+  interface Listener {
+    /** Stops accepting. Established connections stay open. */
+    void close();
+  }
+}

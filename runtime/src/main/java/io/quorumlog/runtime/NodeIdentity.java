@@ -1,0 +1,54 @@
+package io.quorumlog.runtime;
+
+import io.quorumlog.common.StartupException;
+import io.quorumlog.common.Uuids;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.WireCodec;
+import java.io.IOException;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+
+/**
+ * Binds a data directory to one node.
+ *
+ * @param directoryId chosen when the directory is first used, so a new value exposes an emptied
+ *     disk
+ */
+public record NodeIdentity(Role role, int nodeId, UUID directoryId) {
+  /** The kind of node. */
+  public enum Role {
+    CONTROLLER,
+    BROKER
+  }
+
+  private static final VersionedFile<NodeIdentity> FILE =
+      new VersionedFile<>("identity", 1, WireCodec.forType(NodeIdentity.class));
+
+  /**
+   * Reads the identity of {@code disk}, or stores a new one if it has none.
+   *
+   * @throws StartupException if the directory belongs to another node or its identity is unreadable
+   */
+  public static NodeIdentity loadOrCreate(
+      Disk disk, Role role, int nodeId, RandomGenerator random) {
+    NodeIdentity identity;
+    try {
+      identity = FILE.read(disk);
+      if (identity == null) {
+        identity = new NodeIdentity(role, nodeId, Uuids.createRandomUuid(random));
+        FILE.write(disk, identity);
+      }
+    } catch (IOException | MalformedMessageException e) {
+      throw new StartupException(
+          "cannot load the identity of data directory %s: %s"
+              .formatted(disk.getPath(), e.getMessage()),
+          e);
+    }
+    if (identity.role != role || identity.nodeId != nodeId) {
+      throw new StartupException(
+          "data directory %s belongs to %s with node.id=%d, not to %s with node.id=%d"
+              .formatted(disk.getPath(), identity.role, identity.nodeId, role, nodeId));
+    }
+    return identity;
+  }
+}

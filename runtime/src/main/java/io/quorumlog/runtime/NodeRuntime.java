@@ -1,0 +1,19 @@
+package io.quorumlog.runtime;
+
+/** The environment of one node process. Every method is thread-safe. */
+public interface NodeRuntime {
+  /** Starts a thread that runs tasks, timers and network callbacks. */
+  EventLoop createEventLoop(String name);
+
+  /** Returns the node's data directory. */
+  Disk getDisk();
+
+  /** Counts one occurrence of an uncommon event, such as {@code raft.snapshot_installed}. */
+  void countEvent(String eventName);
+
+  /**
+   * Stops the node at once, as a crash would, and reports {@code cause} to the operator. An
+   * exception that escapes a task, a timer or a callback has the same effect.
+   */
+  void halt(Throwable cause);
+}

@@ -1,0 +1,22 @@
+package io.quorumlog.runtime;
+
+/**
+ * A node-to-node protocol. All of them share a node's internal port, and each is served by its own
+ * event loop.
+ */
+public enum Service {
+  /** Votes and log replication between voters. */
+  RAFT,
+  /** Committed metadata entries and snapshots, from a controller to an observer. */
+  METADATA_FETCH,
+  /** Heartbeats from a broker to a controller. */
+  HEARTBEAT,
+  /** Requests from a broker to the active controller. */
+  CONTROLLER,
+  /** A controller's queries to a broker, including the check that its process is alive. */
+  BROKER_PROBE,
+  /** Live replication between two brokers. */
+  REPLICATION,
+  /** Backlog replication, on its own connection so that it cannot delay live traffic. */
+  REPLICATION_CATCH_UP
+}

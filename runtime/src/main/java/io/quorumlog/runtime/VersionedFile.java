@@ -1,0 +1,70 @@
+package io.quorumlog.runtime;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.StartupException;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.WireCodec;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A small file that is replaced atomically. Layout: format version (int32), the encoded value, and
+ * a CRC-32C of both (int32).
+ */
+public record VersionedFile<T>(String name, int formatVersion, WireCodec<T> codec) {
+  /** Replaces the file durably. Blocks. */
+  public void write(Disk disk, T value) throws IOException {
+    ByteBuf contents = Unpooled.buffer().writeInt(formatVersion);
+    codec.encode(value, contents);
+    contents.writeInt(computeChecksum(contents.nioBuffer()));
+    String temporaryName = name + ".tmp";
+    try (DiskFile file = disk.openFile(temporaryName)) {
+      file.truncate(0);
+      file.write(0, contents.nioBuffer());
+      file.sync();
+    }
+    disk.renameFile(temporaryName, name);
+    disk.syncDirectory();
+  }
+
+  /**
+   * Returns the stored value, or null if the file is absent. Blocks.
+   *
+   * @throws MalformedMessageException if the file is damaged
+   * @throws StartupException if the file has another format version
+   */
+  public @Nullable T read(Disk disk) throws IOException {
+    if (!disk.containsFile(name)) {
+      return null;
+    }
+    byte[] bytes;
+    try (DiskFile file = disk.openFile(name)) {
+      bytes = new byte[Math.toIntExact(file.getSizeBytes())];
+      file.read(0, ByteBuffer.wrap(bytes));
+    }
+    ByteBuf contents = Unpooled.wrappedBuffer(bytes);
+    int checksumIndex = bytes.length - Integer.BYTES;
+    if (checksumIndex < Integer.BYTES
+        || contents.getInt(checksumIndex)
+            != computeChecksum(contents.nioBuffer(0, checksumIndex))) {
+      throw new MalformedMessageException(
+          "checksum mismatch in %s/%s".formatted(disk.getPath(), name));
+    }
+    int storedVersion = contents.readInt();
+    if (storedVersion != formatVersion) {
+      throw new StartupException(
+          "%s/%s has format version %d, but this release reads version %d"
+              .formatted(disk.getPath(), name, storedVersion, formatVersion));
+    }
+    return codec.decodeFully(contents.writerIndex(checksumIndex));
+  }
+
+  private static int computeChecksum(ByteBuffer bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,33 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.quorumlog</groupId>
+    <artifactId>quorumlog</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>quorumlog-simulation</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.quorumlog</groupId>
+      <artifactId>quorumlog-broker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.quorumlog</groupId>
+      <artifactId>quorumlog-controller</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.quorumlog</groupId>
+      <artifactId>quorumlog-simulated-runtime</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,51 @@
+package io.quorumlog.storage;
+
+import io.netty.buffer.ByteBuf;
+import java.util.zip.CRC32C;
+
+/**
+ * Positions of the fields of a record batch in Kafka's format v2, relative to the batch's first
+ * byte.
+ */
+public final class BatchHeader {
+  public static final int BASE_OFFSET = 0;
+  public static final int LENGTH = 8;
+  public static final int LEADER_EPOCH = 12;
+  public static final int MAGIC = 16;
+  public static final int CRC = 17;
+  public static final int ATTRIBUTES = 21;
+  public static final int LAST_OFFSET_DELTA = 23;
+  public static final int BASE_TIMESTAMP = 27;
+  public static final int MAX_TIMESTAMP = 35;
+  public static final int PRODUCER_ID = 43;
+  public static final int PRODUCER_EPOCH = 51;
+  public static final int BASE_SEQUENCE = 53;
+  public static final int RECORD_COUNT = 57;
+  public static final int SIZE_BYTES = 61;
+
+  private BatchHeader() {}
+
+  /** Returns the size of the batch at {@code batchIndex}, header included. */
+  public static int getBatchSizeBytes(ByteBuf buffer, int batchIndex) {
+    return LEADER_EPOCH + buffer.getInt(batchIndex + LENGTH);
+  }
+
+  /** Returns the offset after the last record of the batch at {@code batchIndex}. */
+  public static long getEndOffset(ByteBuf buffer, int batchIndex) {
+    return buffer.getLong(batchIndex + BASE_OFFSET)
+        + buffer.getInt(batchIndex + LAST_OFFSET_DELTA)
+        + 1;
+  }
+
+  /**
+   * Computes the value that the CRC field must have. It covers neither the base offset nor the
+   * leader epoch.
+   */
+  public static int computeChecksum(ByteBuf buffer, int batchIndex) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(
+        buffer.nioBuffer(
+            batchIndex + ATTRIBUTES, getBatchSizeBytes(buffer, batchIndex) - ATTRIBUTES));
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,14 @@
+package io.quorumlog.storage;
+
+import io.netty.buffer.ByteBuf;
+
+/** Consecutive whole batches of one partition, possibly none. */
+public interface LogSlice {
+  int getSizeBytes();
+
+  /** Returns the offset after the last batch, or the requested offset if the slice is empty. */
+  long getEndOffset();
+
+  /** Appends a copy of the batches to {@code output}. */
+  void writeTo(ByteBuf output);
+}

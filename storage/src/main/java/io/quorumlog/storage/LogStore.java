@@ -1,0 +1,60 @@
+package io.quorumlog.storage;
+
+import io.quorumlog.common.PartitionId;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * All partition logs of one broker. Each mutation is a WAL entry that takes effect in memory at
+ * once. After a crash, a prefix of the mutations survives that includes all below the synced
+ * position. A write or sync error halts the node.
+ */
+public interface LogStore {
+  /** Returns the log of {@code partitionId}. An absent log is created empty, with no I/O. */
+  PartitionLog openLog(PartitionId partitionId);
+
+  /** Returns the partitions that have stored state. */
+  List<PartitionId> listPartitions();
+
+  /** Deletes a log. A later {@link #openLog} returns an empty one. */
+  void deleteLog(PartitionId partitionId);
+
+  /** Returns the WAL position after the latest mutation. Positions grow across restarts. */
+  long getAppendedPosition();
+
+  /**
+   * Returns the position below which all mutations are durable. Everything that recovery returned
+   * is.
+   */
+  long getSyncedPosition();
+
+  /**
+   * Starts writing and syncing all mutations so far, at once or when the running sync ends. The
+   * caller decides how often.
+   */
+  void requestSync();
+
+  /**
+   * Calls {@code listener} each time that the synced position advances or {@link
+   * #isAcceptingAppends} becomes true.
+   */
+  void addSyncListener(Runnable listener);
+
+  /**
+   * Returns false while unwritten data exceeds its bound or the disk is nearly full. Callers then
+   * stop adding batches.
+   */
+  boolean isAcceptingAppends();
+
+  /** Returns how long the running sync has taken so far, or 0. */
+  long getSyncStallNanos();
+
+  /** Returns whether recovery found damage to synced data, as opposed to a torn tail. */
+  boolean hasLostSyncedData();
+
+  /** Calls {@code listener} when a running broker finds that a log is damaged. */
+  void addDamageListener(Consumer<PartitionId> listener);
+
+  /** Syncs, closes the files and calls {@code onClosed}. */
+  void close(Runnable onClosed);
+}

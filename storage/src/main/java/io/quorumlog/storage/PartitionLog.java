@@ -1,0 +1,79 @@
+package io.quorumlog.storage;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * The write side of one partition's log, which only its replica uses. A mutation is all or nothing.
+ */
+public interface PartitionLog extends ReadableLog {
+  /**
+   * Copies the readable bytes of {@code batches} to the end of the log, without moving its reader
+   * index. The caller has validated them and set their offsets and leader epochs. The first starts
+   * at or after the end offset, and epochs never decrease.
+   */
+  void appendBatches(ByteBuf batches);
+
+  /**
+   * Removes the batches at and after {@code endOffset}, which is at least the high watermark, and
+   * undoes their producer state.
+   */
+  void truncateTo(long endOffset);
+
+  /**
+   * Discards everything, including the damage mark and the caught-up epoch, and restarts the log at
+   * {@code startOffset}.
+   */
+  void resetTo(long startOffset);
+
+  /** Raises the start offset, to at most the high watermark. */
+  void advanceStartOffset(long startOffset);
+
+  /** Raises the high watermark, to at most the end offset. It needs no sync of its own. */
+  void advanceHighWatermark(long highWatermark);
+
+  /** Returns the value of the last {@link #setCaughtUpEpoch}, or {@link #NO_EPOCH}. */
+  int getCaughtUpEpoch();
+
+  /**
+   * Records that this log is a prefix of the leader's log in {@code leaderEpoch} and reaches that
+   * epoch's start. Clears {@link Damage#LOST_TAIL}.
+   */
+  void setCaughtUpEpoch(int leaderEpoch);
+
+  Damage getDamage();
+
+  /**
+   * Checks the header of a batch from an idempotent producer against that producer's last five
+   * batches.
+   */
+  SequenceCheck checkSequence(
+      long producerId, short producerEpoch, int baseSequence, int lastSequence);
+
+  /** What is known to be wrong with a log. It is stored durably. */
+  enum Damage {
+    NONE,
+    /**
+     * The log is a valid prefix, but synced batches after it may be missing. Ordinary catch-up
+     * repairs it.
+     */
+    LOST_TAIL,
+    /** Batches inside the log are unreadable. It must be copied again from another replica. */
+    UNREADABLE_RANGE
+  }
+
+  /** The result of {@link #checkSequence}. */
+  sealed interface SequenceCheck {
+    /** The batch is the producer's next one. */
+    record Accepted() implements SequenceCheck {}
+
+    /** The batch is already in the log. */
+    record Duplicate(long baseOffset, long endOffset, long maxTimestampMillis)
+        implements SequenceCheck {}
+
+    /** The batch leaves a gap in the producer's sequence. */
+    record OutOfOrder() implements SequenceCheck {}
+
+    /** The log has a batch with a higher producer epoch. */
+    record StaleEpoch() implements SequenceCheck {}
+  }
+}

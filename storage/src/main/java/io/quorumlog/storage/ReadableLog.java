@@ -1,0 +1,82 @@
+package io.quorumlog.storage;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The read side of one partition's log. It holds record batches in Kafka's format v2, unsynced ones
+ * included.
+ */
+public interface ReadableLog {
+  int NO_EPOCH = -1;
+
+  long getStartOffset();
+
+  /** Returns the offset that the next record gets. */
+  long getEndOffset();
+
+  /**
+   * Returns the offset below which records are known to be committed. Recovery restores a lower
+   * bound of it.
+   */
+  long getHighWatermark();
+
+  /** Returns the leader epoch of the last batch, or {@link #NO_EPOCH}. */
+  int getLastEpoch();
+
+  /** Returns the leader epoch of the batch that contains {@code offset}, or {@link #NO_EPOCH}. */
+  int findEpochOfOffset(long offset);
+
+  /**
+   * Returns the largest epoch at or below {@code leaderEpoch} that has batches, with the offset
+   * after its last batch (KIP-279). Without one, returns {@link #NO_EPOCH} and the start offset.
+   */
+  EpochEnd findEpochEnd(int leaderEpoch);
+
+  /** Returns the size of the retained batches. */
+  long getSizeBytes();
+
+  /**
+   * Reads whole batches, from the one that contains {@code fromOffset} to the last that ends at or
+   * below {@code toOffset}. The first batch is returned even if it exceeds {@code maxBytes}.
+   *
+   * @param fromOffset from the start offset to the end offset
+   * @return a slice that is valid until the caller's task ends or any log is mutated, or null if
+   *     the first batch is not in memory
+   */
+  @Nullable LogSlice readFromMemory(long fromOffset, long toOffset, int maxBytes);
+
+  /**
+   * Reads like {@link #readFromMemory} on a worker, and verifies checksums. It may return fewer
+   * batches than fit.
+   *
+   * @param callback runs in a later task. It receives a slice that it may keep, or null if the
+   *     range was truncated, deleted or found damaged meanwhile.
+   */
+  void readFromDisk(
+      long fromOffset, long toOffset, int maxBytes, Consumer<@Nullable LogSlice> callback);
+
+  /**
+   * Finds the first committed record with a timestamp of at least {@code timestampMillis}. The
+   * callback may run at once.
+   */
+  void findOffsetByTimestamp(long timestampMillis, Consumer<TimestampSearch> callback);
+
+  /** Finds the first committed record with the largest timestamp. The callback may run at once. */
+  void findMaxTimestamp(Consumer<TimestampSearch> callback);
+
+  /** Where a leader epoch ends. */
+  record EpochEnd(int leaderEpoch, long endOffset) {}
+
+  /** The result of a search by timestamp. */
+  sealed interface TimestampSearch {
+    /** The matching record. */
+    record Found(long offset, long timestampMillis, int leaderEpoch) implements TimestampSearch {}
+
+    /** No committed record matches. */
+    record NotFound() implements TimestampSearch {}
+
+    /** The log was deleted or found damaged during the search. */
+    record Failed() implements TimestampSearch {}
+  }
+}
