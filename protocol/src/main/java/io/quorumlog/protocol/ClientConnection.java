@@ -1,0 +1,226 @@
+package io.quorumlog.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.ConnectionHandler;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/**
+ * One client's connection. Requests are handled as they arrive, and responses leave in request
+ * order.
+ *
+ * <p>A response whose turn has come is encoded straight into the transport. Any other is buffered.
+ */
+final class ClientConnection implements ConnectionHandler {
+  /** The bounds on what one client can make the broker hold. */
+  record Limits(int maxInFlightRequests, int maxBufferedBytes) {}
+
+  private final KafkaServer server;
+  private final Connection transport;
+  private final ApiTable apis;
+  private final Limits limits;
+
+  /** The requests whose responses have not been passed to the transport, in arrival order. */
+  private final ArrayDeque<ClientRequest> inFlightRequests = new ArrayDeque<>(4);
+
+  private long bufferedBytes;
+  private boolean readEnabled = true;
+  private boolean open = true;
+  private int idleSweepCount;
+
+  // A client repeats its id in every request, so it is decoded once.
+  private byte[] clientIdBytes = new byte[0];
+  private String clientId = "";
+
+  ClientConnection(KafkaServer server, Connection transport, ApiTable apis, Limits limits) {
+    this.server = server;
+    this.transport = transport;
+    this.apis = apis;
+    this.limits = limits;
+  }
+
+  @Override
+  public void handleFrame(ByteBuf frame) {
+    idleSweepCount = 0;
+    Runnable invocation;
+    try {
+      invocation = decodeRequest(frame);
+    } catch (RuntimeException e) {
+      // Kafka's codecs report bad input with several exception types, RuntimeException included.
+      server.abortConnection(
+          this, "protocol.malformed_request", "invalid request: " + e.getMessage(), null);
+      return;
+    }
+    runContained(invocation);
+    updateReadEnabled();
+  }
+
+  @Override
+  public void handleWritable() {
+    sendCompletedResponses();
+  }
+
+  @Override
+  public void handleClose(CloseReason reason) {
+    close();
+  }
+
+  boolean isOpen() {
+    return open;
+  }
+
+  String getRemoteHost() {
+    return transport.getRemoteHost();
+  }
+
+  /**
+   * Returns the number of consecutive sweeps, this one included, with no traffic and no wait for a
+   * handler.
+   */
+  int countIdleSweep() {
+    ClientRequest oldest = inFlightRequests.peekFirst();
+    idleSweepCount = oldest != null && !oldest.isCompleted() ? 0 : idleSweepCount + 1;
+    return idleSweepCount;
+  }
+
+  /** Sends or buffers the response to {@code request}, which {@code encoder} writes. */
+  void sendResponse(ClientRequest request, Consumer<ByteBuf> encoder) {
+    if (inFlightRequests.peekFirst() == request && transport.isWritable()) {
+      idleSweepCount = 0;
+      runContained(() -> transport.sendFrame(encoder));
+    } else if (bufferedBytes > limits.maxBufferedBytes()) {
+      server.abortConnection(
+          this,
+          "protocol.response_overflow",
+          "%d bytes of responses are buffered, above connection.max.buffered.response.bytes=%d"
+              .formatted(bufferedBytes, limits.maxBufferedBytes()),
+          null);
+    } else {
+      ByteBuf response = Unpooled.buffer(64);
+      runContained(() -> encoder.accept(response));
+      request.bufferedResponse = response;
+      bufferedBytes += response.readableBytes();
+    }
+    sendCompletedResponses();
+  }
+
+  /**
+   * Retires the completed requests at the head of the queue, as far as the transport accepts their
+   * responses.
+   */
+  void sendCompletedResponses() {
+    for (ClientRequest oldest = inFlightRequests.peekFirst();
+        oldest != null && oldest.isCompleted();
+        oldest = inFlightRequests.peekFirst()) {
+      ByteBuf response = oldest.bufferedResponse;
+      if (response != null) {
+        if (!transport.isWritable()) {
+          break;
+        }
+        idleSweepCount = 0;
+        bufferedBytes -= response.readableBytes();
+        oldest.bufferedResponse = null;
+        transport.sendFrame(output -> output.writeBytes(response));
+      }
+      inFlightRequests.removeFirst();
+    }
+    updateReadEnabled();
+  }
+
+  void closeForHandler(String reason) {
+    server.abortConnection(this, "protocol.closed_by_handler", reason, null);
+  }
+
+  void close() {
+    if (open) {
+      open = false;
+      inFlightRequests.clear();
+      transport.close();
+      server.removeConnection(this);
+    }
+  }
+
+  /** Decodes and enqueues a request, and returns the call to its handler. */
+  private Runnable decodeRequest(ByteBuf frame) {
+    short apiKeyId = frame.readShort();
+    short version = frame.readShort();
+    int correlationId = frame.readInt();
+    ApiBinding<?> binding = apis.findBinding(apiKeyId);
+    if (binding == null) {
+      throw new MalformedMessageException("apiKey=%d is not supported".formatted(apiKeyId));
+    }
+    ApiKeys apiKey = binding.apiKey();
+    // The generated codecs do not check the version, and would misread the body.
+    if (version < binding.minVersion() || version > binding.maxVersion()) {
+      if (apiKey != ApiKeys.API_VERSIONS) {
+        throw new MalformedMessageException(
+            "%s version=%d is outside the supported range %d to %d"
+                .formatted(apiKey, version, binding.minVersion(), binding.maxVersion()));
+      }
+      ClientRequest request = enqueueRequest(apiKey, (short) 0, correlationId);
+      return () -> request.sendResponse(apis.createUnsupportedVersionResponse());
+    }
+    ByteBufReader reader = new ByteBufReader(frame);
+    readClientId(frame, reader);
+    if (apiKey.requestHeaderVersion(version) >= 2) {
+      reader.skipTaggedFields();
+    }
+    ApiMessage body = apiKey.messageType.newRequest();
+    body.read(reader, version);
+    ClientRequest request = enqueueRequest(apiKey, version, correlationId);
+    return () -> invokeHandler(binding, body, request);
+  }
+
+  private static <T extends ApiMessage> void invokeHandler(
+      ApiBinding<T> binding, ApiMessage body, RequestContext context) {
+    binding.handler().accept(binding.requestType().cast(body), context);
+  }
+
+  private ClientRequest enqueueRequest(ApiKeys apiKey, short version, int correlationId) {
+    ClientRequest request = new ClientRequest(this, apiKey, version, correlationId, clientId);
+    inFlightRequests.addLast(request);
+    return request;
+  }
+
+  private void readClientId(ByteBuf frame, ByteBufReader reader) {
+    int length = Math.max(0, frame.readShort());
+    boolean unchanged = length == clientIdBytes.length;
+    for (int index = 0; unchanged && index < length; index++) {
+      unchanged = frame.getByte(frame.readerIndex() + index) == clientIdBytes[index];
+    }
+    if (unchanged) {
+      frame.skipBytes(length);
+    } else {
+      clientIdBytes = reader.readArray(length);
+      clientId = new String(clientIdBytes, StandardCharsets.UTF_8);
+    }
+  }
+
+  /** Runs a handler or an encoder, so that its failure costs one connection and not the node. */
+  private void runContained(Runnable task) {
+    try {
+      task.run();
+    } catch (InvariantViolationException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      server.abortConnection(this, "protocol.handler_failure", "a request handler failed", e);
+    }
+  }
+
+  private void updateReadEnabled() {
+    boolean hasCapacity =
+        inFlightRequests.size() < limits.maxInFlightRequests()
+            && bufferedBytes < limits.maxBufferedBytes() / 16;
+    if (open && hasCapacity != readEnabled) {
+      readEnabled = hasCapacity;
+      transport.setReadEnabled(hasCapacity);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.quorumlog.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.InvariantViolationException;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
+
+/** One request's position in its connection's response order. */
+final class ClientRequest implements RequestContext {
+  private final ClientConnection connection;
+  private final ApiKeys apiKey;
+  private final short version;
+  private final int correlationId;
+  private final String clientId;
+  private boolean completed;
+
+  /** The encoded response while it waits for its turn. Managed by the connection. */
+  @Nullable ByteBuf bufferedResponse;
+
+  ClientRequest(
+      ClientConnection connection,
+      ApiKeys apiKey,
+      short version,
+      int correlationId,
+      String clientId) {
+    this.connection = connection;
+    this.apiKey = apiKey;
+    this.version = version;
+    this.correlationId = correlationId;
+    this.clientId = clientId;
+  }
+
+  @Override
+  public short getApiVersion() {
+    return version;
+  }
+
+  @Override
+  public String getClientId() {
+    return clientId;
+  }
+
+  @Override
+  public String getClientHost() {
+    return connection.getRemoteHost();
+  }
+
+  @Override
+  public boolean isConnected() {
+    return connection.isOpen();
+  }
+
+  @Override
+  public void sendResponse(ApiMessage response) {
+    sendEncodedResponse(output -> ByteBufWriter.writeMessage(output, response, version));
+  }
+
+  @Override
+  public void sendEncodedResponse(Consumer<ByteBuf> encoder) {
+    if (markCompleted()) {
+      connection.sendResponse(
+          this,
+          output -> {
+            output.writeInt(correlationId);
+            if (apiKey.responseHeaderVersion(version) >= 1) {
+              output.writeByte(0); // no tagged fields
+            }
+            encoder.accept(output);
+          });
+    }
+  }
+
+  @Override
+  public void completeWithoutResponse() {
+    if (markCompleted()) {
+      connection.sendCompletedResponses();
+    }
+  }
+
+  @Override
+  public void closeConnection(String reason) {
+    if (markCompleted()) {
+      connection.closeForHandler(reason);
+    }
+  }
+
+  boolean isCompleted() {
+    return completed;
+  }
+
+  /** Returns whether the client is still connected. */
+  private boolean markCompleted() {
+    if (completed) {
+      throw new InvariantViolationException(
+          "request completed twice: apiKey=%s, correlationId=%d, clientId=%s"
+              .formatted(apiKey, correlationId, clientId));
+    }
+    completed = true;
+    return connection.isOpen();
+  }
+}

@@ -1,0 +1,143 @@
+package io.quorumlog.protocol;
+
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.Network;
+import io.quorumlog.runtime.NodeRuntime;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Accepts Kafka clients, dispatches their requests to {@link ApiBinding}s and expires idle
+ * connections.
+ */
+public final class KafkaServer {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaServer.class);
+
+  /** Idleness is counted in sweeps, so that a request reads no clock and sets no timer. */
+  private static final int SWEEPS_PER_IDLE_TIME = 8;
+
+  private static final long MIN_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final ApiTable apis;
+  private final ClientConnection.Limits limits;
+  private final int maxRequestBytes;
+  private final int maxConnectionCount;
+  private final long sweepIntervalNanos;
+  private final Set<ClientConnection> connections = new LinkedHashSet<>();
+  private Network.@Nullable Listener listener;
+  private boolean sweepScheduled;
+  private long nextLogNanos;
+
+  /**
+   * Creates a server that is not listening yet. {@code clusterIdSource} returns null while the id
+   * is unknown.
+   */
+  public KafkaServer(
+      NodeRuntime runtime,
+      EventLoop loop,
+      Settings settings,
+      Supplier<@Nullable UUID> clusterIdSource,
+      List<ApiBinding<?>> bindings) {
+    this.runtime = runtime;
+    this.loop = loop;
+    apis = new ApiTable(bindings, settings.get(NodeSettings.NODE_ID), clusterIdSource);
+    limits =
+        new ClientConnection.Limits(
+            settings.get(ProtocolSettings.MAX_IN_FLIGHT_REQUESTS),
+            settings.get(ProtocolSettings.MAX_BUFFERED_RESPONSE_BYTES));
+    maxRequestBytes = settings.get(ProtocolSettings.MAX_REQUEST_BYTES);
+    maxConnectionCount = settings.get(ProtocolSettings.MAX_CONNECTIONS);
+    sweepIntervalNanos =
+        settings.get(ProtocolSettings.MAX_IDLE_TIME).toNanos() / SWEEPS_PER_IDLE_TIME;
+  }
+
+  /**
+   * Starts accepting clients.
+   *
+   * @throws StartupException if {@code endpoint} cannot be bound
+   */
+  public void startListening(Endpoint endpoint) {
+    listener =
+        loop.getNetwork().listenForClients(endpoint, maxRequestBytes, this::acceptConnection);
+  }
+
+  /** Stops listening and closes every connection. {@link #startListening} may be called again. */
+  public void close() {
+    if (listener != null) {
+      listener.close();
+      listener = null;
+    }
+    List.copyOf(connections).forEach(ClientConnection::close);
+  }
+
+  public int getConnectionCount() {
+    return connections.size();
+  }
+
+  void removeConnection(ClientConnection connection) {
+    connections.remove(connection);
+  }
+
+  /**
+   * Closes a connection because of an error. Every case is counted, and at most one a second is
+   * logged.
+   */
+  void abortConnection(
+      ClientConnection connection, String eventName, String reason, @Nullable Throwable cause) {
+    runtime.countEvent(eventName);
+    long nowNanos = loop.getNanos();
+    if (nowNanos >= nextLogNanos) {
+      nextLogNanos = nowNanos + MIN_LOG_INTERVAL_NANOS;
+      LOG.atLevel(cause == null ? org.slf4j.event.Level.INFO : org.slf4j.event.Level.ERROR)
+          .setCause(cause)
+          .log("Closing the connection of client {}: {}", connection.getRemoteHost(), reason);
+    }
+    connection.close();
+  }
+
+  private ConnectionHandler acceptConnection(Connection transport) {
+    ClientConnection connection = new ClientConnection(this, transport, apis, limits);
+    connections.add(connection);
+    if (connections.size() > maxConnectionCount) {
+      abortConnection(
+          connection,
+          "protocol.connection_limit",
+          "max.connections=%d is reached".formatted(maxConnectionCount),
+          null);
+    }
+    scheduleSweep();
+    return connection;
+  }
+
+  private void scheduleSweep() {
+    if (!sweepScheduled && !connections.isEmpty()) {
+      sweepScheduled = true;
+      loop.schedule(sweepIntervalNanos, this::closeIdleConnections);
+    }
+  }
+
+  private void closeIdleConnections() {
+    sweepScheduled = false;
+    for (ClientConnection connection : List.copyOf(connections)) {
+      if (connection.countIdleSweep() > SWEEPS_PER_IDLE_TIME) {
+        runtime.countEvent("protocol.idle_connection");
+        connection.close();
+      }
+    }
+    scheduleSweep();
+  }
+}

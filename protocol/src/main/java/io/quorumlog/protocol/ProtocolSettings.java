@@ -1,0 +1,53 @@
+package io.quorumlog.protocol;
+
+import io.quorumlog.common.config.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** Limits on client connections. */
+public final class ProtocolSettings {
+  public static final Setting<Integer> MAX_REQUEST_BYTES =
+      Setting.ofInt(
+          "socket.request.max.bytes",
+          100 << 20,
+          1024,
+          1 << 30,
+          "The largest request. A larger one closes its connection.");
+  public static final Setting<Integer> MAX_CONNECTIONS =
+      Setting.ofInt(
+          "max.connections",
+          100_000,
+          1,
+          Integer.MAX_VALUE,
+          "The most client connections. Further ones are closed on arrival.");
+  public static final Setting<Duration> MAX_IDLE_TIME =
+      Setting.ofMillis(
+          "connections.max.idle.ms",
+          600_000,
+          10,
+          "How long a client connection may have no traffic and no request in progress before it is closed.");
+  public static final Setting<Integer> MAX_IN_FLIGHT_REQUESTS =
+      Setting.ofInt(
+          "connection.max.in.flight.requests",
+          1024,
+          1,
+          1 << 20,
+          "The number of unanswered requests at which the broker stops reading from a client connection.");
+  public static final Setting<Integer> MAX_BUFFERED_RESPONSE_BYTES =
+      Setting.ofInt(
+          "connection.max.buffered.response.bytes",
+          64 << 20,
+          1024,
+          1 << 30,
+          "The limit on responses that wait for an earlier response or for the client to read. The broker stops reading from the connection at a sixteenth of it, and closes the connection if requests that it has already read exceed it.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          MAX_REQUEST_BYTES,
+          MAX_CONNECTIONS,
+          MAX_IDLE_TIME,
+          MAX_IN_FLIGHT_REQUESTS,
+          MAX_BUFFERED_RESPONSE_BYTES);
+
+  private ProtocolSettings() {}
+}
