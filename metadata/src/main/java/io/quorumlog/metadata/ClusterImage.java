@@ -33,8 +33,8 @@ public interface ClusterImage {
   int getPartitionCount();
 
   /**
-   * Returns the partitions with a replica on {@code brokerId}, in time proportional to their
-   * number.
+   * Returns the partitions with a replica on {@code brokerId}, in ascending order and in time
+   * proportional to their number.
    */
   List<PartitionId> listPartitionsOfBroker(int brokerId);
 
@@ -44,6 +44,9 @@ public interface ClusterImage {
    */
   MetadataDelta applyRecords(long endOffset, List<MetadataRecord> records);
 
-  /** Returns a hash of the contents, which is equal on all nodes at equal offsets. */
+  /**
+   * Returns a hash of the contents, which is equal on all nodes at equal offsets. Reads every
+   * partition.
+   */
   long computeHash();
 }

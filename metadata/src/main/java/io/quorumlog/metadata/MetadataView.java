@@ -19,7 +19,7 @@ public interface MetadataView {
 
   /**
    * Reports, after the listeners ran, whether the image reached {@code endOffset} within {@code
-   * timeoutNanos}.
+   * timeoutNanos}. The callback may run at once.
    */
   void waitForOffset(long endOffset, long timeoutNanos, Consumer<Boolean> callback);
 }

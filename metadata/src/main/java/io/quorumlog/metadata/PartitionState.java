@@ -1,5 +1,8 @@
 package io.quorumlog.metadata;
 
+import java.util.Arrays;
+import java.util.Objects;
+
 /**
  * The replicas and leadership of one partition. Bit i of each mask stands for {@code replicas[i]},
  * and the three masks are disjoint.
@@ -50,5 +53,35 @@ public record PartitionState(
       remainingMask &= remainingMask - 1;
     }
     return brokerIds;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof PartitionState state
+        && Arrays.equals(replicas, state.replicas)
+        && leaderId == state.leaderId
+        && leaderEpoch == state.leaderEpoch
+        && partitionEpoch == state.partitionEpoch
+        && isrMask == state.isrMask
+        && elrMask == state.elrMask
+        && unverifiedMask == state.unverifiedMask;
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(Arrays.hashCode(replicas), leaderEpoch, partitionEpoch);
+  }
+
+  @Override
+  public String toString() {
+    return "replicas=%s leaderId=%d leaderEpoch=%d partitionEpoch=%d isrMask=%#x elrMask=%#x unverifiedMask=%#x"
+        .formatted(
+            Arrays.toString(replicas),
+            leaderId,
+            leaderEpoch,
+            partitionEpoch,
+            isrMask,
+            elrMask,
+            unverifiedMask);
   }
 }

@@ -1,0 +1,63 @@
+package io.quorumlog.metadata;
+
+import io.quorumlog.common.PartitionId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+
+/** Creates and compares {@link ClusterImage}s. */
+public final class ClusterImages {
+  private ClusterImages() {}
+
+  /** Returns the image at offset 0. */
+  public static ClusterImage createEmpty() {
+    return ColumnarImage.EMPTY;
+  }
+
+  /** Finds the difference between any two images. Topics that they share are skipped. */
+  public static MetadataDelta compareImages(ClusterImage previous, ClusterImage image) {
+    Set<Integer> changedBrokerIds = new TreeSet<>();
+    previous.getBrokers().forEach(broker -> changedBrokerIds.add(broker.brokerId()));
+    image.getBrokers().forEach(broker -> changedBrokerIds.add(broker.brokerId()));
+    changedBrokerIds.removeIf(
+        brokerId -> Objects.equals(previous.getBroker(brokerId), image.getBroker(brokerId)));
+
+    List<PartitionId> changedPartitions = new ArrayList<>();
+    List<UUID> reconfiguredTopicIds = new ArrayList<>();
+    for (TopicImage topic :
+        image.getTopics().stream().sorted(Comparator.comparing(TopicImage::getId)).toList()) {
+      TopicImage previousTopic = previous.getTopic(topic.getId());
+      if (topic.equals(previousTopic)) {
+        continue;
+      }
+      for (int index = 0; index < topic.getPartitionCount(); index++) {
+        if (previousTopic == null
+            || index >= previousTopic.getPartitionCount()
+            || !previousTopic.getPartition(index).equals(topic.getPartition(index))) {
+          changedPartitions.add(new PartitionId(topic.getId(), index));
+        }
+      }
+      if (previousTopic != null && !previousTopic.getConfig().equals(topic.getConfig())) {
+        reconfiguredTopicIds.add(topic.getId());
+      }
+    }
+    List<UUID> deletedTopicIds =
+        previous.getTopics().stream()
+            .map(TopicImage::getId)
+            .filter(topicId -> image.getTopic(topicId) == null)
+            .sorted()
+            .toList();
+    return new MetadataDelta(
+        previous,
+        image,
+        List.copyOf(changedBrokerIds),
+        Collections.unmodifiableList(changedPartitions),
+        List.copyOf(reconfiguredTopicIds),
+        deletedTopicIds);
+  }
+}

@@ -1,0 +1,121 @@
+package io.quorumlog.metadata;
+
+import io.quorumlog.common.PartitionId;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The implementation of {@link ClusterImage}. {@link ImageEditor} builds each from its predecessor.
+ */
+final class ColumnarImage implements ClusterImage {
+  static final ColumnarImage EMPTY =
+      new ColumnarImage(
+          0,
+          0,
+          new TreeMap<>(),
+          new HashTrie<>(ColumnarTopic::getId),
+          new HashTrie<>(ColumnarTopic::getName),
+          0,
+          BrokerPartitionIndex.EMPTY);
+
+  final SortedMap<Integer, BrokerRegistration> brokers;
+  final HashTrie<UUID, ColumnarTopic> topicsById;
+  final HashTrie<String, ColumnarTopic> topicsByName;
+  final BrokerPartitionIndex brokerIndex;
+  private final long endOffset;
+  private final long lastBrokerEpoch;
+  private final int partitionCount;
+
+  ColumnarImage(
+      long endOffset,
+      long lastBrokerEpoch,
+      SortedMap<Integer, BrokerRegistration> brokers,
+      HashTrie<UUID, ColumnarTopic> topicsById,
+      HashTrie<String, ColumnarTopic> topicsByName,
+      int partitionCount,
+      BrokerPartitionIndex brokerIndex) {
+    this.endOffset = endOffset;
+    this.lastBrokerEpoch = lastBrokerEpoch;
+    this.brokers = brokers;
+    this.topicsById = topicsById;
+    this.topicsByName = topicsByName;
+    this.partitionCount = partitionCount;
+    this.brokerIndex = brokerIndex;
+  }
+
+  @Override
+  public long getEndOffset() {
+    return endOffset;
+  }
+
+  @Override
+  public long getLastBrokerEpoch() {
+    return lastBrokerEpoch;
+  }
+
+  @Override
+  public @Nullable BrokerRegistration getBroker(int brokerId) {
+    return brokers.get(brokerId);
+  }
+
+  @Override
+  public Collection<BrokerRegistration> getBrokers() {
+    return Collections.unmodifiableCollection(brokers.values());
+  }
+
+  @Override
+  public @Nullable TopicImage getTopic(UUID topicId) {
+    return topicsById.get(topicId);
+  }
+
+  @Override
+  public @Nullable TopicImage getTopic(String name) {
+    return topicsByName.get(name);
+  }
+
+  @Override
+  public Collection<TopicImage> getTopics() {
+    return Collections.unmodifiableCollection(topicsByName);
+  }
+
+  @Override
+  public @Nullable PartitionState getPartition(PartitionId partitionId) {
+    TopicImage topic = topicsById.get(partitionId.topicId());
+    int partitionIndex = partitionId.partitionIndex();
+    return topic == null || partitionIndex < 0 || partitionIndex >= topic.getPartitionCount()
+        ? null
+        : topic.getPartition(partitionIndex);
+  }
+
+  @Override
+  public int getPartitionCount() {
+    return partitionCount;
+  }
+
+  @Override
+  public List<PartitionId> listPartitionsOfBroker(int brokerId) {
+    return brokerIndex.listPartitions(brokerId, topicsById);
+  }
+
+  @Override
+  public MetadataDelta applyRecords(long endOffset, List<MetadataRecord> records) {
+    var editor = new ImageEditor(this);
+    records.forEach(editor::applyRecord);
+    return editor.buildDelta(endOffset);
+  }
+
+  /** The snapshot encoding is canonical, so its FNV-1a hash covers exactly the contents. */
+  @Override
+  public long computeHash() {
+    long hash = 0xcbf29ce484222325L;
+    for (byte value : MetadataSnapshots.encode(this)) {
+      hash = (hash ^ Byte.toUnsignedInt(value)) * 0x100000001b3L;
+    }
+    return hash;
+  }
+}

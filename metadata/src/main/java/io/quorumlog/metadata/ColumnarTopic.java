@@ -1,0 +1,86 @@
+package io.quorumlog.metadata;
+
+import java.util.Objects;
+import java.util.UUID;
+
+/**
+ * A topic as pages of {@link PartitionChunk}s. With two levels, a change to one partition of a
+ * 200,000-partition topic copies about 1 KiB.
+ */
+final class ColumnarTopic implements TopicImage {
+  static final int CHUNKS_PER_PAGE = 64;
+
+  private final UUID id;
+  private final String name;
+  private final TopicConfig config;
+  private final int partitionCount;
+  private final PartitionChunk[][] pages;
+
+  ColumnarTopic(
+      UUID id, String name, TopicConfig config, int partitionCount, PartitionChunk[][] pages) {
+    this.id = id;
+    this.name = name;
+    this.config = config;
+    this.partitionCount = partitionCount;
+    this.pages = pages;
+  }
+
+  @Override
+  public UUID getId() {
+    return id;
+  }
+
+  @Override
+  public String getName() {
+    return name;
+  }
+
+  @Override
+  public TopicConfig getConfig() {
+    return config;
+  }
+
+  @Override
+  public int getPartitionCount() {
+    return partitionCount;
+  }
+
+  @Override
+  public PartitionState getPartition(int partitionIndex) {
+    Objects.checkIndex(partitionIndex, partitionCount);
+    return getChunk(partitionIndex / PartitionChunk.CAPACITY)
+        .getPartition(partitionIndex % PartitionChunk.CAPACITY);
+  }
+
+  @Override
+  public int getLeaderId(int partitionIndex) {
+    Objects.checkIndex(partitionIndex, partitionCount);
+    return getChunk(partitionIndex / PartitionChunk.CAPACITY)
+        .getLeaderId(partitionIndex % PartitionChunk.CAPACITY);
+  }
+
+  int getChunkCount() {
+    return Math.ceilDiv(partitionCount, PartitionChunk.CAPACITY);
+  }
+
+  PartitionChunk getChunk(int chunkIndex) {
+    return pages[chunkIndex / CHUNKS_PER_PAGE][chunkIndex % CHUNKS_PER_PAGE];
+  }
+
+  /** Returns a new outer array. The pages in it are shared and must not be modified. */
+  PartitionChunk[][] copyPageTable() {
+    return pages.clone();
+  }
+
+  boolean hasSameContents(ColumnarTopic other) {
+    boolean same =
+        id.equals(other.id)
+            && name.equals(other.name)
+            && config.equals(other.config)
+            && partitionCount == other.partitionCount;
+    for (int chunkIndex = 0; same && chunkIndex < getChunkCount(); chunkIndex++) {
+      same = getChunk(chunkIndex).hasSameContents(other.getChunk(chunkIndex));
+    }
+    return same;
+  }
+}

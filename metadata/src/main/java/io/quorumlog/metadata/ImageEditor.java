@@ -1,0 +1,191 @@
+package io.quorumlog.metadata;
+
+import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.metadata.MetadataRecord.AddPartitions;
+import io.quorumlog.metadata.MetadataRecord.ChangeBroker;
+import io.quorumlog.metadata.MetadataRecord.ChangePartitions;
+import io.quorumlog.metadata.MetadataRecord.CreateTopic;
+import io.quorumlog.metadata.MetadataRecord.DeleteTopic;
+import io.quorumlog.metadata.MetadataRecord.NewPartition;
+import io.quorumlog.metadata.MetadataRecord.PartitionChange;
+import io.quorumlog.metadata.MetadataRecord.RegisterBroker;
+import io.quorumlog.metadata.MetadataRecord.SetTopicConfig;
+import io.quorumlog.metadata.MetadataRecord.UnregisterBroker;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one batch of records. The previous image is never modified, so a record that violates an
+ * invariant leaves nothing half applied.
+ */
+final class ImageEditor {
+  private final ColumnarImage previous;
+  private final SortedMap<Integer, @Nullable BrokerRegistration> editedBrokers = new TreeMap<>();
+  private final SortedMap<UUID, TopicEdit> editedTopics = new TreeMap<>();
+  private final SortedMap<UUID, ColumnarTopic> deletedTopics = new TreeMap<>();
+  private long lastBrokerEpoch;
+
+  private record TopicEdit(TopicEditor editor, Set<Integer> changedPartitionIndexes) {
+    TopicEdit(TopicEditor editor) {
+      this(editor, new TreeSet<>());
+    }
+  }
+
+  ImageEditor(ColumnarImage previous) {
+    this.previous = previous;
+    this.lastBrokerEpoch = previous.getLastBrokerEpoch();
+  }
+
+  void applyRecord(MetadataRecord record) {
+    switch (record) {
+      case RegisterBroker(BrokerRegistration registration) -> {
+        editedBrokers.put(registration.brokerId(), registration);
+        lastBrokerEpoch = Math.max(lastBrokerEpoch, registration.brokerEpoch());
+      }
+      case UnregisterBroker(int brokerId) ->
+          editedBrokers.put(getBroker(brokerId).brokerId(), null);
+      case ChangeBroker change -> changeBroker(change);
+      case CreateTopic creation -> createTopic(creation);
+      case AddPartitions addition -> addPartitions(addition);
+      case DeleteTopic(UUID topicId) -> deleteTopic(topicId);
+      case SetTopicConfig config ->
+          editTopic(config.topicId()).editor.setConfigOverrides(config.configOverrides());
+      case ChangePartitions(UUID topicId, List<PartitionChange> changes) -> {
+        TopicEdit edit = editTopic(topicId);
+        for (PartitionChange change : changes) {
+          edit.editor.changePartition(change);
+          edit.changedPartitionIndexes.add(change.partitionIndex());
+        }
+      }
+    }
+  }
+
+  MetadataDelta buildDelta(long endOffset) {
+    var topics = new TopicCollections(previous);
+    deletedTopics.values().forEach(topics::removeTopic);
+    List<PartitionId> changedPartitions = new ArrayList<>();
+    List<UUID> reconfiguredTopicIds = new ArrayList<>();
+    for (TopicEdit edit : editedTopics.values()) {
+      ColumnarTopic topic = edit.editor.buildTopic();
+      ColumnarTopic previousTopic = previous.topicsById.get(topic.getId());
+      int previousPartitionCount = previousTopic == null ? 0 : previousTopic.getPartitionCount();
+      for (int partitionIndex : edit.changedPartitionIndexes) {
+        if (partitionIndex < previousPartitionCount) {
+          changedPartitions.add(new PartitionId(topic.getId(), partitionIndex));
+        }
+      }
+      for (int partitionIndex = previousPartitionCount;
+          partitionIndex < topic.getPartitionCount();
+          partitionIndex++) {
+        changedPartitions.add(new PartitionId(topic.getId(), partitionIndex));
+      }
+      if (previousTopic != null && !previousTopic.getConfig().equals(topic.getConfig())) {
+        reconfiguredTopicIds.add(topic.getId());
+      }
+      topics.putTopic(topic);
+    }
+    editedBrokers
+        .entrySet()
+        .removeIf(entry -> Objects.equals(entry.getValue(), previous.getBroker(entry.getKey())));
+    return new MetadataDelta(
+        previous,
+        topics.buildImage(endOffset, lastBrokerEpoch, buildBrokers()),
+        List.copyOf(editedBrokers.keySet()),
+        Collections.unmodifiableList(changedPartitions),
+        List.copyOf(reconfiguredTopicIds),
+        List.copyOf(deletedTopics.keySet()));
+  }
+
+  private SortedMap<Integer, BrokerRegistration> buildBrokers() {
+    if (editedBrokers.isEmpty()) {
+      return previous.brokers;
+    }
+    SortedMap<Integer, BrokerRegistration> brokers = new TreeMap<>(previous.brokers);
+    editedBrokers.forEach(
+        (brokerId, registration) -> brokers.compute(brokerId, (_, _) -> registration));
+    return brokers;
+  }
+
+  private BrokerRegistration getBroker(int brokerId) {
+    BrokerRegistration broker =
+        editedBrokers.containsKey(brokerId)
+            ? editedBrokers.get(brokerId)
+            : previous.getBroker(brokerId);
+    if (broker == null) {
+      throw createViolation("names unregistered brokerId=" + brokerId);
+    }
+    return broker;
+  }
+
+  private void changeBroker(ChangeBroker change) {
+    BrokerRegistration broker = getBroker(change.brokerId());
+    editedBrokers.put(
+        broker.brokerId(),
+        new BrokerRegistration(
+            broker.brokerId(),
+            broker.brokerEpoch(),
+            broker.incarnationId(),
+            broker.directoryId(),
+            broker.clientEndpoint(),
+            broker.internalEndpoint(),
+            broker.rack(),
+            change.state(),
+            change.walPosition(),
+            change.rolledBack()));
+  }
+
+  private void createTopic(CreateTopic creation) {
+    UUID topicId = creation.topicId();
+    if (previous.getTopic(topicId) != null || editedTopics.containsKey(topicId)) {
+      throw createViolation("reuses topicId=" + topicId);
+    }
+    editedTopics.put(
+        topicId,
+        new TopicEdit(new TopicEditor(topicId, creation.name(), creation.configOverrides())));
+  }
+
+  private void addPartitions(AddPartitions addition) {
+    List<PartitionState> states = new ArrayList<>(addition.partitions().size());
+    for (NewPartition partition : addition.partitions()) {
+      states.add(
+          new PartitionState(
+              partition.replicas(), partition.leaderId(), 0, 0, partition.isrMask(), 0, 0));
+    }
+    editTopic(addition.topicId()).editor.appendPartitions(states);
+  }
+
+  private void deleteTopic(UUID topicId) {
+    ColumnarTopic topic = previous.topicsById.get(topicId);
+    boolean wasEdited = editedTopics.remove(topicId) != null;
+    if (topic == null ? !wasEdited : deletedTopics.put(topicId, topic) != null) {
+      throw createViolation("deletes unknown topicId=" + topicId);
+    }
+  }
+
+  private TopicEdit editTopic(UUID topicId) {
+    TopicEdit edit = editedTopics.get(topicId);
+    if (edit == null) {
+      ColumnarTopic topic = previous.topicsById.get(topicId);
+      if (topic == null || deletedTopics.containsKey(topicId)) {
+        throw createViolation("names unknown topicId=" + topicId);
+      }
+      edit = new TopicEdit(new TopicEditor(topic));
+      editedTopics.put(topicId, edit);
+    }
+    return edit;
+  }
+
+  private InvariantViolationException createViolation(String problem) {
+    return new InvariantViolationException(
+        "the metadata batch after endOffset=%d %s".formatted(previous.getEndOffset(), problem));
+  }
+}

@@ -1,0 +1,120 @@
+package io.quorumlog.metadata;
+
+import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.raft.StateMachine;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.Timer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the committed log to a node's image and publishes each change. */
+public final class MetadataLoader implements StateMachine, MetadataView {
+  private final EventLoop loop;
+  private final List<Consumer<MetadataDelta>> listeners = new ArrayList<>();
+
+  /** Bounded by the callers' own request limits, and by their timeouts. */
+  private final TreeMap<WaiterKey, Waiter> waiters =
+      new TreeMap<>(
+          Comparator.comparingLong(WaiterKey::endOffset).thenComparingLong(WaiterKey::sequence));
+
+  private ClusterImage image = ClusterImages.createEmpty();
+  private @Nullable UUID clusterId;
+
+  /** The end offset that all listeners have seen. It trails the image while they run. */
+  private long publishedEndOffset;
+
+  private long nextWaiterSequence;
+
+  private record WaiterKey(long endOffset, long sequence) {}
+
+  private record Waiter(Timer timer, Consumer<Boolean> callback) {}
+
+  public MetadataLoader(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void setClusterId(UUID clusterId) {
+    this.clusterId = clusterId;
+  }
+
+  @Override
+  public void applyEntry(long offset, byte[] payload) {
+    if (offset != image.getEndOffset()) {
+      throw new InvariantViolationException(
+          "metadata entry at offset=%d does not follow endOffset=%d"
+              .formatted(offset, image.getEndOffset()));
+    }
+    publishDelta(image.applyRecords(offset + 1, MetadataBatches.decode(payload)));
+  }
+
+  @Override
+  public void loadSnapshot(long endOffset, byte[] snapshot) {
+    if (endOffset < image.getEndOffset()) {
+      throw new InvariantViolationException(
+          "snapshot at endOffset=%d precedes the applied endOffset=%d"
+              .formatted(endOffset, image.getEndOffset()));
+    }
+    publishDelta(
+        ClusterImages.compareImages(image, MetadataSnapshots.decode(endOffset, snapshot, image)));
+  }
+
+  @Override
+  public Supplier<byte[]> captureSnapshot() {
+    ClusterImage capturedImage = image;
+    return () -> MetadataSnapshots.encode(capturedImage);
+  }
+
+  @Override
+  public ClusterImage getImage() {
+    return image;
+  }
+
+  @Override
+  public @Nullable UUID getClusterId() {
+    return clusterId;
+  }
+
+  @Override
+  public void addListener(Consumer<MetadataDelta> listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public void waitForOffset(long endOffset, long timeoutNanos, Consumer<Boolean> callback) {
+    if (endOffset <= publishedEndOffset) {
+      callback.accept(true);
+      return;
+    }
+    var key = new WaiterKey(endOffset, nextWaiterSequence++);
+    Timer timer =
+        loop.schedule(
+            timeoutNanos,
+            () -> {
+              waiters.remove(key);
+              callback.accept(false);
+            });
+    waiters.put(key, new Waiter(timer, callback));
+  }
+
+  private void publishDelta(MetadataDelta delta) {
+    image = delta.image();
+    // A listener that is added during this loop already sees the new image, so it skips this delta.
+    int listenerCount = listeners.size();
+    for (int index = 0; index < listenerCount; index++) {
+      listeners.get(index).accept(delta);
+    }
+    publishedEndOffset = image.getEndOffset();
+    while (!waiters.isEmpty() && waiters.firstKey().endOffset() <= publishedEndOffset) {
+      Waiter waiter = waiters.pollFirstEntry().getValue();
+      waiter.timer().cancel();
+      waiter.callback().accept(true);
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package io.quorumlog.metadata;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.Varints;
+import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.common.wire.WireTag;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/**
+ * The snapshot format: a versioned header, then each topic's header followed by its partitions as
+ * varints. Equal contents give equal bytes. The end offset and the checksum belong to the file that
+ * Raft writes around it.
+ */
+public final class MetadataSnapshots {
+  /** The tag is the format version of the whole snapshot. */
+  private sealed interface Header {}
+
+  @WireTag(1)
+  private record HeaderV1(long lastBrokerEpoch, List<BrokerRegistration> brokers, int topicCount)
+      implements Header {}
+
+  private record TopicHeader(UUID topicId, String name, Map<String, String> configOverrides) {}
+
+  private static final WireCodec<Header> HEADER_CODEC = WireCodec.forType(Header.class);
+  private static final WireCodec<TopicHeader> TOPIC_CODEC = WireCodec.forType(TopicHeader.class);
+
+  private MetadataSnapshots() {}
+
+  public static byte[] encode(ClusterImage image) {
+    ByteBuf output = Unpooled.buffer();
+    HEADER_CODEC.encode(
+        new HeaderV1(
+            image.getLastBrokerEpoch(), List.copyOf(image.getBrokers()), image.getTopics().size()),
+        output);
+    for (TopicImage topic : image.getTopics()) {
+      TOPIC_CODEC.encode(
+          new TopicHeader(topic.getId(), topic.getName(), topic.getConfig().overrides()), output);
+      Varints.writeLong(output, topic.getPartitionCount());
+      for (int index = 0; index < topic.getPartitionCount(); index++) {
+        writePartition(topic.getPartition(index), output);
+      }
+    }
+    return ByteBufUtil.getBytes(output);
+  }
+
+  /**
+   * Returns the image that {@code snapshot} holds.
+   *
+   * @param previous supplies the objects of unchanged topics, and no contents
+   * @throws MalformedMessageException if {@code snapshot} is invalid or has an unknown version
+   */
+  public static ClusterImage decode(long endOffset, byte[] snapshot, ClusterImage previous) {
+    ByteBuf input = Unpooled.wrappedBuffer(snapshot);
+    HeaderV1 header =
+        switch (HEADER_CODEC.decode(input)) {
+          case HeaderV1 version1 -> version1;
+        };
+    var topics = new TopicCollections(ColumnarImage.EMPTY);
+    for (int index = 0; index < header.topicCount(); index++) {
+      ColumnarTopic topic = readTopic(input);
+      topics.putTopic(
+          previous.getTopic(topic.getId()) instanceof ColumnarTopic existing
+                  && existing.hasSameContents(topic)
+              ? existing
+              : topic);
+    }
+    if (input.isReadable()) {
+      throw new MalformedMessageException(
+          "%d trailing bytes in the snapshot at endOffset=%d"
+              .formatted(input.readableBytes(), endOffset));
+    }
+    SortedMap<Integer, BrokerRegistration> brokers = new TreeMap<>();
+    header.brokers().forEach(broker -> brokers.put(broker.brokerId(), broker));
+    return topics.buildImage(endOffset, header.lastBrokerEpoch(), brokers);
+  }
+
+  private static ColumnarTopic readTopic(ByteBuf input) {
+    TopicHeader header = TOPIC_CODEC.decode(input);
+    var editor = new TopicEditor(header.topicId(), header.name(), header.configOverrides());
+    List<PartitionState> rows = new ArrayList<>();
+    for (int remainingCount = Varints.readLength(input); remainingCount > 0; remainingCount--) {
+      rows.add(readPartition(input));
+      if (rows.size() == PartitionChunk.CAPACITY || remainingCount == 1) {
+        editor.appendPartitions(rows);
+        rows.clear();
+      }
+    }
+    return editor.buildTopic();
+  }
+
+  private static void writePartition(PartitionState partition, ByteBuf output) {
+    Varints.writeLong(output, partition.replicas().length);
+    for (int brokerId : partition.replicas()) {
+      Varints.writeLong(output, brokerId);
+    }
+    Varints.writeLong(output, partition.leaderId());
+    Varints.writeLong(output, partition.leaderEpoch());
+    Varints.writeLong(output, partition.partitionEpoch());
+    Varints.writeLong(output, partition.isrMask());
+    Varints.writeLong(output, partition.elrMask());
+    Varints.writeLong(output, partition.unverifiedMask());
+  }
+
+  private static PartitionState readPartition(ByteBuf input) {
+    int[] replicas = new int[Varints.readLength(input)];
+    for (int index = 0; index < replicas.length; index++) {
+      replicas[index] = Varints.readInt(input);
+    }
+    int leaderId = Varints.readInt(input);
+    int leaderEpoch = Varints.readInt(input);
+    int partitionEpoch = Varints.readInt(input);
+    int isrMask = Varints.readInt(input);
+    int elrMask = Varints.readInt(input);
+    int unverifiedMask = Varints.readInt(input);
+    return new PartitionState(
+        replicas, leaderId, leaderEpoch, partitionEpoch, isrMask, elrMask, unverifiedMask);
+  }
+}

@@ -1,0 +1,125 @@
+package io.quorumlog.metadata;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/**
+ * Up to {@link #CAPACITY} consecutive partitions of a topic, in two primitive arrays: 28 bytes for
+ * a partition with three replicas. Only the {@link TopicEditor} that created a chunk modifies it,
+ * before the chunk is part of an image.
+ */
+final class PartitionChunk {
+  static final int CAPACITY = 32;
+  static final int NO_REPLICA = -1;
+  static final PartitionChunk EMPTY = new PartitionChunk(0, new int[0], new int[0]);
+
+  private static final int LEADER_EPOCH_FIELD = 0;
+  private static final int PARTITION_EPOCH_FIELD = 1;
+  private static final int ELR_AND_ISR_FIELD = 2;
+  private static final int LEADER_AND_UNVERIFIED_FIELD = 3;
+  private static final int FIELD_COUNT = 4;
+  private static final int MASK_BITS = PartitionState.MAX_REPLICA_COUNT;
+  private static final int FULL_MASK = (1 << MASK_BITS) - 1;
+
+  /** The largest replica count in this chunk. Shorter rows are padded with {@link #NO_REPLICA}. */
+  private final int replicaStride;
+
+  /** Shared by all versions of the chunk that differ only in leadership. */
+  private final int[] replicas;
+
+  private final int[] fields;
+
+  private PartitionChunk(int replicaStride, int[] replicas, int[] fields) {
+    this.replicaStride = replicaStride;
+    this.replicas = replicas;
+    this.fields = fields;
+  }
+
+  static PartitionChunk createChunk(List<PartitionState> partitions) {
+    int replicaStride = 0;
+    for (PartitionState partition : partitions) {
+      replicaStride = Math.max(replicaStride, partition.replicas().length);
+    }
+    var chunk =
+        new PartitionChunk(
+            replicaStride,
+            new int[replicaStride * partitions.size()],
+            new int[FIELD_COUNT * partitions.size()]);
+    Arrays.fill(chunk.replicas, NO_REPLICA);
+    for (int row = 0; row < partitions.size(); row++) {
+      int[] brokerIds = partitions.get(row).replicas();
+      System.arraycopy(brokerIds, 0, chunk.replicas, row * replicaStride, brokerIds.length);
+      chunk.setLeadership(row, partitions.get(row));
+    }
+    return chunk;
+  }
+
+  PartitionChunk copyForLeadershipChange() {
+    return new PartitionChunk(replicaStride, replicas, fields.clone());
+  }
+
+  int getRowCount() {
+    return fields.length / FIELD_COUNT;
+  }
+
+  /** Stores everything except the replicas, which must equal those of {@code row}. */
+  void setLeadership(int row, PartitionState state) {
+    int base = row * FIELD_COUNT;
+    fields[base + LEADER_EPOCH_FIELD] = state.leaderEpoch();
+    fields[base + PARTITION_EPOCH_FIELD] = state.partitionEpoch();
+    fields[base + ELR_AND_ISR_FIELD] = (state.elrMask() << MASK_BITS) | state.isrMask();
+    fields[base + LEADER_AND_UNVERIFIED_FIELD] =
+        (state.getReplicaBit(state.leaderId()) << MASK_BITS) | state.unverifiedMask();
+  }
+
+  int getLeaderId(int row) {
+    int leaderBit = fields[row * FIELD_COUNT + LEADER_AND_UNVERIFIED_FIELD] >>> MASK_BITS;
+    return leaderBit == 0
+        ? PartitionState.NO_LEADER
+        : replicas[row * replicaStride + Integer.numberOfTrailingZeros(leaderBit)];
+  }
+
+  PartitionState getPartition(int row) {
+    int startIndex = row * replicaStride;
+    int endIndex = startIndex + replicaStride;
+    while (replicas[endIndex - 1] == NO_REPLICA) {
+      endIndex--;
+    }
+    int base = row * FIELD_COUNT;
+    return new PartitionState(
+        Arrays.copyOfRange(replicas, startIndex, endIndex),
+        getLeaderId(row),
+        fields[base + LEADER_EPOCH_FIELD],
+        fields[base + PARTITION_EPOCH_FIELD],
+        fields[base + ELR_AND_ISR_FIELD] & FULL_MASK,
+        fields[base + ELR_AND_ISR_FIELD] >>> MASK_BITS,
+        fields[base + LEADER_AND_UNVERIFIED_FIELD] & FULL_MASK);
+  }
+
+  /**
+   * Returns a mask with bit {@code row} set for each row that has a replica on {@code brokerId}.
+   */
+  int findRowsOfBroker(int brokerId) {
+    int rowMask = 0;
+    for (int index = 0; index < replicas.length; index++) {
+      if (replicas[index] == brokerId) {
+        rowMask |= 1 << (index / replicaStride);
+      }
+    }
+    return rowMask;
+  }
+
+  /** Calls {@code action} with the broker id of every replica, so an id may repeat. */
+  void forEachReplica(IntConsumer action) {
+    for (int brokerId : replicas) {
+      if (brokerId != NO_REPLICA) {
+        action.accept(brokerId);
+      }
+    }
+  }
+
+  boolean hasSameContents(PartitionChunk other) {
+    return Arrays.equals(fields, other.fields) && Arrays.equals(replicas, other.replicas);
+  }
+}

@@ -1,0 +1,248 @@
+package io.quorumlog.metadata;
+
+import io.quorumlog.common.config.Setting;
+import io.quorumlog.metadata.TopicConfigKey.ValueType;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Kafka's topic configuration keys. A key that tunes a mechanism which Quorumlog does not have is
+ * validated and stored, because clients and tools set such keys unconditionally, and its
+ * documentation says that it has no effect. The defaults are part of the metadata format: all nodes
+ * must agree on them.
+ */
+public final class TopicConfigCatalog {
+  private static final long MAX_LONG = Long.MAX_VALUE;
+  private static final int MAX_INT = Integer.MAX_VALUE;
+  private static final String SHARED_SEGMENTS = "segments are shared by all partitions of a broker";
+  private static final String ALWAYS_SYNCED = "every write is synced before it is acknowledged";
+  private static final String NO_RECOMPRESSION =
+      "batches are stored as the producer compressed them";
+  private static final String NO_TIERED_STORAGE = "there is no tiered storage";
+  private static final String NO_CLEANER_TUNING = "compaction is not tuned per topic";
+  private static final String NO_TIMESTAMP_LIMIT =
+      "record timestamps are not compared with the broker's clock";
+  private static final String NO_THROTTLE = "replication is not throttled per topic";
+
+  public static final TopicConfigKey<Integer> MIN_IN_SYNC_REPLICAS =
+      defineInt(
+          "min.insync.replicas",
+          2,
+          1,
+          MAX_INT,
+          "The fewest in-sync replicas with which writes are acknowledged, capped at the replication factor.");
+
+  public static final TopicConfigKey<Integer> MAX_MESSAGE_BYTES =
+      defineInt(
+          "max.message.bytes",
+          1_048_588,
+          0,
+          MAX_INT,
+          "The largest record batch, after compression.");
+
+  public static final TopicConfigKey<String> TIMESTAMP_TYPE =
+      defineChoice(
+          "message.timestamp.type",
+          List.of("CreateTime", "LogAppendTime"),
+          "Whether a record keeps the producer's timestamp (CreateTime) or gets the leader's (LogAppendTime).");
+
+  public static final TopicConfigKey<List<String>> CLEANUP_POLICY =
+      defineList(
+          "cleanup.policy",
+          "delete",
+          "delete|compact",
+          "With delete, old records are removed by retention.ms and retention.bytes. With only compact, the last record of each key is never removed.");
+
+  public static final TopicConfigKey<Long> RETENTION_MILLIS =
+      defineLong(
+          "retention.ms",
+          Duration.ofDays(7).toMillis(),
+          -1,
+          "The age after which records may be deleted, or -1 for no limit.");
+
+  public static final TopicConfigKey<Long> RETENTION_BYTES =
+      defineLong(
+          "retention.bytes",
+          -1,
+          Long.MIN_VALUE,
+          "The partition size above which the oldest records may be deleted, or -1 for no limit.");
+
+  private static final SortedMap<String, TopicConfigKey<?>> KEYS =
+      indexKeys(
+          MIN_IN_SYNC_REPLICAS,
+          MAX_MESSAGE_BYTES,
+          TIMESTAMP_TYPE,
+          CLEANUP_POLICY,
+          RETENTION_MILLIS,
+          RETENTION_BYTES,
+          defineDisabledFeature(
+              "unclean.leader.election.enable",
+              "a replica that may lack acknowledged records is never elected"),
+          defineDisabledFeature("remote.storage.enable", NO_TIERED_STORAGE),
+          defineBoolean("remote.log.copy.disable", describeIgnored(NO_TIERED_STORAGE)),
+          defineBoolean("remote.log.delete.on.disable", describeIgnored(NO_TIERED_STORAGE)),
+          defineLong("local.retention.ms", -2, -2, describeIgnored(NO_TIERED_STORAGE)),
+          defineLong("local.retention.bytes", -2, -2, describeIgnored(NO_TIERED_STORAGE)),
+          defineInt("segment.bytes", 1 << 30, 14, MAX_INT, describeIgnored(SHARED_SEGMENTS)),
+          defineLong(
+              "segment.ms", Duration.ofDays(7).toMillis(), 1, describeIgnored(SHARED_SEGMENTS)),
+          defineLong("segment.jitter.ms", 0, 0, describeIgnored(SHARED_SEGMENTS)),
+          defineInt("segment.index.bytes", 10 << 20, 4, MAX_INT, describeIgnored(SHARED_SEGMENTS)),
+          defineInt("index.interval.bytes", 4096, 0, MAX_INT, describeIgnored(SHARED_SEGMENTS)),
+          defineLong("file.delete.delay.ms", 60_000, 0, describeIgnored(SHARED_SEGMENTS)),
+          defineBoolean("preallocate", describeIgnored(SHARED_SEGMENTS)),
+          defineLong("flush.messages", MAX_LONG, 1, describeIgnored(ALWAYS_SYNCED)),
+          defineLong("flush.ms", MAX_LONG, 0, describeIgnored(ALWAYS_SYNCED)),
+          defineChoice(
+              "compression.type",
+              List.of("producer", "uncompressed", "gzip", "snappy", "lz4", "zstd"),
+              describeIgnored(NO_RECOMPRESSION)),
+          defineInt("compression.gzip.level", -1, -1, 9, describeIgnored(NO_RECOMPRESSION)),
+          defineInt("compression.lz4.level", 9, 1, 17, describeIgnored(NO_RECOMPRESSION)),
+          defineInt("compression.zstd.level", 3, -131_072, 22, describeIgnored(NO_RECOMPRESSION)),
+          defineLong(
+              "delete.retention.ms",
+              Duration.ofDays(1).toMillis(),
+              0,
+              describeIgnored(NO_CLEANER_TUNING)),
+          defineLong("min.compaction.lag.ms", 0, 0, describeIgnored(NO_CLEANER_TUNING)),
+          defineLong("max.compaction.lag.ms", MAX_LONG, 1, describeIgnored(NO_CLEANER_TUNING)),
+          new TopicConfigKey<>(
+              ValueType.DOUBLE,
+              new Setting<>(
+                  "min.cleanable.dirty.ratio",
+                  "0.5",
+                  TopicConfigCatalog::parseRatio,
+                  describeIgnored(NO_CLEANER_TUNING))),
+          defineLong(
+              "message.timestamp.before.max.ms", MAX_LONG, 0, describeIgnored(NO_TIMESTAMP_LIMIT)),
+          defineLong(
+              "message.timestamp.after.max.ms", MAX_LONG, 0, describeIgnored(NO_TIMESTAMP_LIMIT)),
+          defineList(
+              "leader.replication.throttled.replicas",
+              "",
+              "\\*|\\d+:\\d+",
+              describeIgnored(NO_THROTTLE)),
+          defineList(
+              "follower.replication.throttled.replicas",
+              "",
+              "\\*|\\d+:\\d+",
+              describeIgnored(NO_THROTTLE)));
+
+  private static final TopicConfig DEFAULT_CONFIG = parseConfig(Map.of());
+
+  private TopicConfigCatalog() {}
+
+  /** Returns all keys, by name. */
+  public static Collection<TopicConfigKey<?>> getKeys() {
+    return KEYS.values();
+  }
+
+  public static @Nullable TopicConfigKey<?> findKey(String name) {
+    return KEYS.get(name);
+  }
+
+  /** Returns the effective configuration of a topic whose {@code overrides} are valid. */
+  public static TopicConfig createConfig(Map<String, String> overrides) {
+    return overrides.isEmpty()
+        ? DEFAULT_CONFIG
+        : parseConfig(Collections.unmodifiableSortedMap(new TreeMap<>(overrides)));
+  }
+
+  private static TopicConfig parseConfig(Map<String, String> overrides) {
+    List<String> cleanupPolicies = CLEANUP_POLICY.parseValue(overrides);
+    return new TopicConfig(
+        overrides,
+        MIN_IN_SYNC_REPLICAS.parseValue(overrides),
+        MAX_MESSAGE_BYTES.parseValue(overrides),
+        TIMESTAMP_TYPE.parseValue(overrides).equals("LogAppendTime"),
+        cleanupPolicies.contains("delete"),
+        cleanupPolicies.contains("compact"),
+        RETENTION_MILLIS.parseValue(overrides),
+        Math.max(-1, RETENTION_BYTES.parseValue(overrides)));
+  }
+
+  private static SortedMap<String, TopicConfigKey<?>> indexKeys(TopicConfigKey<?>... keys) {
+    SortedMap<String, TopicConfigKey<?>> keysByName = new TreeMap<>();
+    for (TopicConfigKey<?> key : keys) {
+      keysByName.put(key.getName(), key);
+    }
+    return Collections.unmodifiableSortedMap(keysByName);
+  }
+
+  private static String describeIgnored(String reason) {
+    return "Accepted for compatibility and has no effect: " + reason + ".";
+  }
+
+  private static TopicConfigKey<Integer> defineInt(
+      String name, int defaultValue, int minimum, int maximum, String description) {
+    return new TopicConfigKey<>(
+        ValueType.INT, Setting.ofInt(name, defaultValue, minimum, maximum, description));
+  }
+
+  private static TopicConfigKey<Long> defineLong(
+      String name, long defaultValue, long minimum, String description) {
+    return new TopicConfigKey<>(
+        ValueType.LONG, Setting.ofLong(name, defaultValue, minimum, MAX_LONG, description));
+  }
+
+  private static TopicConfigKey<Boolean> defineBoolean(String name, String description) {
+    return new TopicConfigKey<>(ValueType.BOOLEAN, Setting.ofBoolean(name, false, description));
+  }
+
+  private static TopicConfigKey<Boolean> defineDisabledFeature(String name, String reason) {
+    Function<String, Boolean> parser =
+        text -> {
+          if (!text.equalsIgnoreCase("false")) {
+            throw new IllegalArgumentException("expected false, because " + reason);
+          }
+          return false;
+        };
+    return new TopicConfigKey<>(
+        ValueType.BOOLEAN, new Setting<>(name, "false", parser, "Must be false: " + reason + "."));
+  }
+
+  /** The first of {@code choices} is the default. */
+  private static TopicConfigKey<String> defineChoice(
+      String name, List<String> choices, String description) {
+    Function<String, String> parser =
+        text -> {
+          if (!choices.contains(text)) {
+            throw new IllegalArgumentException("expected one of " + choices);
+          }
+          return text;
+        };
+    return new TopicConfigKey<>(
+        ValueType.STRING, new Setting<>(name, choices.getFirst(), parser, description));
+  }
+
+  private static TopicConfigKey<List<String>> defineList(
+      String name, String defaultValue, String elementPattern, String description) {
+    Function<String, List<String>> parser =
+        text -> {
+          List<String> elements = TopicConfigKey.splitList(text);
+          if (!elements.stream().allMatch(element -> element.matches(elementPattern))) {
+            throw new IllegalArgumentException(
+                "expected comma-separated elements that match " + elementPattern);
+          }
+          return elements;
+        };
+    return new TopicConfigKey<>(
+        ValueType.LIST, new Setting<>(name, defaultValue, parser, description));
+  }
+
+  private static double parseRatio(String text) {
+    double ratio = Double.parseDouble(text);
+    if (Double.isNaN(ratio) || ratio < 0 || ratio > 1) {
+      throw new IllegalArgumentException("expected a number from 0 to 1");
+    }
+    return ratio;
+  }
+}

@@ -1,0 +1,55 @@
+package io.quorumlog.metadata;
+
+import io.quorumlog.common.config.Setting;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One topic configuration key.
+ *
+ * @param setting the name, default, parser and documentation
+ */
+public record TopicConfigKey<T>(ValueType type, Setting<T> setting) {
+  /** The value types that DescribeConfigs reports. */
+  public enum ValueType {
+    BOOLEAN,
+    STRING,
+    INT,
+    LONG,
+    DOUBLE,
+    LIST
+  }
+
+  public String getName() {
+    return setting.key();
+  }
+
+  public String getDefaultValue() {
+    return Objects.requireNonNull(setting.defaultValue());
+  }
+
+  /** Returns why {@code value} is invalid, or null if it is valid. */
+  public @Nullable String findValueError(String value) {
+    try {
+      var _ = setting.parser().apply(value.strip());
+      return null;
+    } catch (IllegalArgumentException e) {
+      return "Invalid value %s for configuration %s: %s"
+          .formatted(value, getName(), e.getMessage());
+    }
+  }
+
+  /** Splits the value of a {@link ValueType#LIST} key. */
+  public static List<String> splitList(String value) {
+    return value.isBlank()
+        ? List.of()
+        : Arrays.stream(value.split(",", -1)).map(String::strip).toList();
+  }
+
+  T parseValue(Map<String, String> overrides) {
+    return setting.parser().apply(overrides.getOrDefault(getName(), getDefaultValue()).strip());
+  }
+}

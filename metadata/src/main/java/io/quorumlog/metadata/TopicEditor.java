@@ -1,0 +1,136 @@
+package io.quorumlog.metadata;
+
+import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.metadata.MetadataRecord.PartitionChange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** Builds the next version of one topic. Each page and chunk is copied once, when first changed. */
+final class TopicEditor {
+  private final UUID id;
+  private final String name;
+  private final BitSet copiedPages = new BitSet();
+  private final BitSet copiedChunks = new BitSet();
+  private TopicConfig config;
+  private int partitionCount;
+  private PartitionChunk[][] pages;
+
+  /** Starts a topic without partitions. */
+  TopicEditor(UUID id, String name, Map<String, String> configOverrides) {
+    this(
+        new ColumnarTopic(
+            id,
+            name,
+            TopicConfigCatalog.createConfig(configOverrides),
+            0,
+            new PartitionChunk[0][]));
+  }
+
+  TopicEditor(ColumnarTopic topic) {
+    id = topic.getId();
+    name = topic.getName();
+    config = topic.getConfig();
+    partitionCount = topic.getPartitionCount();
+    pages = topic.copyPageTable();
+  }
+
+  void setConfigOverrides(Map<String, String> configOverrides) {
+    config = TopicConfigCatalog.createConfig(configOverrides);
+  }
+
+  void appendPartitions(List<PartitionState> partitions) {
+    int nextIndex = 0;
+    while (nextIndex < partitions.size()) {
+      int chunkIndex = partitionCount / PartitionChunk.CAPACITY;
+      List<PartitionState> rows = new ArrayList<>();
+      for (int row = 0; row < partitionCount % PartitionChunk.CAPACITY; row++) {
+        rows.add(getChunk(chunkIndex).getPartition(row));
+      }
+      while (rows.size() < PartitionChunk.CAPACITY && nextIndex < partitions.size()) {
+        PartitionState partition = partitions.get(nextIndex++);
+        checkPartition(partitionCount++, partition);
+        rows.add(partition);
+      }
+      setChunk(chunkIndex, PartitionChunk.createChunk(rows));
+    }
+  }
+
+  void changePartition(PartitionChange change) {
+    int partitionIndex = change.partitionIndex();
+    if (partitionIndex < 0 || partitionIndex >= partitionCount) {
+      throw new InvariantViolationException(
+          "%s is outside partitionCount=%d of topic %s".formatted(change, partitionCount, name));
+    }
+    int chunkIndex = partitionIndex / PartitionChunk.CAPACITY;
+    int row = partitionIndex % PartitionChunk.CAPACITY;
+    PartitionState previous = getChunk(chunkIndex).getPartition(row);
+    if (change.leaderId() != previous.leaderId() && !change.startsLeaderEpoch()) {
+      throw new InvariantViolationException(
+          "%s replaces the leader of %s in topic %s without a new leader epoch"
+              .formatted(change, previous, name));
+    }
+    var next =
+        new PartitionState(
+            previous.replicas(),
+            change.leaderId(),
+            previous.leaderEpoch() + (change.startsLeaderEpoch() ? 1 : 0),
+            previous.partitionEpoch() + 1,
+            change.isrMask(),
+            change.elrMask(),
+            change.unverifiedMask());
+    checkPartition(partitionIndex, next);
+    if (!copiedChunks.get(chunkIndex)) {
+      setChunk(chunkIndex, getChunk(chunkIndex).copyForLeadershipChange());
+    }
+    getChunk(chunkIndex).setLeadership(row, next);
+  }
+
+  /** Ends the use of this editor, whose arrays the result takes over. */
+  ColumnarTopic buildTopic() {
+    return new ColumnarTopic(id, name, config, partitionCount, pages);
+  }
+
+  private PartitionChunk getChunk(int chunkIndex) {
+    return pages[chunkIndex / ColumnarTopic.CHUNKS_PER_PAGE][
+        chunkIndex % ColumnarTopic.CHUNKS_PER_PAGE];
+  }
+
+  /** Replaces a chunk, or appends one directly after the last. */
+  private void setChunk(int chunkIndex, PartitionChunk chunk) {
+    int pageIndex = chunkIndex / ColumnarTopic.CHUNKS_PER_PAGE;
+    int slot = chunkIndex % ColumnarTopic.CHUNKS_PER_PAGE;
+    if (pageIndex == pages.length) {
+      pages = Arrays.copyOf(pages, pageIndex + 1);
+      pages[pageIndex] = new PartitionChunk[0];
+    }
+    PartitionChunk[] page = pages[pageIndex];
+    if (slot == page.length || !copiedPages.get(pageIndex)) {
+      pages[pageIndex] = Arrays.copyOf(page, Math.max(page.length, slot + 1));
+      copiedPages.set(pageIndex);
+    }
+    pages[pageIndex][slot] = chunk;
+    copiedChunks.set(chunkIndex);
+  }
+
+  private void checkPartition(int partitionIndex, PartitionState state) {
+    int[] replicas = state.replicas();
+    boolean valid = replicas.length >= 1 && replicas.length <= PartitionState.MAX_REPLICA_COUNT;
+    for (int index = 0; valid && index < replicas.length; index++) {
+      valid = replicas[index] >= 0 && state.getReplicaBit(replicas[index]) == 1 << index;
+    }
+    int memberMask = state.isrMask() | state.elrMask() | state.unverifiedMask();
+    if (!valid
+        || memberMask >>> replicas.length != 0
+        || memberMask != state.isrMask() + state.elrMask() + state.unverifiedMask()
+        || (state.leaderId() != PartitionState.NO_LEADER
+            && state.getReplicaBit(state.leaderId()) == 0)) {
+      throw new InvariantViolationException(
+          "partition %s-%d needs distinct replicas, disjoint masks within them and a leader among them: %s"
+              .formatted(name, partitionIndex, state));
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.quorumlog.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.common.PartitionId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+
+class ClusterImagePropertiesTest {
+  private static final int BATCH_COUNT = 50;
+
+  @Property(tries = 40, shrinking = ShrinkingMode.OFF)
+  void imageAndBrokerIndexMatchPlainCollections(@ForAll long seed) {
+    var history = new RandomHistory(seed);
+    ClusterImage image = ClusterImages.createEmpty();
+    for (int offset = 0; offset < 4 * BATCH_COUNT; offset++) {
+      image = applyPayload(image, MetadataBatches.encode(history.generateBatch())).image();
+    }
+
+    assertThat(image.getTopics()).hasSize(history.expectedNames.size());
+    List<PartitionId> partitionIds = new ArrayList<>();
+    for (var entry : history.expectedPartitions.entrySet()) {
+      TopicImage topic = image.getTopic(history.expectedNames.get(entry.getKey()));
+      assertThat(topic).isSameAs(image.getTopic(entry.getKey()));
+      assertThat(
+              IntStream.range(0, topic.getPartitionCount()).mapToObj(topic::getPartition).toList())
+          .isEqualTo(entry.getValue());
+      IntStream.range(0, topic.getPartitionCount())
+          .forEach(index -> partitionIds.add(new PartitionId(topic.getId(), index)));
+    }
+    assertThat(image.getPartitionCount()).isEqualTo(partitionIds.size());
+    for (int brokerId : IntStream.range(0, RandomHistory.BROKER_COUNT).toArray()) {
+      assertThat(image.listPartitionsOfBroker(brokerId))
+          .isEqualTo(
+              partitionIds.stream()
+                  .filter(
+                      id ->
+                          history
+                                  .expectedPartitions
+                                  .get(id.topicId())
+                                  .get(id.partitionIndex())
+                                  .getReplicaBit(brokerId)
+                              != 0)
+                  .toList());
+    }
+  }
+
+  /**
+   * A node that resumes from any snapshot, over any older state, ends up like one that replayed.
+   */
+  @Property(tries = 15, shrinking = ShrinkingMode.OFF)
+  void snapshotPlusSuffixEqualsFullReplay(@ForAll long seed) {
+    var history = new RandomHistory(seed);
+    List<byte[]> payloads = new ArrayList<>();
+    List<ClusterImage> images = new ArrayList<>(List.of(ClusterImages.createEmpty()));
+    for (int offset = 0; offset < BATCH_COUNT; offset++) {
+      payloads.add(MetadataBatches.encode(history.generateBatch()));
+      images.add(applyPayload(images.getLast(), payloads.getLast()).image());
+    }
+
+    ClusterImage expected = images.getLast();
+    for (int endOffset = 0; endOffset <= BATCH_COUNT; endOffset++) {
+      ClusterImage image =
+          MetadataSnapshots.decode(
+              endOffset,
+              MetadataSnapshots.encode(images.get(endOffset)),
+              images.get(endOffset / 2));
+      for (byte[] payload : payloads.subList(endOffset, BATCH_COUNT)) {
+        image = applyPayload(image, payload).image();
+      }
+      assertThat(ClusterImages.compareImages(expected, image))
+          .isEqualTo(
+              new MetadataDelta(expected, image, List.of(), List.of(), List.of(), List.of()));
+      assertThat(image.getLastBrokerEpoch()).isEqualTo(expected.getLastBrokerEpoch());
+      assertThat(image.computeHash()).isEqualTo(expected.computeHash());
+      assertThat(image.listPartitionsOfBroker(1)).isEqualTo(expected.listPartitionsOfBroker(1));
+    }
+  }
+
+  @Property(tries = 40, shrinking = ShrinkingMode.OFF)
+  void comparisonFindsTheIncrementalDeltaAndOlderImagesStayUnchanged(@ForAll long seed) {
+    var history = new RandomHistory(seed);
+    ClusterImage image = ClusterImages.createEmpty();
+    for (int offset = 0; offset < BATCH_COUNT; offset++) {
+      long previousHash = image.computeHash();
+      MetadataDelta delta = applyPayload(image, MetadataBatches.encode(history.generateBatch()));
+
+      assertThat(ClusterImages.compareImages(image, delta.image())).isEqualTo(delta);
+      assertThat(image.computeHash()).isEqualTo(previousHash);
+      if (!delta.equals(
+          new MetadataDelta(image, delta.image(), List.of(), List.of(), List.of(), List.of()))) {
+        assertThat(delta.image().computeHash()).isNotEqualTo(previousHash);
+      }
+      image = delta.image();
+    }
+  }
+
+  private static MetadataDelta applyPayload(ClusterImage image, byte[] payload) {
+    return image.applyRecords(image.getEndOffset() + 1, MetadataBatches.decode(payload));
+  }
+}
