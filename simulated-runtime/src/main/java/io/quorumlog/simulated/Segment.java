@@ -1,0 +1,20 @@
+package io.quorumlog.simulated;
+
+import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.Service;
+import org.jspecify.annotations.Nullable;
+
+/** What one end of a simulated connection sends to the other. */
+sealed interface Segment {
+  /**
+   * A connection request for {@code service}, or for the client port {@code port} if it is null.
+   */
+  record Connect(int port, @Nullable Service service) implements Segment {}
+
+  record Accept() implements Segment {}
+
+  /** A frame that follows a placeholder for its length prefix. */
+  record Frame(byte[] bytes) implements Segment {}
+
+  record Close(ConnectionHandler.CloseReason reason) implements Segment {}
+}

@@ -1,0 +1,54 @@
+package io.quorumlog.simulated;
+
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
+/**
+ * One machine's monotonic clock and wall clock. The monotonic clocks of different machines have
+ * unrelated origins.
+ */
+public final class SimulatedClock {
+  /** 2026-01-01T00:00:00Z. */
+  public static final long START_WALL_CLOCK_MILLIS = 1_767_225_600_000L;
+
+  private final EventQueue queue;
+  private final long originNanos;
+  private long anchorTrueNanos;
+  private long anchorElapsedNanos;
+  private double rate = 1;
+  private long wallClockOffsetMillis;
+
+  SimulatedClock(EventQueue queue, RandomGenerator random) {
+    this.queue = queue;
+    this.originNanos = random.nextLong(1, Duration.ofDays(1).toNanos());
+  }
+
+  public long getNanos() {
+    return originNanos + getElapsedNanos();
+  }
+
+  public long getWallClockMillis() {
+    return START_WALL_CLOCK_MILLIS + wallClockOffsetMillis + getElapsedNanos() / 1_000_000;
+  }
+
+  /** Moves the wall clock by {@code offset}, which may be negative. */
+  public void jumpWallClock(Duration offset) {
+    wallClockOffsetMillis += offset.toMillis();
+  }
+
+  /** Makes both clocks advance {@code rate} times as fast as true time. */
+  public void setRate(double rate) {
+    anchorElapsedNanos = getElapsedNanos();
+    anchorTrueNanos = queue.getNanos();
+    this.rate = rate;
+  }
+
+  /** Returns the true time until this clock reaches {@code deadlineNanos} at its current rate. */
+  long getTrueNanosUntil(long deadlineNanos) {
+    return (long) Math.ceil((deadlineNanos - getNanos()) / rate);
+  }
+
+  private long getElapsedNanos() {
+    return anchorElapsedNanos + (long) ((queue.getNanos() - anchorTrueNanos) * rate);
+  }
+}

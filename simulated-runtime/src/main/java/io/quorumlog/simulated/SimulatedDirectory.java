@@ -1,0 +1,82 @@
+package io.quorumlog.simulated;
+
+import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.DiskFile;
+import io.quorumlog.simulated.SimulatedDisk.Operation;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A process's handle on a directory. Using it after the process has ended throws {@link
+ * ProcessKilledError}.
+ */
+record SimulatedDirectory(
+    SimulatedDisk disk, DirectoryContents contents, String path, BooleanSupplier ownerAlive)
+    implements Disk {
+  @Override
+  public Disk openDirectory(String name) throws IOException {
+    disk.beginOperation(Operation.READ, ownerAlive);
+    return new SimulatedDirectory(
+        disk, contents.openSubdirectory(name), path + "/" + name, ownerAlive);
+  }
+
+  @Override
+  public DiskFile openFile(String name) throws IOException {
+    FileContents file = contents.findFile(name);
+    disk.beginOperation(file == null ? Operation.WRITE : Operation.READ, ownerAlive);
+    if (file == null) {
+      file = new FileContents();
+      contents.changeEntries(null, name, file);
+    }
+    return new SimulatedFile(disk, file, ownerAlive);
+  }
+
+  @Override
+  public boolean containsFile(String name) throws IOException {
+    disk.beginOperation(Operation.READ, ownerAlive);
+    return contents.findFile(name) != null;
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    disk.beginOperation(Operation.READ, ownerAlive);
+    return contents.listFiles();
+  }
+
+  @Override
+  public void renameFile(String sourceName, String targetName) throws IOException {
+    disk.beginOperation(Operation.WRITE, ownerAlive);
+    FileContents file = contents.findFile(sourceName);
+    if (file == null) {
+      throw new NoSuchFileException(path + "/" + sourceName);
+    }
+    contents.changeEntries(sourceName, targetName, file);
+  }
+
+  @Override
+  public void deleteFile(String name) throws IOException {
+    disk.beginOperation(Operation.WRITE, ownerAlive);
+    FileContents file = contents.findFile(name);
+    if (file != null) {
+      contents.changeEntries(name, null, file);
+    }
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    disk.beginOperation(Operation.SYNC, ownerAlive);
+    contents.sync();
+  }
+
+  @Override
+  public long getUsableBytes() {
+    return disk.getUsableBytes();
+  }
+
+  @Override
+  public String getPath() {
+    return path;
+  }
+}

@@ -1,0 +1,80 @@
+package io.quorumlog.simulated;
+
+import io.quorumlog.runtime.DiskFile;
+import io.quorumlog.simulated.SimulatedDisk.Operation;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.util.function.BooleanSupplier;
+
+/** A process's handle on a file. */
+final class SimulatedFile implements DiskFile {
+  private final SimulatedDisk disk;
+  private final FileContents contents;
+  private final BooleanSupplier ownerAlive;
+  private boolean closed;
+
+  SimulatedFile(SimulatedDisk disk, FileContents contents, BooleanSupplier ownerAlive) {
+    this.disk = disk;
+    this.contents = contents;
+    this.ownerAlive = ownerAlive;
+  }
+
+  @Override
+  public void read(long position, ByteBuffer target) throws IOException {
+    requireOpen();
+    disk.beginOperation(Operation.READ, ownerAlive);
+    if (target.hasRemaining() && position + target.remaining() > contents.getSizeBytes()) {
+      throw new EOFException(
+          "cannot read %d bytes at position %d of a file of %d bytes"
+              .formatted(target.remaining(), position, contents.getSizeBytes()));
+    }
+    contents.read(position, target);
+  }
+
+  @Override
+  public void write(long position, ByteBuffer source) throws IOException {
+    requireOpen();
+    disk.beginOperation(Operation.WRITE, ownerAlive);
+    disk.requireSpace(position + source.remaining() - contents.getSizeBytes());
+    contents.write(position, source);
+  }
+
+  @Override
+  public void sync() throws IOException {
+    requireOpen();
+    try {
+      disk.beginOperation(Operation.SYNC, ownerAlive);
+    } catch (IOException e) {
+      contents.writeBackPartly(disk.chooseSurvival(), disk.getRandom());
+      throw e;
+    }
+    contents.sync();
+  }
+
+  /** Like {@code FileChannel.truncate}, never extends the file. */
+  @Override
+  public void truncate(long sizeBytes) throws IOException {
+    requireOpen();
+    disk.beginOperation(Operation.WRITE, ownerAlive);
+    contents.setSize(Math.min(sizeBytes, contents.getSizeBytes()));
+  }
+
+  @Override
+  public long getSizeBytes() throws IOException {
+    requireOpen();
+    return contents.getSizeBytes();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void requireOpen() throws ClosedChannelException {
+    if (closed) {
+      throw new ClosedChannelException();
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package io.quorumlog.simulated;
+
+import io.quorumlog.common.Endpoint;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A host with a clock, a disk and at most one process. The disk and the clock outlive the process.
+ */
+public final class SimulatedMachine {
+  private static final int INTERNAL_PORT = 9192;
+
+  private final Simulator simulator;
+  private final String host;
+  private final int index;
+  private final SplittableRandom random;
+  private final SimulatedClock clock;
+  private final SimulatedDisk disk;
+  private @Nullable SimulatedProcess process;
+  private boolean powered = true;
+  private double threadStallProbability;
+  private long maxThreadStallNanos;
+
+  SimulatedMachine(Simulator simulator, String host, int index, SplittableRandom random) {
+    this.simulator = simulator;
+    this.host = host;
+    this.index = index;
+    this.random = random;
+    this.clock = new SimulatedClock(simulator.getQueue(), random);
+    this.disk = new SimulatedDisk(host, random.split());
+  }
+
+  public String getHost() {
+    return host;
+  }
+
+  /**
+   * Returns an address of the internal port. Node-to-node connections are routed by host, so any
+   * port will do.
+   */
+  public Endpoint getInternalEndpoint() {
+    return new Endpoint(host, INTERNAL_PORT);
+  }
+
+  public SimulatedClock getClock() {
+    return clock;
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  /** Powers the machine on and returns the runtime of a new, empty process. */
+  public SimulatedProcess startProcess() {
+    if (process != null) {
+      throw new IllegalStateException("a process is already running on " + host);
+    }
+    powerOn();
+    process = new SimulatedProcess(simulator, this, random.split());
+    return process;
+  }
+
+  /**
+   * Starts a process and runs {@code main} as its start-up. If {@code main} throws, the process
+   * ends and the exception propagates.
+   *
+   * @throws ProcessKilledError if {@link SimulatedDisk#interruptOperation} kills the process during
+   *     start-up
+   */
+  public <T> T start(Function<? super SimulatedProcess, T> main) {
+    SimulatedProcess started = startProcess();
+    simulator.setCurrentMachine(this);
+    try {
+      return main.apply(started);
+    } catch (RuntimeException e) {
+      crash();
+      throw e;
+    } finally {
+      simulator.setCurrentMachine(null);
+    }
+  }
+
+  /** Returns whether a process exists, paused or not. */
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  public boolean isPaused() {
+    return process != null && process.isPaused();
+  }
+
+  public boolean isPowered() {
+    return powered;
+  }
+
+  /**
+   * Kills the process, if any, like SIGKILL: the page cache survives, connections close and new
+   * ones are refused.
+   */
+  public void crash() {
+    SimulatedProcess killed = process;
+    process = null;
+    if (killed != null) {
+      killed.terminate();
+    }
+  }
+
+  /**
+   * Cuts the power: unsynced disk state is partly lost, and peers hear nothing until the power
+   * returns.
+   */
+  public void losePower() {
+    losePower(disk.chooseSurvival());
+  }
+
+  /** Cuts the power, with a chosen outcome for the unsynced disk state. */
+  public void losePower(UnsyncedSurvival survival) {
+    powered = false;
+    crash();
+    disk.losePower(survival);
+  }
+
+  /** Restores the power without starting a process, so connections are refused. */
+  public void powerOn() {
+    if (!powered) {
+      powered = true;
+      simulator.getNetwork().retransmitHeldSegments();
+    }
+  }
+
+  /** Stops all threads of the process, if any, like SIGSTOP. Its connections stay open. */
+  public void pause() {
+    if (process != null) {
+      process.setPaused(true);
+    }
+  }
+
+  public void resume() {
+    if (process != null) {
+      process.setPaused(false);
+    }
+  }
+
+  /**
+   * Deschedules a thread for up to {@code maxStall} after each unit of work, with {@code
+   * probability}.
+   */
+  public void setThreadStalls(double probability, Duration maxStall) {
+    threadStallProbability = probability;
+    maxThreadStallNanos = maxStall.toNanos();
+  }
+
+  @Override
+  public String toString() {
+    return host;
+  }
+
+  int getIndex() {
+    return index;
+  }
+
+  @Nullable SimulatedProcess getProcess() {
+    return process;
+  }
+
+  /**
+   * Returns the time that one unit of work or one wake-up takes. Its variation interleaves the
+   * threads.
+   */
+  long drawThreadDelayNanos() {
+    long delayNanos = 2_000L + random.nextInt(1 << 15);
+    if (threadStallProbability > 0 && random.nextDouble() < threadStallProbability) {
+      delayNanos += random.nextLong(maxThreadStallNanos + 1);
+    }
+    return delayNanos;
+  }
+}

@@ -1,0 +1,188 @@
+package io.quorumlog.simulated;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.runtime.Connection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The links between machines, with the failure modes of TCP. A blocked link holds what is sent over
+ * it and delivers it late and in order once it is unblocked. Frames are lost only when their
+ * connection breaks.
+ */
+public final class SimulatedNetwork {
+  private final EventQueue queue;
+  private final RandomGenerator random;
+  private final Map<String, SimulatedMachine> machines;
+  private final BitSet blockedLinks = new BitSet();
+  private final List<SegmentStream> heldStreams = new ArrayList<>();
+  private long minDelayNanos = 50_000;
+  private long maxDelayNanos = 250_000;
+  private double delaySpikeProbability;
+  private long maxDelaySpikeNanos;
+  private long maxRetransmissionDelayNanos = 20_000_000;
+  private int writeBufferBytes = 1 << 20;
+
+  /** The buffer into which frames are encoded, or null while an encoder uses it. */
+  private @Nullable ByteBuf idleEncodingBuffer;
+
+  SimulatedNetwork(
+      EventQueue queue, RandomGenerator random, Map<String, SimulatedMachine> machines) {
+    this.queue = queue;
+    this.random = random;
+    this.machines = machines;
+  }
+
+  /** Sets the range of the one-way delay. The default is 50 to 250 microseconds. */
+  public void setDelay(Duration minDelay, Duration maxDelay) {
+    minDelayNanos = minDelay.toNanos();
+    maxDelayNanos = maxDelay.toNanos();
+  }
+
+  /**
+   * Delays a segment, and those behind it, by up to {@code maxSpike} with {@code probability}, as a
+   * lost packet does.
+   */
+  public void setDelaySpikes(double probability, Duration maxSpike) {
+    delaySpikeProbability = probability;
+    maxDelaySpikeNanos = maxSpike.toNanos();
+  }
+
+  /**
+   * Sets how long after an unblocking a held segment may take to be retransmitted. The default is
+   * 20 ms.
+   */
+  public void setMaxRetransmissionDelay(Duration maxDelay) {
+    maxRetransmissionDelayNanos = maxDelay.toNanos();
+  }
+
+  /**
+   * Sets how many bytes a peer may leave unread before {@link Connection#isWritable} is false. The
+   * default is 1 MiB.
+   */
+  public void setWriteBufferBytes(int sizeBytes) {
+    writeBufferBytes = sizeBytes;
+  }
+
+  /** Blocks one direction. */
+  public void block(SimulatedMachine source, SimulatedMachine target) {
+    blockedLinks.set(getLinkIndex(source, target));
+  }
+
+  /** Unblocks one direction. */
+  public void unblock(SimulatedMachine source, SimulatedMachine target) {
+    blockedLinks.clear(getLinkIndex(source, target));
+    retransmitHeldSegments();
+  }
+
+  /**
+   * Blocks both directions between every machine of {@code left} and every other machine of {@code
+   * right}.
+   */
+  public void partition(Collection<SimulatedMachine> left, Collection<SimulatedMachine> right) {
+    for (SimulatedMachine first : left) {
+      for (SimulatedMachine second : right) {
+        if (!first.equals(second)) {
+          block(first, second);
+          block(second, first);
+        }
+      }
+    }
+  }
+
+  /** Blocks both directions between {@code machine} and every other existing machine. */
+  public void isolate(SimulatedMachine machine) {
+    partition(List.of(machine), machines.values());
+  }
+
+  /** Unblocks every link. */
+  public void heal() {
+    blockedLinks.clear();
+    retransmitHeldSegments();
+  }
+
+  /**
+   * Breaks every connection between the two machines. Frames in flight are lost, and both ends are
+   * told at once.
+   */
+  public void resetConnections(SimulatedMachine first, SimulatedMachine second) {
+    resetConnectionsTo(first, second);
+    resetConnectionsTo(second, first);
+  }
+
+  @Nullable SimulatedMachine findMachine(String host) {
+    return machines.get(host);
+  }
+
+  boolean isReachable(SimulatedMachine source, SimulatedMachine target) {
+    return target.isPowered() && !blockedLinks.get(getLinkIndex(source, target));
+  }
+
+  int getWriteBufferBytes() {
+    return writeBufferBytes;
+  }
+
+  RandomGenerator getRandom() {
+    return random;
+  }
+
+  long drawDelayNanos() {
+    long delayNanos = random.nextLong(minDelayNanos, maxDelayNanos + 1);
+    if (delaySpikeProbability > 0 && random.nextDouble() < delaySpikeProbability) {
+      delayNanos += random.nextLong(maxDelaySpikeNanos + 1);
+    }
+    return delayNanos;
+  }
+
+  /** Returns a length prefix followed by what {@code encoder} writes. */
+  byte[] encodeFrame(Consumer<ByteBuf> encoder) {
+    ByteBuf buffer = idleEncodingBuffer != null ? idleEncodingBuffer : Unpooled.buffer();
+    idleEncodingBuffer = null;
+    encoder.accept(buffer.clear().writeInt(0));
+    byte[] frame = ByteBufUtil.getBytes(buffer, 0, buffer.writerIndex());
+    idleEncodingBuffer = buffer;
+    return frame;
+  }
+
+  void holdStream(SegmentStream stream) {
+    heldStreams.add(stream);
+  }
+
+  void retransmitHeldSegments() {
+    heldStreams.removeIf(
+        stream -> {
+          if (!stream.isReachable()) {
+            return false;
+          }
+          queue.schedule(random.nextLong(maxRetransmissionDelayNanos + 1), stream);
+          return true;
+        });
+  }
+
+  private static void resetConnectionsTo(SimulatedMachine local, SimulatedMachine remote) {
+    SimulatedProcess process = local.getProcess();
+    if (process != null) {
+      for (SimulatedConnection connection : process.connections) {
+        if (connection.getRemoteHost().equals(remote.getHost())) {
+          connection.reset();
+        }
+      }
+    }
+  }
+
+  /** Szudzik's pairing function, which stays dense as machines are added. */
+  private static int getLinkIndex(SimulatedMachine source, SimulatedMachine target) {
+    int row = source.getIndex();
+    int column = target.getIndex();
+    return row >= column ? row * row + row + column : column * column + row;
+  }
+}
