@@ -2,7 +2,7 @@ package io.quorumlog.simulated;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
@@ -13,7 +13,7 @@ final class DirectoryContents {
   /** An atomic creation, rename or deletion. */
   private record Operation(
       @Nullable String removedName, @Nullable String addedName, FileContents file) {
-    void applyTo(SortedMap<String, FileContents> entries) {
+    void applyTo(NavigableMap<String, FileContents> entries) {
       if (removedName != null) {
         entries.remove(removedName, file);
       }
@@ -24,9 +24,9 @@ final class DirectoryContents {
     }
   }
 
-  private final SortedMap<String, DirectoryContents> subdirectories = new TreeMap<>();
-  private final SortedMap<String, FileContents> files = new TreeMap<>();
-  private final SortedMap<String, FileContents> durableFiles = new TreeMap<>();
+  private final NavigableMap<String, DirectoryContents> subdirectories = new TreeMap<>();
+  private final NavigableMap<String, FileContents> files = new TreeMap<>();
+  private final NavigableMap<String, FileContents> durableFiles = new TreeMap<>();
   private final List<Operation> unsyncedOperations = new ArrayList<>();
 
   DirectoryContents openSubdirectory(String name) {

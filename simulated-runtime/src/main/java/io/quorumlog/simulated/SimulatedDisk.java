@@ -5,8 +5,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -235,8 +235,8 @@ public final class SimulatedDisk {
     return file;
   }
 
-  private SortedMap<String, FileContents> collectFiles() {
-    SortedMap<String, FileContents> files = new TreeMap<>();
+  private NavigableMap<String, FileContents> collectFiles() {
+    NavigableMap<String, FileContents> files = new TreeMap<>();
     root.visitFiles("", files::put);
     return files;
   }

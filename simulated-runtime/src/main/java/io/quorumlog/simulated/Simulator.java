@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -153,7 +153,7 @@ public final class Simulator {
     return eventCounts.getOrDefault(eventName, 0L);
   }
 
-  public SortedMap<String, Long> getEventCounts() {
+  public NavigableMap<String, Long> getEventCounts() {
     return new TreeMap<>(eventCounts);
   }
 
