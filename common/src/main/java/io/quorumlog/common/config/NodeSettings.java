@@ -27,7 +27,11 @@ public final class NodeSettings {
           "The id of this node, unique among all brokers and controllers.");
 
   public static final Setting<String> LOG_DIRS =
-      Setting.ofString("log.dirs", null, "The data directory. A node has exactly one.");
+      new Setting<>(
+          "log.dirs",
+          null,
+          NodeSettings::parseDataDirectory,
+          "The data directory. A node has exactly one.");
 
   public static final Setting<SortedMap<Integer, Endpoint>> VOTERS =
       new Setting<>(
@@ -100,6 +104,13 @@ public final class NodeSettings {
               .formatted(settings.get(NODE_ID), settings.get(VOTERS).keySet()));
     }
     return endpoint;
+  }
+
+  private static String parseDataDirectory(String text) {
+    if (text.isEmpty() || text.contains(",")) {
+      throw new IllegalArgumentException("expected exactly one directory");
+    }
+    return text;
   }
 
   private static int parseNodeId(String text) {
