@@ -1,0 +1,174 @@
+package io.quorumlog.controllerclient;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.controllerclient.message.ControllerRequest;
+import io.quorumlog.controllerclient.message.ControllerResponse;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.Service;
+import io.quorumlog.runtime.Timer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers requests to the active controller at least once. Pending requests are sent again as soon
+ * as another controller is active. Confined to the main loop; the callers bound the pending
+ * requests.
+ */
+final class ControllerChannel implements ConnectionHandler {
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int MAX_TIMEOUT_DOUBLING_COUNT = 3;
+
+  private record PendingRequest(
+      ControllerRequest request, Consumer<ControllerResponse.Envelope> callback) {}
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final long responseTimeoutNanos;
+  private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+  private long nextRequestId;
+  private @Nullable ActiveController activeController;
+  private @Nullable Connection connection;
+  private @Nullable Timer responseTimer;
+
+  /** Consecutive timeouts. Each doubles the next, so a slow request is not repeated without end. */
+  private int timeoutCount;
+
+  ControllerChannel(NodeRuntime runtime, EventLoop loop, Settings settings) {
+    this.runtime = runtime;
+    this.loop = loop;
+    this.responseTimeoutNanos = settings.get(SessionSettings.RESPONSE_TIMEOUT).toNanos();
+  }
+
+  /**
+   * Repeats {@code request} until it is answered. {@code callback} never receives {@link
+   * ControllerResponse.Unavailable}.
+   */
+  void sendRequest(ControllerRequest request, Consumer<ControllerResponse.Envelope> callback) {
+    long requestId = nextRequestId++;
+    pendingRequests.put(requestId, new PendingRequest(request, callback));
+    transmitRequest(requestId);
+  }
+
+  /**
+   * Repeats {@code request} for at most {@code timeoutNanos}. After {@code onTimeout} runs, an
+   * attempt that was already sent may still take effect.
+   */
+  void sendRequest(
+      ControllerRequest request,
+      long timeoutNanos,
+      Runnable onTimeout,
+      Consumer<ControllerResponse.Envelope> callback) {
+    long requestId = nextRequestId;
+    Timer timer =
+        loop.schedule(
+            timeoutNanos,
+            () -> {
+              pendingRequests.remove(requestId);
+              onTimeout.run();
+            });
+    sendRequest(
+        request,
+        envelope -> {
+          timer.cancel();
+          callback.accept(envelope);
+        });
+  }
+
+  int getPendingRequestCount() {
+    return pendingRequests.size();
+  }
+
+  void setActiveController(@Nullable ActiveController controller) {
+    if (!Objects.equals(controller, activeController)) {
+      activeController = controller;
+      timeoutCount = 0;
+      closeConnection();
+      openConnection();
+    }
+  }
+
+  @Override
+  public void handleFrame(ByteBuf frame) {
+    ControllerResponse.Envelope envelope = ControllerResponse.Envelope.CODEC.decodeFully(frame);
+    timeoutCount = 0;
+    cancelResponseTimer();
+    if (envelope.response() instanceof ControllerResponse.Unavailable) {
+      Connection refusingConnection = connection;
+      loop.schedule(
+          RETRY_DELAY_NANOS,
+          () -> {
+            if (Objects.equals(connection, refusingConnection)) {
+              transmitRequest(envelope.requestId());
+            }
+          });
+      return;
+    }
+    PendingRequest pending = pendingRequests.remove(envelope.requestId());
+    startResponseTimer();
+    if (pending != null) {
+      pending.callback().accept(envelope);
+    }
+  }
+
+  @Override
+  public void handleClose(CloseReason reason) {
+    closeConnection();
+    loop.schedule(RETRY_DELAY_NANOS, this::openConnection);
+  }
+
+  private void openConnection() {
+    if (connection == null && activeController != null) {
+      connection = loop.getNetwork().connect(activeController.endpoint(), Service.CONTROLLER, this);
+      pendingRequests.keySet().forEach(this::transmitRequest);
+    }
+  }
+
+  private void closeConnection() {
+    cancelResponseTimer();
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+  }
+
+  private void transmitRequest(long requestId) {
+    PendingRequest pending = pendingRequests.get(requestId);
+    if (pending != null && connection != null) {
+      connection.sendMessage(
+          ControllerRequest.Envelope.CODEC,
+          new ControllerRequest.Envelope(requestId, pending.request()));
+      startResponseTimer();
+    }
+  }
+
+  private void startResponseTimer() {
+    if (responseTimer == null && !pendingRequests.isEmpty()) {
+      responseTimer =
+          loop.schedule(
+              responseTimeoutNanos << Math.min(timeoutCount, MAX_TIMEOUT_DOUBLING_COUNT),
+              this::handleResponseTimeout);
+    }
+  }
+
+  private void cancelResponseTimer() {
+    if (responseTimer != null) {
+      responseTimer.cancel();
+      responseTimer = null;
+    }
+  }
+
+  private void handleResponseTimeout() {
+    runtime.countEvent("session.response_timed_out");
+    timeoutCount++;
+    closeConnection();
+    openConnection();
+  }
+}

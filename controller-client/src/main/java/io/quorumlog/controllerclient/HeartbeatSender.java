@@ -1,0 +1,164 @@
+package io.quorumlog.controllerclient;
+
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.controllerclient.message.ControllerStatus;
+import io.quorumlog.controllerclient.message.LivenessMessage;
+import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
+import io.quorumlog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends heartbeats to every controller and learns from the answers which one is active.
+ *
+ * <p>Confined to the heartbeat loop, so a busy main loop does not look like a dead process. Each
+ * heartbeat repeats the latest sample of the main loop, and says when that sample is overdue.
+ */
+final class HeartbeatSender {
+  /** The quorum counts as reachable for this many heartbeat intervals after an answer. */
+  private static final int REACHABLE_INTERVAL_COUNT = 10;
+
+  /** The main loop's side. Every method is called on the main loop. */
+  interface Source {
+    Heartbeat sampleHeartbeat();
+
+    /** Reports what the controllers' latest answers say. */
+    void handleQuorumView(QuorumView view);
+  }
+
+  /** The controllers' latest answers. {@code commitOffsets} is keyed by controller id. */
+  record QuorumView(
+      @Nullable ActiveController activeController,
+      boolean reachable,
+      Map<Integer, Long> commitOffsets) {}
+
+  private final EventLoop loop;
+  private final EventLoop mainLoop;
+  private final Source source;
+  private final long intervalNanos;
+  private final long stallTimeoutNanos;
+  private final List<HeartbeatLink> links = new ArrayList<>();
+  private Heartbeat latestSample;
+  private QuorumView publishedView = new QuorumView(null, false, Map.of());
+  private boolean samplePending;
+
+  /** Counted in intervals, so that a pause of the whole process is not blamed on the main loop. */
+  private long overdueIntervalCount;
+
+  HeartbeatSender(
+      EventLoop loop, EventLoop mainLoop, Settings settings, Source source, Heartbeat firstSample) {
+    this.loop = loop;
+    this.mainLoop = mainLoop;
+    this.source = source;
+    this.latestSample = firstSample;
+    this.intervalNanos = settings.get(SessionSettings.HEARTBEAT_INTERVAL).toNanos();
+    this.stallTimeoutNanos = settings.get(SessionSettings.STALL_TIMEOUT).toNanos();
+    long responseTimeoutNanos = settings.get(SessionSettings.RESPONSE_TIMEOUT).toNanos();
+    settings
+        .get(NodeSettings.VOTERS)
+        .forEach(
+            (controllerId, endpoint) ->
+                links.add(
+                    new HeartbeatLink(
+                        loop,
+                        controllerId,
+                        endpoint,
+                        responseTimeoutNanos,
+                        _ -> publishLeaderChange())));
+  }
+
+  /** Sends one round of heartbeats and schedules the next. */
+  void runInterval() {
+    loop.schedule(intervalNanos, this::runInterval);
+    if (samplePending) {
+      overdueIntervalCount++;
+    } else {
+      requestSample();
+    }
+    sendHeartbeats();
+  }
+
+  /** Sends {@code sample} ahead of the next interval. */
+  void sendSample(Heartbeat sample) {
+    latestSample = sample;
+    sendHeartbeats();
+  }
+
+  private void requestSample() {
+    samplePending = true;
+    QuorumView view = computeView();
+    publishedView = view;
+    mainLoop.execute(
+        () -> {
+          source.handleQuorumView(view);
+          Heartbeat sample = source.sampleHeartbeat();
+          loop.execute(
+              () -> {
+                latestSample = sample;
+                samplePending = false;
+                overdueIntervalCount = 0;
+              });
+        });
+  }
+
+  private void sendHeartbeats() {
+    boolean mainLoopStalled = overdueIntervalCount * intervalNanos >= stallTimeoutNanos;
+    byte[] encodedHeartbeat =
+        LivenessMessage.CODEC.encodeToBytes(
+            mainLoopStalled ? markStalled(latestSample) : latestSample);
+    for (HeartbeatLink link : links) {
+      link.sendHeartbeat(encodedHeartbeat);
+    }
+  }
+
+  private static Heartbeat markStalled(Heartbeat sample) {
+    // The peer lists are dropped because they are as old as the stall.
+    return new Heartbeat(
+        sample.brokerId(),
+        sample.incarnationId(),
+        sample.appliedOffset(),
+        sample.walPosition(),
+        /* requestsUnfencing= */ false,
+        sample.warmingUp(),
+        /* stalled= */ true,
+        new int[0],
+        new int[0]);
+  }
+
+  /**
+   * Wakes the main loop at once for a new active controller. Other changes travel with the next
+   * sample.
+   */
+  private void publishLeaderChange() {
+    QuorumView view = computeView();
+    if (!Objects.equals(view.activeController(), publishedView.activeController())) {
+      publishedView = view;
+      mainLoop.execute(() -> source.handleQuorumView(view));
+    }
+  }
+
+  private QuorumView computeView() {
+    long recentNanos = loop.getNanos() - REACHABLE_INTERVAL_COUNT * intervalNanos;
+    ActiveController activeController = null;
+    boolean reachable = false;
+    Map<Integer, Long> commitOffsets = new TreeMap<>();
+    for (HeartbeatLink link : links) {
+      ActiveController claim = link.getActiveClaim();
+      if (claim != null
+          && (activeController == null || claim.leaderEpoch() > activeController.leaderEpoch())) {
+        activeController = claim;
+      }
+      ControllerStatus status = link.getStatus();
+      if (status != null) {
+        commitOffsets.put(link.getControllerId(), status.commitOffset());
+      }
+      reachable |= link.hasReportedLeaderSince(recentNanos);
+    }
+    return new QuorumView(activeController, reachable, commitOffsets);
+  }
+}

@@ -1,0 +1,266 @@
+package io.quorumlog.controllerclient;
+
+import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
+import io.quorumlog.controllerclient.message.ControllerRequest;
+import io.quorumlog.controllerclient.message.ControllerResponse;
+import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
+import io.quorumlog.controllerclient.message.ProbeRequest;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.raft.Observer;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeIdentity;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.Service;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link ControllerSession} of a broker process. Confined to the main loop. */
+public final class QuorumSession implements ControllerSession {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QuorumSession.class);
+
+  /** Above this many pending requests, a request with a timeout fails at once. */
+  private static final int MAX_PENDING_REQUEST_COUNT = 4096;
+
+  private static final long PROBE_METADATA_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final EventLoop heartbeatLoop;
+  private final Settings settings;
+  private final int brokerId;
+  private final MetadataView metadata;
+  private final Observer observer;
+  private final ControllerChannel channel;
+  private final Registrar registrar;
+  private final MetadataBarrier barrier;
+  private final long stallTimeoutNanos;
+  private final long warmupPeriodNanos;
+  private final long shutdownTimeoutNanos;
+  private BrokerRegistration.@Nullable State reportedState;
+  private long warmupEndNanos = Long.MAX_VALUE;
+  private boolean quorumReachable;
+  private boolean stopping;
+
+  public QuorumSession(
+      NodeRuntime runtime,
+      EventLoop loop,
+      Settings settings,
+      NodeIdentity identity,
+      MetadataView metadata,
+      Observer observer) {
+    this.runtime = runtime;
+    this.loop = loop;
+    this.heartbeatLoop = runtime.createEventLoop("heartbeat");
+    this.settings = settings;
+    this.brokerId = identity.nodeId();
+    this.metadata = metadata;
+    this.observer = observer;
+    this.channel = new ControllerChannel(runtime, loop, settings);
+    this.registrar = new Registrar(runtime, loop, settings, identity, metadata, channel);
+    this.barrier = new MetadataBarrier(loop, metadata, channel);
+    this.stallTimeoutNanos = settings.get(SessionSettings.STALL_TIMEOUT).toNanos();
+    this.warmupPeriodNanos = settings.get(SessionSettings.WARMUP_PERIOD).toNanos();
+    this.shutdownTimeoutNanos = settings.get(SessionSettings.SHUTDOWN_TIMEOUT).toNanos();
+  }
+
+  @Override
+  public void start(LocalReplicas localReplicas) {
+    Reporter reporter = new Reporter(localReplicas);
+    HeartbeatSender sender =
+        new HeartbeatSender(heartbeatLoop, loop, settings, reporter, reporter.sampleHeartbeat());
+    metadata.addListener(
+        _ -> {
+          if (recordStateChange()) {
+            Heartbeat sample = reporter.sampleHeartbeat();
+            heartbeatLoop.execute(() -> sender.sendSample(sample));
+          }
+        });
+    registrar.startRegistration(localReplicas);
+    UUID incarnationId = registrar.getIncarnationId();
+    heartbeatLoop.execute(
+        () -> {
+          heartbeatLoop
+              .getNetwork()
+              .serve(
+                  Service.BROKER_PROBE,
+                  connection -> new ProbeHandler(connection, incarnationId, reporter));
+          sender.runInterval();
+        });
+  }
+
+  @Override
+  public long getBrokerEpoch() {
+    BrokerRegistration registration = registrar.getRegistration();
+    return registration == null ? UNREGISTERED : registration.brokerEpoch();
+  }
+
+  @Override
+  public boolean isQuorumReachable() {
+    return quorumReachable;
+  }
+
+  @Override
+  public void proposeIsrChanges(
+      List<IsrProposal> proposals, Consumer<List<IsrProposal.Outcome>> callback) {
+    channel.sendRequest(
+        new ControllerRequest.ChangeIsrs(brokerId, getBrokerEpoch(), List.copyOf(proposals)),
+        envelope -> {
+          if (!(envelope.response() instanceof ControllerResponse.IsrOutcomes result)) {
+            throw new InvariantViolationException(
+                "unexpected response to ISR proposals: " + envelope.response());
+          }
+          callback.accept(result.outcomes());
+        });
+  }
+
+  @Override
+  public void sendAdminRequest(
+      byte[] request, long timeoutNanos, Consumer<byte @Nullable []> callback) {
+    sendAndApplyRequest(
+        new ControllerRequest.Administer(request),
+        timeoutNanos,
+        response ->
+            callback.accept(
+                response instanceof ControllerResponse.AdminResult result
+                    ? result.response()
+                    : null));
+  }
+
+  @Override
+  public void describeQuorum(long timeoutNanos, Consumer<@Nullable QuorumStatus> callback) {
+    sendAndApplyRequest(
+        new ControllerRequest.ReadQuorumStatus(),
+        timeoutNanos,
+        response ->
+            callback.accept(
+                response instanceof ControllerResponse.QuorumResult result
+                    ? result.status()
+                    : null));
+  }
+
+  @Override
+  public void waitForCurrentMetadata(long timeoutNanos, Consumer<Boolean> callback) {
+    if (quorumReachable) {
+      barrier.waitForCurrentMetadata(timeoutNanos, callback);
+    } else {
+      callback.accept(false);
+    }
+  }
+
+  @Override
+  public void requestControlledShutdown(Runnable onComplete) {
+    stopping = true;
+    long brokerEpoch = getBrokerEpoch();
+    if (brokerEpoch == UNREGISTERED) {
+      loop.execute(onComplete);
+      return;
+    }
+    sendAndApplyRequest(
+        new ControllerRequest.ShutDown(brokerId, brokerEpoch),
+        shutdownTimeoutNanos,
+        response -> {
+          if (!(response instanceof ControllerResponse.Completed)) {
+            LOGGER.warn(
+                "No controller completed the controlled shutdown within {} ms",
+                TimeUnit.NANOSECONDS.toMillis(shutdownTimeoutNanos));
+          }
+          onComplete.run();
+        });
+  }
+
+  /**
+   * Calls back once the local image includes the effects of {@code request}, or with {@link
+   * ControllerResponse.Unavailable} after {@code timeoutNanos}.
+   */
+  private void sendAndApplyRequest(
+      ControllerRequest request, long timeoutNanos, Consumer<ControllerResponse> callback) {
+    if (channel.getPendingRequestCount() >= MAX_PENDING_REQUEST_COUNT) {
+      runtime.countEvent("session.request_queue_full");
+      loop.execute(() -> callback.accept(new ControllerResponse.Unavailable()));
+      return;
+    }
+    long startNanos = loop.getNanos();
+    channel.sendRequest(
+        request,
+        timeoutNanos,
+        () -> callback.accept(new ControllerResponse.Unavailable()),
+        envelope ->
+            metadata.waitForOffset(
+                envelope.commitOffset(),
+                Math.max(0, timeoutNanos - (loop.getNanos() - startNanos)),
+                applied ->
+                    callback.accept(
+                        applied ? envelope.response() : new ControllerResponse.Unavailable())));
+  }
+
+  /** Returns whether the state of this incarnation's registration differs from the last call. */
+  private boolean recordStateChange() {
+    BrokerRegistration registration = registrar.getRegistration();
+    if (registration == null || registration.state() == reportedState) {
+      return false;
+    }
+    if (reportedState == null) {
+      warmupEndNanos = loop.getNanos() + warmupPeriodNanos;
+    }
+    reportedState = registration.state();
+    LOGGER.info(
+        "Broker {} is {} with brokerEpoch={}", brokerId, reportedState, registration.brokerEpoch());
+    return true;
+  }
+
+  /** The main loop's side of heartbeats and probes. */
+  private final class Reporter implements HeartbeatSender.Source, ProbeHandler.ReplicaDescriber {
+    private final LocalReplicas localReplicas;
+
+    Reporter(LocalReplicas localReplicas) {
+      this.localReplicas = localReplicas;
+    }
+
+    @Override
+    public Heartbeat sampleHeartbeat() {
+      return new Heartbeat(
+          brokerId,
+          registrar.getIncarnationId(),
+          metadata.getImage().getEndOffset(),
+          localReplicas.getSyncedWalPosition(),
+          reportedState == BrokerRegistration.State.FENCED && !stopping,
+          loop.getNanos() < warmupEndNanos,
+          localReplicas.getSyncStallNanos() >= stallTimeoutNanos,
+          localReplicas.getReachablePeerIds(),
+          localReplicas.getUnreachablePeerIds());
+    }
+
+    @Override
+    public void handleQuorumView(HeartbeatSender.QuorumView view) {
+      quorumReachable = view.reachable();
+      channel.setActiveController(view.activeController());
+      view.commitOffsets().forEach(observer::handleCommitHint);
+    }
+
+    @Override
+    public void describeReplicas(ProbeRequest request, Consumer<List<ReplicaPosition>> callback) {
+      loop.execute(
+          () ->
+              metadata.waitForOffset(
+                  request.metadataOffset(),
+                  PROBE_METADATA_TIMEOUT_NANOS,
+                  applied -> {
+                    List<ReplicaPosition> positions =
+                        applied && getBrokerEpoch() != UNREGISTERED
+                            ? request.partitionIds().stream()
+                                .map(localReplicas::describeReplica)
+                                .toList()
+                            : List.of();
+                    heartbeatLoop.execute(() -> callback.accept(positions));
+                  }));
+    }
+  }
+}

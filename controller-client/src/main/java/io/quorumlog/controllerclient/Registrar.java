@@ -1,0 +1,173 @@
+package io.quorumlog.controllerclient;
+
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.StartupException;
+import io.quorumlog.common.Uuids;
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.controllerclient.message.ControllerRequest;
+import io.quorumlog.controllerclient.message.ControllerResponse;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeIdentity;
+import io.quorumlog.runtime.NodeRuntime;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Registers this process, and halts the node if the registration is refused or later replaced. A
+ * process registers at most once, so two processes with one {@code node.id} cannot keep displacing
+ * each other. Confined to the main loop.
+ */
+final class Registrar {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Registrar.class);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final NodeIdentity identity;
+  private final MetadataView metadata;
+  private final ControllerChannel channel;
+  private final UUID incarnationId;
+  private final Endpoint clientEndpoint;
+  private final Endpoint internalEndpoint;
+  private final String rack;
+  private final long duplicateIdTimeoutNanos;
+  private long recoveredWalPosition;
+  private boolean lostSyncedData;
+  private long previousBrokerEpoch;
+  private int duplicateIdResponseCount;
+
+  /** An image with this end offset must contain the registration. Known once it has committed. */
+  private long registeredOffset = Long.MAX_VALUE;
+
+  Registrar(
+      NodeRuntime runtime,
+      EventLoop loop,
+      Settings settings,
+      NodeIdentity identity,
+      MetadataView metadata,
+      ControllerChannel channel) {
+    this.runtime = runtime;
+    this.loop = loop;
+    this.identity = identity;
+    this.metadata = metadata;
+    this.channel = channel;
+    this.incarnationId = Uuids.createRandomUuid(loop.getRandom());
+    this.clientEndpoint =
+        NodeSettings.getAdvertisedEndpoint(settings, NodeSettings.CLIENT_LISTENER);
+    this.internalEndpoint =
+        NodeSettings.getAdvertisedEndpoint(settings, NodeSettings.INTERNAL_LISTENER);
+    this.rack = settings.get(NodeSettings.RACK);
+    this.duplicateIdTimeoutNanos = settings.get(SessionSettings.DUPLICATE_ID_TIMEOUT).toNanos();
+    if (settings.get(NodeSettings.VOTERS).containsKey(identity.nodeId())) {
+      throw new StartupException(
+          "node.id=%d of this broker is the id of a controller in controller.quorum.voters"
+              .formatted(identity.nodeId()));
+    }
+  }
+
+  UUID getIncarnationId() {
+    return incarnationId;
+  }
+
+  /** Returns this incarnation's registration if the applied image has it. */
+  @Nullable BrokerRegistration getRegistration() {
+    BrokerRegistration registration = metadata.getImage().getBroker(identity.nodeId());
+    return registration != null && registration.incarnationId().equals(incarnationId)
+        ? registration
+        : null;
+  }
+
+  void startRegistration(LocalReplicas localReplicas) {
+    // Sampled once, because later WAL writes could hide a rollback.
+    recoveredWalPosition = localReplicas.getSyncedWalPosition();
+    lostSyncedData = localReplicas.hasLostSyncedData();
+    metadata.addListener(_ -> checkRegistration());
+    sendRequest();
+  }
+
+  private void sendRequest() {
+    if (registeredOffset != Long.MAX_VALUE) {
+      return;
+    }
+    UUID clusterId = metadata.getClusterId();
+    if (clusterId == null) {
+      loop.schedule(RETRY_DELAY_NANOS, this::sendRequest);
+      return;
+    }
+    channel.sendRequest(
+        new ControllerRequest.Register(
+            clusterId,
+            identity.nodeId(),
+            previousBrokerEpoch,
+            incarnationId,
+            identity.directoryId(),
+            clientEndpoint,
+            internalEndpoint,
+            rack,
+            recoveredWalPosition,
+            lostSyncedData),
+        this::handleResponse);
+  }
+
+  private void handleResponse(ControllerResponse.Envelope envelope) {
+    switch (envelope.response()) {
+      case ControllerResponse.Completed _ -> {
+        registeredOffset = Math.min(registeredOffset, envelope.commitOffset());
+        checkRegistration();
+      }
+      case ControllerResponse.StaleRegistration(long currentBrokerEpoch) -> {
+        previousBrokerEpoch = currentBrokerEpoch;
+        sendRequest();
+      }
+      case ControllerResponse.BrokerIdInUse(Endpoint holder) -> handleDuplicateId(holder);
+      case ControllerResponse.Rejected(String reason) ->
+          runtime.halt(
+              new StartupException(
+                  "the controller rejected the registration of node.id=%d: %s"
+                      .formatted(identity.nodeId(), reason)));
+      default ->
+          throw new MalformedMessageException(
+              "unexpected response to a registration: " + envelope.response());
+    }
+  }
+
+  private void handleDuplicateId(Endpoint holder) {
+    if (duplicateIdResponseCount++ == 0) {
+      LOGGER.info(
+          "Waiting until the process at {} that holds node.id={} is fenced",
+          holder,
+          identity.nodeId());
+    }
+    if (duplicateIdResponseCount * RETRY_DELAY_NANOS < duplicateIdTimeoutNanos) {
+      loop.schedule(RETRY_DELAY_NANOS, this::sendRequest);
+    } else {
+      runtime.halt(
+          new StartupException(
+              "node.id=%d is in use by a live broker at %s".formatted(identity.nodeId(), holder)));
+    }
+  }
+
+  private void checkRegistration() {
+    long endOffset = metadata.getImage().getEndOffset();
+    if (getRegistration() != null) {
+      registeredOffset = Math.min(registeredOffset, endOffset);
+    } else if (endOffset >= registeredOffset) {
+      BrokerRegistration successor = metadata.getImage().getBroker(identity.nodeId());
+      runtime.halt(
+          new StartupException(
+              "the registration of node.id=%d was %s"
+                  .formatted(
+                      identity.nodeId(),
+                      successor == null
+                          ? "removed"
+                          : "replaced by the process at " + successor.internalEndpoint())));
+    }
+  }
+}

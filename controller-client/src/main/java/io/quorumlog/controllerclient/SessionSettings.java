@@ -1,0 +1,56 @@
+package io.quorumlog.controllerclient;
+
+import io.quorumlog.common.config.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of a broker's session with the controllers. */
+public final class SessionSettings {
+  public static final Setting<Duration> HEARTBEAT_INTERVAL =
+      Setting.ofMillis(
+          "broker.heartbeat.interval.ms",
+          50,
+          1,
+          "The time between a broker's heartbeats to each controller.");
+  public static final Setting<Duration> STALL_TIMEOUT =
+      Setting.ofMillis(
+          "broker.stall.timeout.ms",
+          2000,
+          1,
+          "A broker whose main event loop or WAL sync makes no progress for this long reports it, and is fenced.");
+  public static final Setting<Duration> WARMUP_PERIOD =
+      Setting.ofMillis(
+          "broker.warmup.period.ms",
+          3000,
+          0,
+          "For this long after its registration, a broker is fenced only after broker.warmup.session.timeout.ms of silence.");
+  public static final Setting<Duration> RESPONSE_TIMEOUT =
+      Setting.ofMillis(
+          "controller.response.timeout.ms",
+          1000,
+          1,
+          "A broker replaces a connection on which a controller has not answered for this long.");
+  public static final Setting<Duration> DUPLICATE_ID_TIMEOUT =
+      Setting.ofMillis(
+          "broker.duplicate.id.timeout.ms",
+          10_000,
+          1,
+          "A starting broker stops if another live process holds its node.id for this long.");
+  public static final Setting<Duration> SHUTDOWN_TIMEOUT =
+      Setting.ofMillis(
+          "controlled.shutdown.timeout.ms",
+          3000,
+          1,
+          "The longest time that a stopping broker waits for its leaderships to move.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          HEARTBEAT_INTERVAL,
+          STALL_TIMEOUT,
+          WARMUP_PERIOD,
+          RESPONSE_TIMEOUT,
+          DUPLICATE_ID_TIMEOUT,
+          SHUTDOWN_TIMEOUT);
+
+  private SessionSettings() {}
+}

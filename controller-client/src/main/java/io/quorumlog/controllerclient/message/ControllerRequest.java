@@ -1,0 +1,58 @@
+package io.quorumlog.controllerclient.message;
+
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.common.wire.WireTag;
+import io.quorumlog.controllerclient.IsrProposal;
+import java.util.List;
+import java.util.UUID;
+
+/** A request from a broker to the active controller. Every request may be delivered repeatedly. */
+public sealed interface ControllerRequest {
+  /** A request on the wire. */
+  record Envelope(long requestId, ControllerRequest request) {
+    public static final WireCodec<Envelope> CODEC = WireCodec.forType(Envelope.class);
+  }
+
+  /**
+   * Registers a broker process.
+   *
+   * @param previousBrokerEpoch the epoch of the registration to replace, or 0 for none. The
+   *     compare-and-set keeps a delayed request of an earlier process from replacing a later one.
+   * @param walPosition the synced WAL position that recovery found
+   */
+  @WireTag(1)
+  record Register(
+      UUID clusterId,
+      int brokerId,
+      long previousBrokerEpoch,
+      UUID incarnationId,
+      UUID directoryId,
+      Endpoint clientEndpoint,
+      Endpoint internalEndpoint,
+      String rack,
+      long walPosition,
+      boolean lostSyncedData)
+      implements ControllerRequest {}
+
+  /** Proposes ISR changes for partitions that the sender leads. */
+  @WireTag(2)
+  record ChangeIsrs(int brokerId, long brokerEpoch, List<IsrProposal> proposals)
+      implements ControllerRequest {}
+
+  /** Moves the sender's leaderships and ISR memberships. */
+  @WireTag(3)
+  record ShutDown(int brokerId, long brokerEpoch) implements ControllerRequest {}
+
+  /** Runs an encoded administrative request. */
+  @WireTag(4)
+  record Administer(byte[] request) implements ControllerRequest {}
+
+  /** Asks for a commit offset that includes the outcome of any crash being decided. */
+  @WireTag(5)
+  record ReadCommitOffset() implements ControllerRequest {}
+
+  /** Asks for the progress of voters and observers. */
+  @WireTag(6)
+  record ReadQuorumStatus() implements ControllerRequest {}
+}
