@@ -9,7 +9,7 @@ import java.util.UUID;
  * @param brokerEpoch unique across all registrations of all brokers, starting at 1
  * @param incarnationId random for each process start
  * @param rack empty if the broker has none
- * @param walPosition the highest synced WAL position recorded for {@code directoryId}
+ * @param walPosition the highest synced WAL position recorded for this incarnation
  * @param rolledBack whether the broker registered below its recorded WAL position, or otherwise
  *     lost synced data
  */

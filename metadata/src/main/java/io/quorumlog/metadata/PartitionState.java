@@ -5,7 +5,7 @@ import java.util.Objects;
 
 /**
  * The replicas and leadership of one partition. Bit i of each mask stands for {@code replicas[i]},
- * and the three masks are disjoint.
+ * and an ISR member is in no other mask.
  *
  * @param replicas broker ids, with the preferred leader first; must not be modified
  * @param leaderEpoch grows whenever the leader changes, including to none and to a new incarnation
@@ -14,8 +14,9 @@ import java.util.Objects;
  * @param isrMask the in-sync replicas, all of which sync a write before it is acknowledged
  * @param elrMask the eligible leader replicas (KIP-966): dropped while the ISR was below the
  *     minimum, so they hold every committed record
- * @param unverifiedMask former ISR or ELR members that have restarted, and whose disks may have
- *     been rolled back
+ * @param unverifiedMask candidates that may lead only after their logs have been compared. One that
+ *     is also in the ELR has restarted, so its disk may have been rolled back. Any other has recently
+ *     left the ISR, so it is complete only if the leader has committed nothing since.
  */
 public record PartitionState(
     int[] replicas,

@@ -125,11 +125,11 @@ final class TopicEditor {
     int memberMask = state.isrMask() | state.elrMask() | state.unverifiedMask();
     if (!valid
         || memberMask >>> replicas.length != 0
-        || memberMask != state.isrMask() + state.elrMask() + state.unverifiedMask()
+        || (state.isrMask() & (state.elrMask() | state.unverifiedMask())) != 0
         || (state.leaderId() != PartitionState.NO_LEADER
             && state.getReplicaBit(state.leaderId()) == 0)) {
       throw new InvariantViolationException(
-          "partition %s-%d needs distinct replicas, disjoint masks within them and a leader among them: %s"
+          "partition %s-%d needs distinct replicas, masks within them, an ISR disjoint from the other masks and a leader among them: %s"
               .formatted(name, partitionIndex, state));
     }
   }
