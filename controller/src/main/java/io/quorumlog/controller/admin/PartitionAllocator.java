@@ -1,0 +1,124 @@
+package io.quorumlog.controller.admin;
+
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataRecord.NewPartition;
+import io.quorumlog.metadata.PartitionState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Validates, places and limits the new partitions of one request. */
+final class PartitionAllocator {
+  private final ClusterImage image;
+  private final ReplicaPlacer placer;
+  private final Limits limits;
+  private final List<NewPartition> allocated = new ArrayList<>();
+
+  /** The most partitions that one request may add, and that the cluster may hold. */
+  record Limits(int requestPartitionCount, int clusterPartitionCount) {}
+
+  PartitionAllocator(ClusterImage image, ReplicaPlacer placer, Limits limits) {
+    this.image = image;
+    this.placer = placer;
+    this.limits = limits;
+    placer.startRequest(image);
+  }
+
+  List<NewPartition> placePartitions(int partitionCount, int replicationFactor) {
+    if (replicationFactor < 1 || replicationFactor > PartitionState.MAX_REPLICA_COUNT) {
+      throw Errors.INVALID_REPLICATION_FACTOR.exception(
+          "Replication factor must be from 1 to %d, or -1 for the default, but is %d."
+              .formatted(PartitionState.MAX_REPLICA_COUNT, replicationFactor));
+    }
+    if (partitionCount < 1) {
+      throw Errors.INVALID_PARTITIONS.exception(
+          "Number of partitions must be positive, or -1 for the default, but is %d."
+              .formatted(partitionCount));
+    }
+    checkLimits(partitionCount);
+    return createPartitions(placer.placePartitions(partitionCount, replicationFactor));
+  }
+
+  List<NewPartition> assignPartitions(List<int[]> assignments, int replicationFactor) {
+    checkLimits(assignments.size());
+    assignments.forEach(replicas -> checkAssignment(replicas, replicationFactor));
+    List<NewPartition> partitions = createPartitions(assignments);
+    assignments.forEach(replicas -> placer.countPartition(replicas, 1));
+    return partitions;
+  }
+
+  /** Takes the partitions of a request that was only validated out of the placer's counters. */
+  void releasePartitions() {
+    allocated.forEach(partition -> placer.countPartition(partition.replicas(), -1));
+    allocated.clear();
+  }
+
+  private void checkLimits(int partitionCount) {
+    long requestPartitionCount = (long) allocated.size() + partitionCount;
+    if (requestPartitionCount > limits.requestPartitionCount) {
+      throw Errors.POLICY_VIOLATION.exception(
+          "The request would create %d partitions, which exceeds %s=%d."
+              .formatted(
+                  requestPartitionCount,
+                  TopicSettings.MAX_REQUEST_PARTITION_COUNT.key(),
+                  limits.requestPartitionCount));
+    }
+    long clusterPartitionCount = image.getPartitionCount() + requestPartitionCount;
+    if (clusterPartitionCount > limits.clusterPartitionCount) {
+      throw Errors.POLICY_VIOLATION.exception(
+          "The cluster would have %d partitions, which exceeds %s=%d."
+              .formatted(
+                  clusterPartitionCount,
+                  TopicSettings.MAX_CLUSTER_PARTITION_COUNT.key(),
+                  limits.clusterPartitionCount));
+    }
+  }
+
+  private void checkAssignment(int[] replicas, int replicationFactor) {
+    if (replicas.length < 1 || replicas.length > PartitionState.MAX_REPLICA_COUNT) {
+      throw createAssignmentError(
+          replicas, "must have 1 to %d replicas".formatted(PartitionState.MAX_REPLICA_COUNT));
+    }
+    if (replicas.length != replicationFactor) {
+      throw createAssignmentError(
+          replicas,
+          "must have %d replicas, like the other partitions".formatted(replicationFactor));
+    }
+    if (Arrays.stream(replicas).distinct().count() != replicas.length) {
+      throw createAssignmentError(replicas, "lists a broker more than once");
+    }
+    for (int brokerId : replicas) {
+      if (image.getBroker(brokerId) == null) {
+        throw createAssignmentError(
+            replicas, "includes broker %d, which is not registered".formatted(brokerId));
+      }
+    }
+  }
+
+  /** The active replicas form the ISR, and the first of them leads. */
+  private List<NewPartition> createPartitions(List<int[]> assignments) {
+    List<NewPartition> partitions = new ArrayList<>(assignments.size());
+    for (int[] replicas : assignments) {
+      int isrMask = 0;
+      for (int index = 0; index < replicas.length; index++) {
+        BrokerRegistration broker = Objects.requireNonNull(image.getBroker(replicas[index]));
+        isrMask |= broker.state() == BrokerRegistration.State.ACTIVE ? 1 << index : 0;
+      }
+      if (isrMask == 0) {
+        throw createAssignmentError(replicas, "has no active broker");
+      }
+      partitions.add(
+          new NewPartition(replicas, replicas[Integer.numberOfTrailingZeros(isrMask)], isrMask));
+    }
+    allocated.addAll(partitions);
+    return partitions;
+  }
+
+  private static RuntimeException createAssignmentError(int[] replicas, String problem) {
+    return Errors.INVALID_REPLICA_ASSIGNMENT.exception(
+        "The replica assignment %s %s.".formatted(Arrays.toString(replicas), problem));
+  }
+}

@@ -1,0 +1,80 @@
+package io.quorumlog.controller.admin;
+
+import io.quorumlog.metadata.TopicImage;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Counts the replicas and preferred leaderships of each broker, and the partitions of each copyset.
+ */
+final class PlacementLoad {
+  private final Int2IntOpenHashMap replicaCounts = new Int2IntOpenHashMap();
+  private final Int2IntOpenHashMap leaderCounts = new Int2IntOpenHashMap();
+
+  /** Keyed by a hash of the members that ignores their order. A collision only hides a copyset. */
+  private final Long2ObjectOpenHashMap<CopysetUsage> usageByHash = new Long2ObjectOpenHashMap<>();
+
+  private int partitionCount;
+
+  private static final class CopysetUsage {
+    final int[] brokerIds;
+    int partitionCount;
+
+    CopysetUsage(int[] brokerIds) {
+      this.brokerIds = brokerIds;
+    }
+  }
+
+  /** Adds ({@code increment} 1) or removes (-1) all partitions of {@code topic}. */
+  void countTopic(TopicImage topic, int increment) {
+    for (int index = 0; index < topic.getPartitionCount(); index++) {
+      countPartition(topic.getPartition(index).replicas(), increment);
+    }
+  }
+
+  void countPartition(int[] replicas, int increment) {
+    partitionCount += increment;
+    leaderCounts.addTo(replicas[0], increment);
+    long hash = 0;
+    for (int brokerId : replicas) {
+      replicaCounts.addTo(brokerId, increment);
+      hash += HashCommon.murmurHash3(brokerId + 1L);
+    }
+    CopysetUsage usage = usageByHash.get(hash);
+    if (usage == null) {
+      usage = new CopysetUsage(replicas);
+      usageByHash.put(hash, usage);
+    }
+    usage.partitionCount += increment;
+    if (usage.partitionCount <= 0) {
+      usageByHash.remove(hash);
+    }
+  }
+
+  int getPartitionCount() {
+    return partitionCount;
+  }
+
+  int getReplicaCount(int brokerId) {
+    return replicaCounts.get(brokerId);
+  }
+
+  int getLeaderCount(int brokerId) {
+    return leaderCounts.get(brokerId);
+  }
+
+  /**
+   * Returns the copysets of {@code replicationFactor} brokers that hold partitions, most used
+   * first.
+   */
+  List<int[]> listCopysets(int replicationFactor) {
+    return usageByHash.values().stream()
+        .filter(usage -> usage.brokerIds.length == replicationFactor)
+        .sorted(Comparator.comparingInt(usage -> -usage.partitionCount))
+        .map(usage -> usage.brokerIds)
+        .toList();
+  }
+}

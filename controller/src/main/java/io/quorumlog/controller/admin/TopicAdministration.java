@@ -1,0 +1,316 @@
+package io.quorumlog.controller.admin;
+
+import io.quorumlog.common.Uuids;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.controller.AdminOperations;
+import io.quorumlog.controller.Decision;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataBatches;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.MetadataRecord.AddPartitions;
+import io.quorumlog.metadata.MetadataRecord.CreateTopic;
+import io.quorumlog.metadata.MetadataRecord.DeleteTopic;
+import io.quorumlog.metadata.MetadataRecord.NewPartition;
+import io.quorumlog.metadata.TopicConfigCatalog;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.KafkaUuids;
+import io.quorumlog.protocol.admin.AdminRequest;
+import io.quorumlog.protocol.admin.AdminRequest.ConfigureTopics;
+import io.quorumlog.protocol.admin.AdminRequest.CreateTopics;
+import io.quorumlog.protocol.admin.AdminRequest.DeleteTopics;
+import io.quorumlog.protocol.admin.AdminRequest.GrowTopics;
+import io.quorumlog.protocol.admin.AdminRequest.Synchronize;
+import io.quorumlog.protocol.admin.AdminRequest.TopicConfiguration;
+import io.quorumlog.protocol.admin.AdminRequest.TopicCreation;
+import io.quorumlog.protocol.admin.AdminRequest.TopicGrowth;
+import io.quorumlog.protocol.admin.AdminResponse;
+import io.quorumlog.protocol.admin.TopicResult;
+import io.quorumlog.protocol.admin.TopicResult.CreatedTopic;
+import io.quorumlog.raft.Voter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides topic requests. Each topic of a request succeeds or fails by itself, and those that
+ * succeed form one atomic batch. A refusal is thrown as the Kafka exception that carries its error
+ * code.
+ */
+public final class TopicAdministration implements AdminOperations {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TopicAdministration.class);
+  private static final UUID NO_TOPIC_ID = new UUID(0, 0);
+  private static final int OFFSETS_PARTITIONS_PER_BROKER = 4;
+  private static final int MIN_OFFSETS_PARTITION_COUNT = 120;
+
+  private final RandomGenerator random;
+  private final ReplicaPlacer placer;
+  private final PartitionAllocator.Limits limits;
+  private final int defaultPartitionCount;
+  private final int defaultReplicationFactor;
+  private final int offsetsPartitionCount;
+  private final int offsetsReplicationFactor;
+  private final int initialBrokerCount;
+
+  public TopicAdministration(Settings settings, RandomGenerator random) {
+    this.random = random;
+    placer = new ReplicaPlacer(settings.get(TopicSettings.PEER_COUNT));
+    limits =
+        new PartitionAllocator.Limits(
+            settings.get(TopicSettings.MAX_REQUEST_PARTITION_COUNT),
+            settings.get(TopicSettings.MAX_CLUSTER_PARTITION_COUNT));
+    defaultPartitionCount = settings.get(TopicSettings.PARTITION_COUNT);
+    defaultReplicationFactor = settings.get(TopicSettings.REPLICATION_FACTOR);
+    offsetsPartitionCount = settings.get(TopicSettings.OFFSETS_PARTITION_COUNT);
+    offsetsReplicationFactor = settings.get(TopicSettings.OFFSETS_REPLICATION_FACTOR);
+    initialBrokerCount =
+        Math.max(offsetsReplicationFactor, settings.get(TopicSettings.INITIAL_BROKER_COUNT));
+  }
+
+  @Override
+  public Decision<byte[]> decideRequest(ClusterImage image, byte[] request) {
+    Decision<List<TopicResult>> decision =
+        switch (AdminRequest.CODEC.decodeFromBytes(request)) {
+          case Synchronize _ -> new Decision<>(List.of(), List.of());
+          case CreateTopics(List<TopicCreation> topics, boolean validateOnly) -> {
+            var allocator = new PartitionAllocator(image, placer, limits);
+            var names = new NewTopicNames(image);
+            yield discardIfValidating(
+                validateOnly,
+                allocator::releasePartitions,
+                decideEach(
+                    topics,
+                    TopicCreation::name,
+                    topic -> createTopic(image, topic, validateOnly, names, allocator)));
+          }
+          case GrowTopics(List<TopicGrowth> topics, boolean validateOnly) -> {
+            var allocator = new PartitionAllocator(image, placer, limits);
+            yield discardIfValidating(
+                validateOnly,
+                allocator::releasePartitions,
+                decideEach(
+                    topics,
+                    TopicGrowth::topicId,
+                    growth -> growTopic(getTopic(image, growth.topicId()), growth, allocator)));
+          }
+          case ConfigureTopics(List<TopicConfiguration> topics, boolean validateOnly) ->
+              discardIfValidating(
+                  validateOnly,
+                  () -> {},
+                  decideEach(
+                      topics,
+                      TopicConfiguration::topicId,
+                      changes ->
+                          new Decision<>(
+                              TopicConfigChanges.planChanges(
+                                  getTopic(image, changes.topicId()), changes),
+                              TopicResult.SUCCESS)));
+          case DeleteTopics(List<UUID> topicIds) ->
+              decideEach(
+                  topicIds, topicId -> topicId, topicId -> deleteTopic(image.getTopic(topicId)));
+        };
+    return new Decision<>(
+        decision.records(),
+        AdminResponse.CODEC.encodeToBytes(new AdminResponse(decision.response())));
+  }
+
+  @Override
+  public List<MetadataRecord> planInternalTopics(ClusterImage image) {
+    if (image.getTopic(TopicImage.OFFSETS_TOPIC_NAME) != null) {
+      return List.of();
+    }
+    // Groups need this topic, so the limits on user topics do not apply.
+    var allocator =
+        new PartitionAllocator(
+            image, placer, new PartitionAllocator.Limits(Integer.MAX_VALUE, Integer.MAX_VALUE));
+    int brokerCount = placer.getActiveBrokerCount();
+    if (brokerCount < initialBrokerCount) {
+      return List.of();
+    }
+    int partitionCount =
+        offsetsPartitionCount > 0
+            ? offsetsPartitionCount
+            : Math.max(MIN_OFFSETS_PARTITION_COUNT, OFFSETS_PARTITIONS_PER_BROKER * brokerCount);
+    LOGGER.info(
+        "Creating {} with {} partitions and {} replicas on {} active brokers",
+        TopicImage.OFFSETS_TOPIC_NAME,
+        partitionCount,
+        offsetsReplicationFactor,
+        brokerCount);
+    UUID topicId = Uuids.createRandomUuid(random);
+    return List.of(
+        new CreateTopic(
+            topicId,
+            TopicImage.OFFSETS_TOPIC_NAME,
+            Map.of(TopicConfigCatalog.CLEANUP_POLICY.getName(), "compact")),
+        new AddPartitions(
+            topicId, allocator.placePartitions(partitionCount, offsetsReplicationFactor)));
+  }
+
+  private static <T> Decision<List<TopicResult>> decideEach(
+      List<T> topics, Function<T, Object> keyFunction, Function<T, Decision<TopicResult>> decider) {
+    Map<Object, Long> countsByKey =
+        topics.stream().collect(Collectors.groupingBy(keyFunction, Collectors.counting()));
+    List<MetadataRecord> records = new ArrayList<>();
+    List<TopicResult> results = new ArrayList<>();
+    for (T topic : topics) {
+      try {
+        if (countsByKey.getOrDefault(keyFunction.apply(topic), 0L) > 1) {
+          throw Errors.INVALID_REQUEST.exception(
+              "Topic %s is listed more than once.".formatted(keyFunction.apply(topic)));
+        }
+        Decision<TopicResult> decision = decider.apply(topic);
+        records.addAll(decision.records());
+        results.add(decision.response());
+      } catch (ApiException e) {
+        results.add(TopicResult.createFailure(e));
+      }
+    }
+    int batchSizeBytes = MetadataBatches.encode(records).length;
+    if (batchSizeBytes > Voter.MAX_ENTRY_BYTES) {
+      TopicResult failure =
+          TopicResult.createFailure(
+              Errors.POLICY_VIOLATION,
+              "The request needs %d bytes of metadata, and the limit is %d: split it."
+                  .formatted(batchSizeBytes, Voter.MAX_ENTRY_BYTES));
+      return new Decision<>(List.of(), Collections.nCopies(topics.size(), failure));
+    }
+    return new Decision<>(records, results);
+  }
+
+  private static <T> Decision<T> discardIfValidating(
+      boolean validateOnly, Runnable onDiscard, Decision<T> decision) {
+    if (!validateOnly) {
+      return decision;
+    }
+    onDiscard.run();
+    return new Decision<>(List.of(), decision.response());
+  }
+
+  private Decision<TopicResult> createTopic(
+      ClusterImage image,
+      TopicCreation creation,
+      boolean validateOnly,
+      NewTopicNames names,
+      PartitionAllocator allocator) {
+    TopicImage existing = image.getTopic(creation.name());
+    if (existing != null && existing.getId().getMostSignificantBits() == creation.idHighBits()) {
+      return new Decision<>(
+          List.of(),
+          describeCreation(
+              existing.getId(),
+              existing.getPartitionCount(),
+              existing.getPartition(0).replicas(),
+              existing.getConfig().overrides()));
+    }
+    names.checkName(creation.name());
+    Map<String, String> overrides = TopicConfigChanges.applyChanges(Map.of(), creation.configs());
+    List<NewPartition> partitions = allocatePartitions(creation, allocator);
+    names.addName(creation.name());
+    UUID topicId =
+        validateOnly
+            ? NO_TOPIC_ID
+            : new UUID(
+                creation.idHighBits(), Uuids.createRandomUuid(random).getLeastSignificantBits());
+    return new Decision<>(
+        List.of(
+            new CreateTopic(topicId, creation.name(), overrides),
+            new AddPartitions(topicId, partitions)),
+        describeCreation(topicId, partitions.size(), partitions.getFirst().replicas(), overrides));
+  }
+
+  private List<NewPartition> allocatePartitions(
+      TopicCreation creation, PartitionAllocator allocator) {
+    boolean usesDefaultCount = creation.partitionCount() == AdminRequest.USE_DEFAULT;
+    boolean usesDefaultFactor = creation.replicationFactor() == AdminRequest.USE_DEFAULT;
+    if (creation.assignments().isEmpty()) {
+      return allocator.placePartitions(
+          usesDefaultCount ? defaultPartitionCount : creation.partitionCount(),
+          usesDefaultFactor ? defaultReplicationFactor : creation.replicationFactor());
+    }
+    if (!usesDefaultCount || !usesDefaultFactor) {
+      throw Errors.INVALID_REQUEST.exception(
+          "With a replica assignment, the number of partitions and the replication factor must be -1.");
+    }
+    return allocator.assignPartitions(
+        creation.assignments(), creation.assignments().getFirst().length);
+  }
+
+  private static TopicResult describeCreation(
+      UUID topicId, int partitionCount, int[] firstReplicas, Map<String, String> overrides) {
+    return new TopicResult(
+        Errors.NONE.code(),
+        null,
+        new CreatedTopic(topicId, partitionCount, firstReplicas.length, overrides));
+  }
+
+  private static Decision<TopicResult> growTopic(
+      TopicImage topic, TopicGrowth growth, PartitionAllocator allocator) {
+    checkNotOffsetsTopic(topic, "its partition count determines the coordinator of each group");
+    if (isGrowthApplied(topic, growth)) {
+      return new Decision<>(List.of(), TopicResult.SUCCESS);
+    }
+    int addedCount = growth.partitionCount() - topic.getPartitionCount();
+    if (!growth.assignments().isEmpty() && growth.assignments().size() != addedCount) {
+      throw Errors.INVALID_REPLICA_ASSIGNMENT.exception(
+          "Growing from %d to %d partitions does not match the %d given assignment(s)."
+              .formatted(
+                  topic.getPartitionCount(), growth.partitionCount(), growth.assignments().size()));
+    }
+    int replicationFactor = topic.getPartition(0).replicas().length;
+    List<NewPartition> partitions =
+        growth.assignments().isEmpty()
+            ? allocator.placePartitions(addedCount, replicationFactor)
+            : allocator.assignPartitions(growth.assignments(), replicationFactor);
+    return new Decision<>(
+        List.of(new AddPartitions(topic.getId(), partitions)), TopicResult.SUCCESS);
+  }
+
+  private static boolean isGrowthApplied(TopicImage topic, TopicGrowth growth) {
+    int firstIndex = growth.partitionCount() - growth.assignments().size();
+    return firstIndex > 0
+        && topic.getPartitionCount() >= growth.partitionCount()
+        && IntStream.range(firstIndex, growth.partitionCount())
+            .allMatch(
+                index ->
+                    Arrays.equals(
+                        topic.getPartition(index).replicas(),
+                        growth.assignments().get(index - firstIndex)));
+  }
+
+  private Decision<TopicResult> deleteTopic(@Nullable TopicImage topic) {
+    if (topic == null) {
+      return new Decision<>(List.of(), TopicResult.SUCCESS);
+    }
+    checkNotOffsetsTopic(topic, "it holds the committed offsets of all groups");
+    placer.discountTopic(topic);
+    return new Decision<>(List.of(new DeleteTopic(topic.getId())), TopicResult.SUCCESS);
+  }
+
+  private static TopicImage getTopic(ClusterImage image, UUID topicId) {
+    TopicImage topic = image.getTopic(topicId);
+    if (topic == null) {
+      throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception(
+          "The topic with id %s has been deleted.".formatted(KafkaUuids.convertToKafka(topicId)));
+    }
+    return topic;
+  }
+
+  private static void checkNotOffsetsTopic(TopicImage topic, String reason) {
+    if (topic.getName().equals(TopicImage.OFFSETS_TOPIC_NAME)) {
+      throw Errors.INVALID_REQUEST.exception(
+          "Topic %s is protected: %s.".formatted(topic.getName(), reason));
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package io.quorumlog.controller.admin;
+
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.MetadataRecord.ChangePartitions;
+import io.quorumlog.metadata.MetadataRecord.PartitionChange;
+import io.quorumlog.metadata.MetadataRecord.SetTopicConfig;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.TopicConfig;
+import io.quorumlog.metadata.TopicConfigCatalog;
+import io.quorumlog.metadata.TopicConfigKey;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.admin.AdminRequest.ConfigChange;
+import io.quorumlog.protocol.admin.AdminRequest.TopicConfiguration;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Validates changes to a topic's configuration and turns them into records. */
+final class TopicConfigChanges {
+  private TopicConfigChanges() {}
+
+  /** Returns no records if the overrides stay the same. */
+  static List<MetadataRecord> planChanges(TopicImage topic, TopicConfiguration request) {
+    TopicConfig previous = topic.getConfig();
+    TopicConfig next =
+        TopicConfigCatalog.createConfig(
+            applyChanges(
+                request.replacesAll() ? Map.of() : previous.overrides(), request.changes()));
+    if (topic.getName().equals(TopicImage.OFFSETS_TOPIC_NAME)
+        && (next.deletionEnabled() || !next.compactionEnabled())) {
+      throw Errors.INVALID_CONFIG.exception(
+          "cleanup.policy of %s must stay compact, or committed offsets would expire."
+              .formatted(topic.getName()));
+    }
+    List<MetadataRecord> records = new ArrayList<>();
+    if (!next.equals(previous)) {
+      records.add(new SetTopicConfig(topic.getId(), next.overrides()));
+      List<PartitionChange> changes = clearEligibleReplicas(topic, next);
+      if (!changes.isEmpty()) {
+        records.add(new ChangePartitions(topic.getId(), changes));
+      }
+    }
+    return records;
+  }
+
+  /**
+   * Returns the overrides after {@code changes}, by key. Applying them twice has the same result.
+   */
+  static Map<String, String> applyChanges(
+      Map<String, String> previousOverrides, List<ConfigChange> changes) {
+    Map<String, String> overrides = new TreeMap<>(previousOverrides);
+    Set<String> changedKeys = new HashSet<>();
+    for (ConfigChange change : changes) {
+      OpType operation = OpType.forId((byte) change.operationId());
+      if (operation == null || !changedKeys.add(change.key())) {
+        throw Errors.INVALID_REQUEST.exception(
+            "Configuration %s is listed twice or has the unknown operation %d."
+                .formatted(change.key(), change.operationId()));
+      }
+      if (operation == OpType.DELETE) {
+        overrides.remove(change.key());
+      } else {
+        overrides.put(change.key(), computeValue(change, operation, overrides));
+      }
+    }
+    return overrides;
+  }
+
+  private static String computeValue(
+      ConfigChange change, OpType operation, Map<String, String> overrides) {
+    TopicConfigKey<?> key = TopicConfigCatalog.findKey(change.key());
+    if (key == null) {
+      throw Errors.INVALID_CONFIG.exception("Unknown topic config name: " + change.key());
+    }
+    String value = change.value();
+    if (value == null) {
+      throw Errors.INVALID_CONFIG.exception(
+          "Null value not supported for topic config " + change.key());
+    }
+    if (operation != OpType.SET) {
+      if (key.type() != TopicConfigKey.ValueType.LIST) {
+        throw Errors.INVALID_CONFIG.exception(
+            "Cannot %s to key %s because its type is not LIST.".formatted(operation, change.key()));
+      }
+      Set<String> elements =
+          new LinkedHashSet<>(
+              TopicConfigKey.splitList(
+                  overrides.getOrDefault(change.key(), key.getDefaultValue())));
+      TopicConfigKey.splitList(value)
+          .forEach(operation == OpType.APPEND ? elements::add : elements::remove);
+      value = String.join(",", elements);
+    }
+    // DescribeConfigs could not encode a longer value.
+    if (value.getBytes(StandardCharsets.UTF_8).length > Short.MAX_VALUE) {
+      throw Errors.INVALID_CONFIG.exception(
+          "The value of %s exceeds %d bytes.".formatted(change.key(), Short.MAX_VALUE));
+    }
+    String error = key.findValueError(value);
+    if (error != null) {
+      throw Errors.INVALID_CONFIG.exception(error);
+    }
+    return value;
+  }
+
+  /**
+   * An ELR member holds all committed records only while the high watermark is stopped by the
+   * minimum under which it was dropped (KIP-966). Unverified replicas rely on the same, and are
+   * dropped where the new minimum releases the high watermark. A partition without a leader commits
+   * nothing and keeps its candidates, or it could never elect one.
+   */
+  private static List<PartitionChange> clearEligibleReplicas(TopicImage topic, TopicConfig next) {
+    List<PartitionChange> changes = new ArrayList<>();
+    if (next.minInSyncReplicas() == topic.getConfig().minInSyncReplicas()) {
+      return changes;
+    }
+    for (int index = 0; index < topic.getPartitionCount(); index++) {
+      PartitionState partition = topic.getPartition(index);
+      int previousMinIsr = topic.getConfig().getEffectiveMinIsr(partition);
+      int nextMinIsr = next.getEffectiveMinIsr(partition);
+      int isrSize = Integer.bitCount(partition.isrMask());
+      int unverifiedMask =
+          isrSize < previousMinIsr && isrSize >= nextMinIsr ? 0 : partition.unverifiedMask();
+      if (nextMinIsr != previousMinIsr
+          && partition.leaderId() != PartitionState.NO_LEADER
+          && (partition.elrMask() != 0 || unverifiedMask != partition.unverifiedMask())) {
+        changes.add(
+            new PartitionChange(
+                index, partition.leaderId(), false, partition.isrMask(), 0, unverifiedMask));
+      }
+    }
+    return changes;
+  }
+}

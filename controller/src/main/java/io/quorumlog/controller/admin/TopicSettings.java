@@ -1,0 +1,85 @@
+package io.quorumlog.controller.admin;
+
+import io.quorumlog.common.config.Setting;
+import io.quorumlog.metadata.PartitionState;
+import java.util.List;
+
+/** The controller settings for new topics. Give them the same values on all controllers. */
+public final class TopicSettings {
+  public static final Setting<Integer> PARTITION_COUNT =
+      Setting.ofInt(
+          "num.partitions",
+          1,
+          1,
+          200_000,
+          "The partition count of a topic that is created without one.");
+
+  public static final Setting<Integer> REPLICATION_FACTOR =
+      Setting.ofInt(
+          "default.replication.factor",
+          3,
+          1,
+          PartitionState.MAX_REPLICA_COUNT,
+          "The replication factor of a topic that is created without one.");
+
+  public static final Setting<Integer> OFFSETS_PARTITION_COUNT =
+      Setting.ofInt(
+          "offsets.topic.num.partitions",
+          0,
+          0,
+          100_000,
+          "The partition count of the offsets topic, which never changes after its creation. 0 means 4 for each active broker at that time, and at least 120.");
+
+  public static final Setting<Integer> OFFSETS_REPLICATION_FACTOR =
+      Setting.ofInt(
+          "offsets.topic.replication.factor",
+          3,
+          1,
+          PartitionState.MAX_REPLICA_COUNT,
+          "The replication factor of the offsets topic.");
+
+  public static final Setting<Integer> INITIAL_BROKER_COUNT =
+      Setting.ofInt(
+          "cluster.initial.broker.count",
+          0,
+          0,
+          Integer.MAX_VALUE,
+          "How many brokers must be active before the offsets topic is created, so that it spreads over all of them. At least offsets.topic.replication.factor brokers are always awaited.");
+
+  public static final Setting<Integer> PEER_COUNT =
+      Setting.ofInt(
+          "replica.placement.peer.count",
+          8,
+          1,
+          1_000,
+          "The number of brokers with which each broker should share partitions. Fewer peers give larger replication batches and fewer broker sets whose loss destroys a partition; more peers share a failed broker's load more widely. Uneven racks and added brokers can exceed it.");
+
+  public static final Setting<Integer> MAX_REQUEST_PARTITION_COUNT =
+      Setting.ofInt(
+          "max.partitions.per.request",
+          200_000,
+          1,
+          1_000_000,
+          "The most partitions that one request may create. Topics beyond it fail with POLICY_VIOLATION.");
+
+  public static final Setting<Integer> MAX_CLUSTER_PARTITION_COUNT =
+      Setting.ofInt(
+          "max.partitions.per.cluster",
+          2_500_000,
+          1,
+          20_000_000,
+          "The most partitions in all topics. Every node holds about 40 bytes of metadata for each. Topics beyond it fail with POLICY_VIOLATION.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          PARTITION_COUNT,
+          REPLICATION_FACTOR,
+          OFFSETS_PARTITION_COUNT,
+          OFFSETS_REPLICATION_FACTOR,
+          INITIAL_BROKER_COUNT,
+          PEER_COUNT,
+          MAX_REQUEST_PARTITION_COUNT,
+          MAX_CLUSTER_PARTITION_COUNT);
+
+  private TopicSettings() {}
+}

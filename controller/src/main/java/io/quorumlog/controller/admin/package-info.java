@@ -1,0 +1,15 @@
+/**
+ * Topic creation, growth, configuration and deletion, and the placement of replicas.
+ *
+ * <p>Owns: no durable state. Decisions are records for the metadata log; the placement's counters
+ * are a cache that is rebuilt from the image.
+ *
+ * <p>Thread: confined to the controller's event loop.
+ *
+ * <p>Depends on: {@code controller}, {@code metadata}, {@code raft}, {@code protocol} and {@code
+ * common}.
+ */
+@NullMarked
+package io.quorumlog.controller.admin;
+
+import org.jspecify.annotations.NullMarked;

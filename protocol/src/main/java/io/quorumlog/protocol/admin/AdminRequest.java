@@ -1,0 +1,75 @@
+package io.quorumlog.protocol.admin;
+
+import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.common.wire.WireTag;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request that a broker forwards to the active controller, which answers with one {@link
+ * TopicResult} per listed topic. The broker repeats a request after a controller failover, so each
+ * type is idempotent.
+ */
+public sealed interface AdminRequest {
+  WireCodec<AdminRequest> CODEC = WireCodec.forType(AdminRequest.class);
+
+  /** Selects the controller's default partition count or replication factor. */
+  int USE_DEFAULT = -1;
+
+  /** Changes nothing. Its answer shows that the broker's image includes all earlier changes. */
+  @WireTag(1)
+  record Synchronize() implements AdminRequest {}
+
+  /** Creates topics. */
+  @WireTag(2)
+  record CreateTopics(List<TopicCreation> topics, boolean validateOnly) implements AdminRequest {}
+
+  /** Appends partitions to topics. */
+  @WireTag(3)
+  record GrowTopics(List<TopicGrowth> topics, boolean validateOnly) implements AdminRequest {}
+
+  /** Changes the configuration overrides of topics. */
+  @WireTag(4)
+  record ConfigureTopics(List<TopicConfiguration> topics, boolean validateOnly)
+      implements AdminRequest {}
+
+  /** Deletes topics that the broker has seen in a current image, so an absent one is a success. */
+  @WireTag(5)
+  record DeleteTopics(List<UUID> topicIds) implements AdminRequest {}
+
+  /**
+   * One new topic.
+   *
+   * @param idHighBits the random high half of the topic id, by which the controller recognizes a
+   *     repeat. The controller chooses the low half, so a repeat that arrives after the topic was
+   *     deleted cannot reuse the deleted id.
+   * @param assignments the replicas of each partition, or none to let the controller place them
+   */
+  record TopicCreation(
+      long idHighBits,
+      String name,
+      int partitionCount,
+      int replicationFactor,
+      List<int[]> assignments,
+      List<ConfigChange> configs) {}
+
+  /**
+   * The growth of one topic.
+   *
+   * @param partitionCount the new total, which the broker has checked against a current image
+   * @param assignments the replicas of the last partitions of the grown topic, or none
+   */
+  record TopicGrowth(UUID topicId, int partitionCount, List<int[]> assignments) {}
+
+  /**
+   * The configuration changes of one topic.
+   *
+   * @param replacesAll whether the changes start from the defaults and not from the current
+   *     overrides
+   */
+  record TopicConfiguration(UUID topicId, boolean replacesAll, List<ConfigChange> changes) {}
+
+  /** A change of one key. {@code operationId} is the id of an {@code AlterConfigOp.OpType}. */
+  record ConfigChange(String key, int operationId, @Nullable String value) {}
+}
