@@ -1,0 +1,128 @@
+package io.quorumlog.broker.admin;
+
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.common.config.Setting;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.controllerclient.ControllerSession;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.replication.Replicas;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import java.util.List;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeQuorumRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** Creates the handlers of this package and lists the API versions that they serve. */
+public final class AdminApis {
+  private final List<ApiBinding<?>> bindings;
+
+  /** Creates the handlers. DescribeConfigs reports {@code brokerSettings} for this broker. */
+  public AdminApis(
+      NodeRuntime runtime,
+      EventLoop loop,
+      Settings settings,
+      MetadataView view,
+      ControllerSession session,
+      Replicas replicas,
+      List<Setting<?>> brokerSettings) {
+    int brokerId = settings.get(NodeSettings.NODE_ID);
+    var controller = new ControllerChannel(runtime, loop, settings, view, session);
+    var worker = new ResponseWorker(runtime, loop);
+    var directory = new BrokerDirectory(runtime, brokerId, view, replicas);
+    var metadata =
+        new MetadataHandler(settings, view, controller, directory, worker, loop.getRandom());
+    var creation = new CreateTopicsHandler(controller, loop.getRandom());
+    var growth = new CreatePartitionsHandler(controller);
+    var deletion = new DeleteTopicsHandler(controller);
+    var descriptions = new DescribeConfigsHandler(settings, brokerSettings, view, controller);
+    var alterations = new AlterConfigsHandler(controller);
+    var cluster = new DescribeClusterHandler(view, controller, directory);
+    var quorum = new DescribeQuorumHandler(settings, session);
+    var logDirectories =
+        new DescribeLogDirsHandler(brokerId, view, replicas, runtime.getDisk(), worker);
+    bindings =
+        List.of(
+            new ApiBinding<>(
+                ApiKeys.METADATA, 0, 13, MetadataRequestData.class, metadata::handleRequest),
+            new ApiBinding<>(
+                ApiKeys.CREATE_TOPICS,
+                2,
+                7,
+                CreateTopicsRequestData.class,
+                creation::handleRequest),
+            new ApiBinding<>(
+                ApiKeys.CREATE_PARTITIONS,
+                0,
+                3,
+                CreatePartitionsRequestData.class,
+                growth::handleRequest),
+            new ApiBinding<>(
+                ApiKeys.DELETE_TOPICS,
+                1,
+                6,
+                DeleteTopicsRequestData.class,
+                deletion::handleRequest),
+            new ApiBinding<>(
+                ApiKeys.DESCRIBE_CONFIGS,
+                1,
+                4,
+                DescribeConfigsRequestData.class,
+                descriptions::handleRequest),
+            new ApiBinding<>(
+                ApiKeys.ALTER_CONFIGS,
+                0,
+                2,
+                AlterConfigsRequestData.class,
+                alterations::handleReplacement),
+            new ApiBinding<>(
+                ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+                0,
+                1,
+                IncrementalAlterConfigsRequestData.class,
+                alterations::handleIncrementalChange),
+            new ApiBinding<>(
+                ApiKeys.DESCRIBE_CLUSTER,
+                0,
+                2,
+                DescribeClusterRequestData.class,
+                cluster::handleRequest),
+            new ApiBinding<>(
+                ApiKeys.DESCRIBE_QUORUM,
+                0,
+                2,
+                DescribeQuorumRequestData.class,
+                quorum::handleRequest),
+            new ApiBinding<>(
+                ApiKeys.DESCRIBE_LOG_DIRS,
+                1,
+                4,
+                DescribeLogDirsRequestData.class,
+                logDirectories::handleRequest),
+            // No record changes a partition's replicas, so no reassignment can be in progress. The
+            // topics tool asks for them whenever it describes a topic.
+            new ApiBinding<>(
+                ApiKeys.LIST_PARTITION_REASSIGNMENTS,
+                0,
+                0,
+                ListPartitionReassignmentsRequestData.class,
+                (_, context) ->
+                    context.sendResponse(
+                        new ListPartitionReassignmentsResponseData().setErrorMessage(null))));
+  }
+
+  public List<ApiBinding<?>> getApiBindings() {
+    return bindings;
+  }
+}

@@ -1,0 +1,124 @@
+package io.quorumlog.broker.admin;
+
+import io.quorumlog.broker.admin.ControllerChannel.Translation;
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.admin.AdminRequest.ConfigChange;
+import io.quorumlog.protocol.admin.AdminRequest.ConfigureTopics;
+import io.quorumlog.protocol.admin.AdminRequest.TopicConfiguration;
+import io.quorumlog.protocol.admin.TopicResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterConfigsResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Answers IncrementalAlterConfigs, and AlterConfigs, which replaces all overrides. */
+final class AlterConfigsHandler {
+  private final ControllerChannel controller;
+
+  private record Resource(
+      byte typeId, String name, boolean replacesAll, List<ConfigChange> changes) {}
+
+  AlterConfigsHandler(ControllerChannel controller) {
+    this.controller = controller;
+  }
+
+  void handleIncrementalChange(IncrementalAlterConfigsRequestData request, RequestContext context) {
+    List<Resource> resources = new ArrayList<>();
+    for (var resource : request.resources()) {
+      List<ConfigChange> changes =
+          resource.configs().stream()
+              .map(
+                  config ->
+                      new ConfigChange(config.name(), config.configOperation(), config.value()))
+              .toList();
+      resources.add(new Resource(resource.resourceType(), resource.resourceName(), false, changes));
+    }
+    var response = new IncrementalAlterConfigsResponseData();
+    forwardChanges(
+        resources,
+        request.validateOnly(),
+        (resource, result) ->
+            response
+                .responses()
+                .add(
+                    new IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse()
+                        .setResourceType(resource.typeId)
+                        .setResourceName(resource.name)
+                        .setErrorCode(result.errorCode())
+                        .setErrorMessage(result.errorMessage())),
+        () -> context.sendResponse(response));
+  }
+
+  void handleReplacement(AlterConfigsRequestData request, RequestContext context) {
+    List<Resource> resources = new ArrayList<>();
+    for (var resource : request.resources()) {
+      List<ConfigChange> changes =
+          resource.configs().stream()
+              .map(config -> new ConfigChange(config.name(), OpType.SET.id(), config.value()))
+              .toList();
+      resources.add(new Resource(resource.resourceType(), resource.resourceName(), true, changes));
+    }
+    var response = new AlterConfigsResponseData();
+    forwardChanges(
+        resources,
+        request.validateOnly(),
+        (resource, result) ->
+            response
+                .responses()
+                .add(
+                    new AlterConfigsResponseData.AlterConfigsResourceResponse()
+                        .setResourceType(resource.typeId)
+                        .setResourceName(resource.name)
+                        .setErrorCode(result.errorCode())
+                        .setErrorMessage(result.errorMessage())),
+        () -> context.sendResponse(response));
+  }
+
+  private void forwardChanges(
+      List<Resource> resources,
+      boolean validateOnly,
+      BiConsumer<Resource, TopicResult> onResult,
+      Runnable onComplete) {
+    Translation<Resource, TopicConfiguration> translation =
+        new Translation<>(
+            resources, this::convertResource, topics -> new ConfigureTopics(topics, validateOnly));
+    controller.resolveAndForwardItems(
+        translation,
+        ControllerChannel.DEFAULT_TIMEOUT,
+        results -> {
+          for (int index = 0; index < resources.size(); index++) {
+            onResult.accept(resources.get(index), results.get(index));
+          }
+          onComplete.run();
+        });
+  }
+
+  private @Nullable TopicConfiguration convertResource(Resource resource) {
+    ConfigResource.Type resourceType = ConfigResource.Type.forId(resource.typeId);
+    if (resourceType == ConfigResource.Type.TOPIC) {
+      return new TopicConfiguration(
+          controller.getTopic(resource.name).getId(), resource.replacesAll, resource.changes);
+    }
+    if (resourceType != ConfigResource.Type.BROKER) {
+      throw Errors.INVALID_REQUEST.exception(
+          "Resources of type %s have no configuration.".formatted(resourceType));
+    }
+    // A broker has no dynamic values, so deleting one succeeds. The reassignment tool deletes
+    // throttles that it never set.
+    for (ConfigChange change : resource.changes) {
+      if (change.operationId() != OpType.DELETE.id()) {
+        throw Errors.INVALID_REQUEST.exception(
+            "Cannot update %s dynamically: a broker reads its configuration file at start-up."
+                .formatted(change.key()));
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,68 @@
+package io.quorumlog.broker.admin;
+
+import io.quorumlog.broker.admin.ControllerChannel.Translation;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.admin.AdminRequest.GrowTopics;
+import io.quorumlog.protocol.admin.AdminRequest.TopicGrowth;
+import io.quorumlog.protocol.admin.TopicResult;
+import java.util.List;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Answers CreatePartitions. The count is checked here, because the controller must treat a count
+ * that is already reached as a repeat.
+ */
+final class CreatePartitionsHandler {
+  private final ControllerChannel controller;
+
+  CreatePartitionsHandler(ControllerChannel controller) {
+    this.controller = controller;
+  }
+
+  void handleRequest(CreatePartitionsRequestData request, RequestContext context) {
+    List<CreatePartitionsTopic> topics = List.copyOf(request.topics());
+    Translation<CreatePartitionsTopic, TopicGrowth> translation =
+        new Translation<>(
+            topics, this::convertTopic, growths -> new GrowTopics(growths, request.validateOnly()));
+    controller.resolveAndForwardItems(
+        translation,
+        request.timeoutMs(),
+        results -> {
+          var response = new CreatePartitionsResponseData();
+          for (int index = 0; index < topics.size(); index++) {
+            TopicResult result = results.get(index);
+            response
+                .results()
+                .add(
+                    new CreatePartitionsTopicResult()
+                        .setName(topics.get(index).name())
+                        .setErrorCode(result.errorCode())
+                        .setErrorMessage(result.errorMessage()));
+          }
+          context.sendResponse(response);
+        });
+  }
+
+  private TopicGrowth convertTopic(CreatePartitionsTopic requested) {
+    TopicImage topic = controller.getTopic(requested.name());
+    if (requested.count() <= topic.getPartitionCount()) {
+      throw Errors.INVALID_PARTITIONS.exception(
+          "Topic '%s' already has %d partition(s), so %d would not be an increase."
+              .formatted(topic.getName(), topic.getPartitionCount(), requested.count()));
+    }
+    List<int[]> assignments =
+        requested.assignments() == null
+            ? List.of()
+            : requested.assignments().stream()
+                .map(
+                    assignment ->
+                        assignment.brokerIds().stream().mapToInt(Integer::intValue).toArray())
+                .toList();
+    return new TopicGrowth(topic.getId(), requested.count(), assignments);
+  }
+}

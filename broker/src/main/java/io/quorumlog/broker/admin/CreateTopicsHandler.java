@@ -1,0 +1,101 @@
+package io.quorumlog.broker.admin;
+
+import io.quorumlog.broker.admin.ControllerChannel.Translation;
+import io.quorumlog.common.Uuids;
+import io.quorumlog.protocol.KafkaUuids;
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.admin.AdminRequest.ConfigChange;
+import io.quorumlog.protocol.admin.AdminRequest.CreateTopics;
+import io.quorumlog.protocol.admin.AdminRequest.TopicCreation;
+import io.quorumlog.protocol.admin.TopicResult;
+import io.quorumlog.protocol.admin.TopicResult.CreatedTopic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Answers CreateTopics once this broker's image includes the new topics. */
+final class CreateTopicsHandler {
+  private final ControllerChannel controller;
+  private final RandomGenerator random;
+
+  CreateTopicsHandler(ControllerChannel controller, RandomGenerator random) {
+    this.controller = controller;
+    this.random = random;
+  }
+
+  void handleRequest(CreateTopicsRequestData request, RequestContext context) {
+    List<CreatableTopic> topics = List.copyOf(request.topics());
+    Translation<CreatableTopic, TopicCreation> translation =
+        new Translation<>(
+            topics,
+            this::convertTopic,
+            creations -> new CreateTopics(creations, request.validateOnly()));
+    controller.forwardItems(
+        translation,
+        request.timeoutMs(),
+        results -> {
+          var response = new CreateTopicsResponseData();
+          for (int index = 0; index < topics.size(); index++) {
+            response.topics().add(convertResult(topics.get(index).name(), results.get(index)));
+          }
+          context.sendResponse(response);
+        });
+  }
+
+  private TopicCreation convertTopic(CreatableTopic topic) {
+    List<int[]> assignments = new ArrayList<>();
+    for (int partitionIndex = 0; partitionIndex < topic.assignments().size(); partitionIndex++) {
+      CreatableReplicaAssignment assignment = topic.assignments().find(partitionIndex);
+      if (assignment == null) {
+        throw Errors.INVALID_REPLICA_ASSIGNMENT.exception(
+            "Partitions must be a consecutive sequence from 0, but %d is missing."
+                .formatted(partitionIndex));
+      }
+      assignments.add(assignment.brokerIds().stream().mapToInt(Integer::intValue).toArray());
+    }
+    List<ConfigChange> configs =
+        topic.configs().stream()
+            .map(config -> new ConfigChange(config.name(), OpType.SET.id(), config.value()))
+            .toList();
+    return new TopicCreation(
+        Uuids.createRandomUuid(random).getMostSignificantBits(),
+        topic.name(),
+        topic.numPartitions(),
+        topic.replicationFactor(),
+        assignments,
+        configs);
+  }
+
+  private static CreatableTopicResult convertResult(String name, TopicResult result) {
+    var converted =
+        new CreatableTopicResult()
+            .setName(name)
+            .setErrorCode(result.errorCode())
+            .setErrorMessage(result.errorMessage());
+    CreatedTopic topic = result.createdTopic();
+    if (topic != null) {
+      converted
+          .setTopicId(KafkaUuids.convertToKafka(topic.topicId()))
+          .setNumPartitions(topic.partitionCount())
+          .setReplicationFactor((short) topic.replicationFactor());
+      for (ConfigEntry entry : ConfigEntry.listTopicEntries(topic.configOverrides())) {
+        converted
+            .configs()
+            .add(
+                new CreatableTopicConfigs()
+                    .setName(entry.getName())
+                    .setValue(entry.getValue())
+                    .setConfigSource(entry.getSource().id()));
+      }
+    }
+    return converted;
+  }
+}

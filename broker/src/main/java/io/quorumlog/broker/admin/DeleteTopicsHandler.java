@@ -1,0 +1,70 @@
+package io.quorumlog.broker.admin;
+
+import io.quorumlog.broker.admin.ControllerChannel.Translation;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.KafkaUuids;
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.admin.AdminRequest.DeleteTopics;
+import io.quorumlog.protocol.admin.TopicResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Answers DeleteTopics, by name or by id. */
+final class DeleteTopicsHandler {
+  private final ControllerChannel controller;
+
+  DeleteTopicsHandler(ControllerChannel controller) {
+    this.controller = controller;
+  }
+
+  void handleRequest(DeleteTopicsRequestData request, RequestContext context) {
+    List<DeletableTopicResult> topics = new ArrayList<>();
+    for (String name : request.topicNames()) {
+      topics.add(new DeletableTopicResult().setName(name));
+    }
+    for (DeleteTopicState topic : request.topics()) {
+      topics.add(new DeletableTopicResult().setName(topic.name()).setTopicId(topic.topicId()));
+    }
+    Translation<DeletableTopicResult, UUID> translation =
+        new Translation<>(topics, this::resolveTopic, DeleteTopics::new);
+    controller.resolveAndForwardItems(
+        translation,
+        request.timeoutMs(),
+        results -> {
+          var response = new DeleteTopicsResponseData();
+          for (int index = 0; index < topics.size(); index++) {
+            TopicResult result = results.get(index);
+            response
+                .responses()
+                .add(
+                    topics
+                        .get(index)
+                        .setErrorCode(result.errorCode())
+                        .setErrorMessage(result.errorMessage()));
+          }
+          context.sendResponse(response);
+        });
+  }
+
+  /** Completes {@code entry} with whichever of the name and the id the client left out. */
+  private UUID resolveTopic(DeletableTopicResult entry) {
+    boolean hasId = !entry.topicId().equals(Uuid.ZERO_UUID);
+    if (hasId == (entry.name() != null)) {
+      throw Errors.INVALID_REQUEST.exception(
+          "Expected exactly one of a topic name and a topic id.");
+    }
+    TopicImage topic =
+        hasId
+            ? controller.getTopic(KafkaUuids.convertFromKafka(entry.topicId()))
+            : controller.getTopic(entry.name());
+    entry.setName(topic.getName()).setTopicId(KafkaUuids.convertToKafka(topic.getId()));
+    return topic.getId();
+  }
+}

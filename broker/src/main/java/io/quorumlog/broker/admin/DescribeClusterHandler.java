@@ -1,0 +1,67 @@
+package io.quorumlog.broker.admin;
+
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.protocol.RequestContext;
+import org.apache.kafka.clients.admin.EndpointType;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Answers DescribeCluster. */
+final class DescribeClusterHandler {
+  private final MetadataView view;
+  private final ControllerChannel controller;
+  private final BrokerDirectory directory;
+
+  DescribeClusterHandler(
+      MetadataView view, ControllerChannel controller, BrokerDirectory directory) {
+    this.view = view;
+    this.controller = controller;
+    this.directory = directory;
+  }
+
+  void handleRequest(DescribeClusterRequestData request, RequestContext context) {
+    if (request.endpointType() != EndpointType.BROKER.id()) {
+      Errors error =
+          request.endpointType() == EndpointType.CONTROLLER.id()
+              ? Errors.MISMATCHED_ENDPOINT_TYPE
+              : Errors.UNSUPPORTED_ENDPOINT_TYPE;
+      context.sendResponse(
+          new DescribeClusterResponseData()
+              .setErrorCode(error.code())
+              .setErrorMessage(
+                  "This is a broker. Controllers do not serve clients: use bootstrap.servers."));
+      return;
+    }
+    controller.waitForCurrentMetadata(
+        _ -> {
+          ClusterDescription cluster = directory.describeClusterOrDisconnect(context);
+          if (cluster != null) {
+            context.sendResponse(buildResponse(cluster, request.includeFencedBrokers()));
+          }
+        });
+  }
+
+  private DescribeClusterResponseData buildResponse(
+      ClusterDescription cluster, boolean includesFencedBrokers) {
+    var response =
+        new DescribeClusterResponseData()
+            .setClusterId(cluster.clusterId())
+            .setControllerId(cluster.controllerId());
+    for (BrokerRegistration broker :
+        includesFencedBrokers ? view.getImage().getBrokers() : cluster.liveBrokers()) {
+      response
+          .brokers()
+          .add(
+              new DescribeClusterBroker()
+                  .setBrokerId(broker.brokerId())
+                  .setHost(broker.clientEndpoint().host())
+                  .setPort(broker.clientEndpoint().port())
+                  .setRack(broker.rack().isEmpty() ? null : broker.rack())
+                  .setIsFenced(broker.state() == BrokerRegistration.State.FENCED));
+    }
+    return response;
+  }
+}

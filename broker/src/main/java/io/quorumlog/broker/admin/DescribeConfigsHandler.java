@@ -1,0 +1,129 @@
+package io.quorumlog.broker.admin;
+
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.common.config.Setting;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.admin.TopicNames;
+import io.quorumlog.protocol.admin.TopicResult;
+import java.util.List;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsSynonym;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
+
+/** Answers DescribeConfigs for topics and for this broker, whose configuration is static. */
+final class DescribeConfigsHandler {
+  private final String brokerName;
+  private final List<ConfigEntry> brokerEntries;
+  private final MetadataView view;
+  private final ControllerChannel controller;
+
+  DescribeConfigsHandler(
+      Settings settings,
+      List<Setting<?>> brokerSettings,
+      MetadataView view,
+      ControllerChannel controller) {
+    this.brokerName = settings.get(NodeSettings.NODE_ID).toString();
+    this.brokerEntries = ConfigEntry.listBrokerEntries(settings, brokerSettings);
+    this.view = view;
+    this.controller = controller;
+  }
+
+  void handleRequest(DescribeConfigsRequestData request, RequestContext context) {
+    controller.waitForCurrentMetadata(
+        current ->
+            context.sendResponse(
+                new DescribeConfigsResponseData()
+                    .setResults(
+                        request.resources().stream()
+                            .map(resource -> describeResource(request, resource, current))
+                            .toList())));
+  }
+
+  private DescribeConfigsResult describeResource(
+      DescribeConfigsRequestData request, DescribeConfigsResource resource, boolean current) {
+    var result =
+        new DescribeConfigsResult()
+            .setResourceType(resource.resourceType())
+            .setResourceName(resource.resourceName())
+            .setErrorMessage(null);
+    List<String> requestedKeys = resource.configurationKeys();
+    try {
+      for (ConfigEntry entry :
+          listEntries(
+              ConfigResource.Type.forId(resource.resourceType()),
+              resource.resourceName(),
+              current)) {
+        if (requestedKeys == null
+            || requestedKeys.isEmpty()
+            || requestedKeys.contains(entry.getName())) {
+          result.configs().add(describeEntry(request, entry));
+        }
+      }
+    } catch (ApiException e) {
+      TopicResult failure = TopicResult.createFailure(e);
+      result.setErrorCode(failure.errorCode()).setErrorMessage(failure.errorMessage());
+    }
+    return result;
+  }
+
+  private List<ConfigEntry> listEntries(
+      ConfigResource.Type resourceType, String name, boolean current) {
+    if (resourceType == ConfigResource.Type.TOPIC) {
+      TopicNames.checkName(name);
+      if (!current && view.getImage().getTopic(name) == null) {
+        throw Errors.REQUEST_TIMED_OUT.exception(
+            "No controller confirmed in time that topic '%s' does not exist.".formatted(name));
+      }
+      return ConfigEntry.listTopicEntries(controller.getTopic(name).getConfig().overrides());
+    }
+    if (resourceType == ConfigResource.Type.BROKER && (name.isEmpty() || name.equals(brokerName))) {
+      // The empty name stands for the cluster-wide dynamic defaults, of which there are none.
+      return name.isEmpty() ? List.of() : brokerEntries;
+    }
+    throw Errors.INVALID_REQUEST.exception(
+        "Broker %s describes topics and itself, not %s '%s'."
+            .formatted(brokerName, resourceType, name));
+  }
+
+  private static DescribeConfigsResourceResult describeEntry(
+      DescribeConfigsRequestData request, ConfigEntry entry) {
+    var result =
+        new DescribeConfigsResourceResult()
+            .setName(entry.getName())
+            .setValue(entry.getValue())
+            .setReadOnly(entry.explicitSource() == ConfigSource.STATIC_BROKER_CONFIG)
+            .setConfigSource(entry.getSource().id())
+            .setIsSensitive(entry.isSensitive())
+            .setConfigType(entry.type().id())
+            .setDocumentation(
+                request.includeDocumentation() ? entry.setting().description() : null);
+    if (request.includeSynonyms() && entry.explicitValue() != null) {
+      result
+          .synonyms()
+          .add(
+              new DescribeConfigsSynonym()
+                  .setName(entry.getName())
+                  .setValue(entry.getValue())
+                  .setSource(entry.getSource().id()));
+    }
+    if (request.includeSynonyms() && entry.setting().defaultValue() != null) {
+      result
+          .synonyms()
+          .add(
+              new DescribeConfigsSynonym()
+                  .setName(entry.getName())
+                  .setValue(entry.setting().defaultValue())
+                  .setSource(ConfigSource.DEFAULT_CONFIG.id()));
+    }
+    return result;
+  }
+}

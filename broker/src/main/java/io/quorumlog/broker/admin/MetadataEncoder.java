@@ -1,0 +1,69 @@
+package io.quorumlog.broker.admin;
+
+import io.quorumlog.metadata.TopicImage;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.UUID;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes Metadata responses, and keeps the most recently used topics in encoded form. An unchanged
+ * topic is the same object in successive images, so an entry needs no invalidation. Confined to one
+ * thread.
+ */
+final class MetadataEncoder {
+  private static final int ENTRY_OVERHEAD_BYTES = 128;
+
+  private final long capacityBytes;
+  private final LinkedHashMap<CacheKey, EncodedTopic> cache = new LinkedHashMap<>();
+  private long sizeBytes;
+
+  private record CacheKey(UUID topicId, short version) {}
+
+  /** The live brokers determine the offline replicas, so they are part of the entry. */
+  private record EncodedTopic(TopicImage topic, IntSet liveBrokerIds, byte[] bytes) {}
+
+  /** A requested topic that the response reports with an error. */
+  record TopicError(Errors error, @Nullable String name, UUID topicId) {}
+
+  MetadataEncoder(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  /** Returns the response body as consecutive parts, which must not be modified. */
+  List<byte[]> encodeResponse(
+      short version,
+      ClusterDescription cluster,
+      Collection<TopicImage> topics,
+      List<TopicError> errors) {
+    List<byte[]> parts = new ArrayList<>();
+    parts.add(MetadataWriter.encodePrefix(version, cluster, topics.size() + errors.size()));
+    for (TopicImage topic : topics) {
+      parts.add(encodeTopic(version, topic, cluster.liveBrokerIds()));
+    }
+    for (TopicError error : errors) {
+      parts.add(MetadataWriter.encodeTopicError(version, error.error, error.name, error.topicId));
+    }
+    parts.add(MetadataWriter.encodeSuffix(version));
+    while (sizeBytes > capacityBytes) {
+      sizeBytes -= ENTRY_OVERHEAD_BYTES + cache.pollFirstEntry().getValue().bytes.length;
+    }
+    return parts;
+  }
+
+  private byte[] encodeTopic(short version, TopicImage topic, IntSet liveBrokerIds) {
+    var key = new CacheKey(topic.getId(), version);
+    EncodedTopic entry = cache.get(key);
+    if (entry == null || !entry.topic.equals(topic) || !entry.liveBrokerIds.equals(liveBrokerIds)) {
+      byte[] bytes = MetadataWriter.encodeTopic(version, topic, liveBrokerIds);
+      sizeBytes += bytes.length + (entry == null ? ENTRY_OVERHEAD_BYTES : -entry.bytes.length);
+      entry = new EncodedTopic(topic, liveBrokerIds, bytes);
+    }
+    cache.putLast(key, entry);
+    return entry.bytes;
+  }
+}

@@ -1,0 +1,211 @@
+package io.quorumlog.broker.admin;
+
+import io.quorumlog.broker.admin.ControllerChannel.Translation;
+import io.quorumlog.broker.admin.MetadataEncoder.TopicError;
+import io.quorumlog.common.Uuids;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.KafkaUuids;
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.admin.AdminRequest;
+import io.quorumlog.protocol.admin.AdminRequest.CreateTopics;
+import io.quorumlog.protocol.admin.AdminRequest.TopicCreation;
+import io.quorumlog.protocol.admin.TopicNames;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Answers Metadata. A client asks the moment its connection to a failed broker drops, and backs off
+ * after each stale reply, so the reply first waits briefly for the failure's outcome.
+ */
+final class MetadataHandler {
+  private static final UUID NO_TOPIC_ID = new UUID(0, 0);
+
+  /** Later responses on the connection wait behind this one. On expiry the client asks again. */
+  private static final int AUTO_CREATION_TIMEOUT_MILLIS = 1_000;
+
+  private final MetadataView view;
+  private final ControllerChannel controller;
+  private final BrokerDirectory directory;
+  private final ResponseWorker worker;
+  private final RandomGenerator random;
+  private final boolean autoCreatesTopics;
+  private final int largeResponsePartitionCount;
+  private final MetadataEncoder loopEncoder;
+
+  /** Used only by tasks of {@link #worker}. */
+  private final MetadataEncoder workerEncoder;
+
+  private record Selection(
+      Collection<TopicImage> topics, long partitionCount, List<TopicError> errors) {}
+
+  MetadataHandler(
+      Settings settings,
+      MetadataView view,
+      ControllerChannel controller,
+      BrokerDirectory directory,
+      ResponseWorker worker,
+      RandomGenerator random) {
+    this.view = view;
+    this.controller = controller;
+    this.directory = directory;
+    this.worker = worker;
+    this.random = random;
+    autoCreatesTopics = settings.get(AdminSettings.AUTO_CREATE_TOPICS);
+    largeResponsePartitionCount = settings.get(AdminSettings.LARGE_RESPONSE_PARTITION_COUNT);
+    loopEncoder = new MetadataEncoder(settings.get(AdminSettings.CACHE_SIZE_BYTES));
+    workerEncoder = new MetadataEncoder(settings.get(AdminSettings.CACHE_SIZE_BYTES));
+  }
+
+  void handleRequest(MetadataRequestData request, RequestContext context) {
+    controller.waitForCurrentMetadata(
+        current -> {
+          // A broker that may be stale must not call a topic unknown: clients would act as if it
+          // had been deleted.
+          Selection selection =
+              selectTopics(
+                  request,
+                  context,
+                  topic -> !current ? Errors.LEADER_NOT_AVAILABLE : getUnknownTopicError(topic));
+          if (current && autoCreatesTopics && request.allowAutoTopicCreation()) {
+            createUnknownTopics(request, context, selection);
+          } else {
+            sendResponse(context, selection);
+          }
+        });
+  }
+
+  private void createUnknownTopics(
+      MetadataRequestData request, RequestContext context, Selection selection) {
+    List<String> names =
+        selection.errors.stream()
+            .filter(error -> error.error() == Errors.UNKNOWN_TOPIC_OR_PARTITION)
+            .map(TopicError::name)
+            .filter(name -> !TopicImage.OFFSETS_TOPIC_NAME.equals(name))
+            .toList();
+    if (names.isEmpty()) {
+      sendResponse(context, selection);
+      return;
+    }
+    Translation<String, TopicCreation> translation =
+        new Translation<>(
+            names,
+            name ->
+                new TopicCreation(
+                    Uuids.createRandomUuid(random).getMostSignificantBits(),
+                    name,
+                    AdminRequest.USE_DEFAULT,
+                    AdminRequest.USE_DEFAULT,
+                    List.of(),
+                    List.of()),
+            topics -> new CreateTopics(topics, false));
+    controller.forwardItems(
+        translation,
+        AUTO_CREATION_TIMEOUT_MILLIS,
+        results -> {
+          Map<String, Errors> errorsByName = new HashMap<>();
+          for (int index = 0; index < names.size(); index++) {
+            errorsByName.put(
+                names.get(index),
+                convertCreationError(Errors.forCode(results.get(index).errorCode())));
+          }
+          sendResponse(
+              context,
+              selectTopics(
+                  request,
+                  context,
+                  topic -> errorsByName.getOrDefault(topic.name(), getUnknownTopicError(topic))));
+        });
+  }
+
+  /** Maps the result of an automatic creation to a code that clients expect in this response. */
+  private static Errors convertCreationError(Errors error) {
+    return switch (error) {
+      case REQUEST_TIMED_OUT -> Errors.LEADER_NOT_AVAILABLE;
+      case INVALID_REQUEST, INVALID_TOPIC_EXCEPTION -> Errors.INVALID_TOPIC_EXCEPTION;
+      case INVALID_REPLICATION_FACTOR -> error;
+      default -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+    };
+  }
+
+  private static Errors getUnknownTopicError(MetadataRequestTopic topic) {
+    return isRequestedById(topic) ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+  }
+
+  private static boolean isRequestedById(MetadataRequestTopic topic) {
+    return topic.name() == null
+        || !KafkaUuids.convertFromKafka(topic.topicId()).equals(NO_TOPIC_ID);
+  }
+
+  private Selection selectTopics(
+      MetadataRequestData request,
+      RequestContext context,
+      Function<MetadataRequestTopic, Errors> absenceErrorFunction) {
+    ClusterImage image = view.getImage();
+    if (request.topics() == null || (context.getApiVersion() == 0 && request.topics().isEmpty())) {
+      return new Selection(image.getTopics(), image.getPartitionCount(), List.of());
+    }
+    Set<Object> requestedKeys = new HashSet<>();
+    List<TopicImage> topics = new ArrayList<>();
+    List<TopicError> errors = new ArrayList<>();
+    long partitionCount = 0;
+    for (MetadataRequestTopic requested : request.topics()) {
+      UUID topicId = KafkaUuids.convertFromKafka(requested.topicId());
+      boolean byId = isRequestedById(requested);
+      if (!requestedKeys.add(byId ? topicId : requested.name())) {
+        continue;
+      }
+      TopicImage topic = byId ? image.getTopic(topicId) : image.getTopic(requested.name());
+      if (topic != null) {
+        topics.add(topic);
+        partitionCount += topic.getPartitionCount();
+      } else if (byId || TopicNames.isValidName(requested.name())) {
+        errors.add(
+            new TopicError(
+                absenceErrorFunction.apply(requested), byId ? null : requested.name(), topicId));
+      } else {
+        errors.add(new TopicError(Errors.INVALID_TOPIC_EXCEPTION, requested.name(), topicId));
+      }
+    }
+    return new Selection(topics, partitionCount, errors);
+  }
+
+  private void sendResponse(RequestContext context, Selection selection) {
+    ClusterDescription cluster = directory.describeClusterOrDisconnect(context);
+    if (cluster == null) {
+      return;
+    }
+    short version = context.getApiVersion();
+    if (selection.partitionCount < largeResponsePartitionCount) {
+      sendParts(
+          context,
+          loopEncoder.encodeResponse(version, cluster, selection.topics, selection.errors));
+    } else {
+      worker.submitTask(
+          context,
+          () -> workerEncoder.encodeResponse(version, cluster, selection.topics, selection.errors),
+          parts -> sendParts(context, parts));
+    }
+  }
+
+  private static void sendParts(RequestContext context, List<byte[]> parts) {
+    context.sendEncodedResponse(
+        output -> {
+          output.ensureWritable(parts.stream().mapToInt(part -> part.length).sum());
+          parts.forEach(output::writeBytes);
+        });
+  }
+}

@@ -1,0 +1,169 @@
+package io.quorumlog.broker.admin;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.ByteBufWriter;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the parts of a Metadata response, versions 0 to 13, straight from the image. Kafka's
+ * generated classes would allocate about 55 MB for 200,000 partitions, and could not reuse an
+ * encoded topic.
+ */
+final class MetadataWriter {
+  private static final int AUTHORIZED_OPERATIONS_OMITTED = Integer.MIN_VALUE;
+
+  private final ByteBuf output = Unpooled.buffer();
+  private final short version;
+  private final boolean flexible;
+
+  private MetadataWriter(short version) {
+    this.version = version;
+    this.flexible = version >= 9;
+  }
+
+  /** Returns everything before the first topic. */
+  static byte[] encodePrefix(short version, ClusterDescription cluster, int topicCount) {
+    var writer = new MetadataWriter(version);
+    writer.writePrefix(cluster, topicCount);
+    return ByteBufUtil.getBytes(writer.output);
+  }
+
+  static byte[] encodeTopic(short version, TopicImage topic, IntSet liveBrokerIds) {
+    var writer = new MetadataWriter(version);
+    writer.writeTopicStart(Errors.NONE, topic.getName(), topic.getId(), topic.getPartitionCount());
+    for (int index = 0; index < topic.getPartitionCount(); index++) {
+      writer.writePartition(index, topic.getPartition(index), liveBrokerIds);
+    }
+    writer.writeTopicEnd();
+    return ByteBufUtil.getBytes(writer.output);
+  }
+
+  static byte[] encodeTopicError(short version, Errors error, @Nullable String name, UUID topicId) {
+    var writer = new MetadataWriter(version);
+    writer.writeTopicStart(error, name == null && version < 12 ? "" : name, topicId, 0);
+    writer.writeTopicEnd();
+    return ByteBufUtil.getBytes(writer.output);
+  }
+
+  /** Returns everything after the last topic. */
+  static byte[] encodeSuffix(short version) {
+    var writer = new MetadataWriter(version);
+    if (version >= 8 && version <= 10) {
+      writer.output.writeInt(AUTHORIZED_OPERATIONS_OMITTED);
+    }
+    if (version >= 13) {
+      writer.output.writeShort(Errors.NONE.code());
+    }
+    writer.writeNoTaggedFields();
+    return ByteBufUtil.getBytes(writer.output);
+  }
+
+  private void writePrefix(ClusterDescription cluster, int topicCount) {
+    if (version >= 3) {
+      int throttleTimeMillis = 0;
+      output.writeInt(throttleTimeMillis);
+    }
+    writeArrayLength(cluster.liveBrokers().size());
+    for (BrokerRegistration broker : cluster.liveBrokers()) {
+      output.writeInt(broker.brokerId());
+      writeString(broker.clientEndpoint().host());
+      output.writeInt(broker.clientEndpoint().port());
+      if (version >= 1) {
+        writeString(broker.rack().isEmpty() ? null : broker.rack());
+      }
+      writeNoTaggedFields();
+    }
+    if (version >= 2) {
+      writeString(cluster.clusterId());
+    }
+    if (version >= 1) {
+      output.writeInt(cluster.controllerId());
+    }
+    writeArrayLength(topicCount);
+  }
+
+  private void writeTopicStart(
+      Errors error, @Nullable String name, UUID topicId, int partitionCount) {
+    output.writeShort(error.code());
+    writeString(name);
+    if (version >= 10) {
+      output
+          .writeLong(topicId.getMostSignificantBits())
+          .writeLong(topicId.getLeastSignificantBits());
+    }
+    if (version >= 1) {
+      output.writeBoolean(TopicImage.OFFSETS_TOPIC_NAME.equals(name));
+    }
+    writeArrayLength(partitionCount);
+  }
+
+  private void writeTopicEnd() {
+    if (version >= 8) {
+      output.writeInt(AUTHORIZED_OPERATIONS_OMITTED);
+    }
+    writeNoTaggedFields();
+  }
+
+  private void writePartition(int partitionIndex, PartitionState partition, IntSet liveBrokerIds) {
+    int[] replicas = partition.replicas();
+    boolean hasLeader = liveBrokerIds.contains(partition.leaderId());
+    output.writeShort((hasLeader ? Errors.NONE : Errors.LEADER_NOT_AVAILABLE).code());
+    output.writeInt(partitionIndex);
+    output.writeInt(hasLeader ? partition.leaderId() : PartitionState.NO_LEADER);
+    if (version >= 7) {
+      output.writeInt(partition.leaderEpoch());
+    }
+    writeReplicas(replicas, (1 << replicas.length) - 1);
+    writeReplicas(replicas, partition.isrMask());
+    if (version >= 5) {
+      int offlineMask = 0;
+      for (int index = 0; index < replicas.length; index++) {
+        offlineMask |= liveBrokerIds.contains(replicas[index]) ? 0 : 1 << index;
+      }
+      writeReplicas(replicas, offlineMask);
+    }
+    writeNoTaggedFields();
+  }
+
+  private void writeReplicas(int[] replicas, int mask) {
+    writeArrayLength(Integer.bitCount(mask));
+    for (int remainingMask = mask; remainingMask != 0; remainingMask &= remainingMask - 1) {
+      output.writeInt(replicas[Integer.numberOfTrailingZeros(remainingMask)]);
+    }
+  }
+
+  private void writeArrayLength(int length) {
+    if (flexible) {
+      ByteBufWriter.writeUnsignedVarlong(output, length + 1L);
+    } else {
+      output.writeInt(length);
+    }
+  }
+
+  private void writeString(@Nullable String text) {
+    byte[] bytes = text == null ? new byte[0] : text.getBytes(StandardCharsets.UTF_8);
+    // Decoding replaces each invalid byte of a client's topic name with a 3-byte character.
+    int length = text == null ? -1 : Math.min(bytes.length, Short.MAX_VALUE);
+    if (flexible) {
+      ByteBufWriter.writeUnsignedVarlong(output, length + 1L);
+    } else {
+      output.writeShort(length);
+    }
+    output.writeBytes(bytes, 0, Math.max(0, length));
+  }
+
+  private void writeNoTaggedFields() {
+    if (flexible) {
+      output.writeByte(0);
+    }
+  }
+}

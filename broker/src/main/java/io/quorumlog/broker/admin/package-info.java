@@ -1,0 +1,14 @@
+/**
+ * The Kafka APIs that describe the cluster and administer topics. Reads are answered from the local
+ * image after a bounded wait for current metadata; changes are forwarded to the active controller.
+ *
+ * <p>Thread: confined to the broker's main event loop, except for one worker that encodes large
+ * Metadata responses and queries the disk.
+ *
+ * <p>Depends on: {@code controllerclient}, {@code metadata}, {@code replication}, {@code storage},
+ * {@code raft}, {@code protocol}, {@code runtime} and {@code common}.
+ */
+@NullMarked
+package io.quorumlog.broker.admin;
+
+import org.jspecify.annotations.NullMarked;
