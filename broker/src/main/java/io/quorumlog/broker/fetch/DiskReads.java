@@ -1,0 +1,119 @@
+package io.quorumlog.broker.fetch;
+
+import io.quorumlog.replication.Replica;
+import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.ReadableLog;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The disk reads of one Fetch request. They run in queue order, within one reservation of the
+ * {@link DiskReadBudget}.
+ */
+final class DiskReads {
+  /**
+   * Bounds the time that one request takes from the disk. Its other partitions come first in the
+   * next request.
+   */
+  private static final int MAX_READ_COUNT = 64;
+
+  /** A partition whose next batch is not in memory. */
+  record Target(SessionPartition partition, Replica leader) {}
+
+  /** A finished read. {@code records} is null if the range was deleted or found damaged. */
+  record Result(Replica leader, @Nullable LogSlice records) {}
+
+  private final DiskReadBudget budget;
+  private final List<Target> targets;
+  private final int reservationBytes;
+  private final Runnable onComplete;
+  private final Map<PartitionKey, Result> results = new HashMap<>();
+  private int nextTargetIndex;
+  private int runningReadCount;
+
+  /** The size of the finished reads plus the limits of the running ones. */
+  private long claimedBytes;
+
+  private boolean reserved;
+  private boolean closed;
+
+  /**
+   * {@code onComplete} runs in a task after {@link #start}, unless {@link #close} is called first.
+   */
+  DiskReads(DiskReadBudget budget, List<Target> targets, int maxBytes, Runnable onComplete) {
+    this.budget = budget;
+    this.targets = targets.subList(0, Math.min(targets.size(), MAX_READ_COUNT));
+    this.onComplete = onComplete;
+    long requestedBytes = 0;
+    for (Target target : this.targets) {
+      requestedBytes += target.partition().maxBytes;
+    }
+    reservationBytes = Math.clamp(requestedBytes, 1, Math.max(1, maxBytes));
+  }
+
+  void start() {
+    budget.reserveBytes(
+        reservationBytes,
+        () -> {
+          reserved = true;
+          continueReading();
+        });
+  }
+
+  @Nullable Result getResult(SessionPartition partition) {
+    return results.get(partition.key);
+  }
+
+  /** Returns the reservation, as soon as no read is running. */
+  void close() {
+    closed = true;
+    if (reserved && runningReadCount == 0) {
+      reserved = false;
+      budget.releaseBytes(reservationBytes);
+    }
+  }
+
+  private void continueReading() {
+    if (closed) {
+      close();
+      return;
+    }
+    while (nextTargetIndex < targets.size()) {
+      Target target = targets.get(nextTargetIndex);
+      int maxBytes = Math.clamp(target.partition().maxBytes, 1, reservationBytes);
+      if (claimedBytes + maxBytes > reservationBytes) {
+        break;
+      }
+      nextTargetIndex++;
+      startRead(target, maxBytes);
+    }
+    if (runningReadCount == 0) {
+      onComplete.run();
+    }
+  }
+
+  private void startRead(Target target, int maxBytes) {
+    ReadableLog log = target.leader().getLog();
+    long fetchOffset = target.partition().fetchOffset;
+    // The replica may have changed while the request waited for memory.
+    if (!target.leader().isLeader()
+        || fetchOffset < log.getStartOffset()
+        || fetchOffset >= log.getHighWatermark()) {
+      return;
+    }
+    runningReadCount++;
+    claimedBytes += maxBytes;
+    log.readFromDisk(
+        fetchOffset,
+        log.getHighWatermark(),
+        maxBytes,
+        records -> {
+          runningReadCount--;
+          claimedBytes += (records == null ? 0 : records.getSizeBytes()) - maxBytes;
+          results.put(target.partition().key, new Result(target.leader(), records));
+          continueReading();
+        });
+  }
+}

@@ -1,0 +1,93 @@
+package io.quorumlog.broker.fetch;
+
+import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.replication.Replica;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one Fetch request has learned asynchronously: records from disk, whether the image is
+ * current, and whether leaders still lead. Each kind is gathered at most once, so a request ends in
+ * bounded time.
+ */
+final class FetchEvidence {
+  private final LeaderLookup leaders;
+  private final DiskReadBudget diskReadBudget;
+  private final Runnable onGathered;
+  private final Map<PartitionKey, Boolean> leadershipConfirmations = new HashMap<>();
+  private @Nullable DiskReads diskReads;
+  private boolean metadataRequested;
+  private boolean metadataCurrent;
+  private int runningTaskCount;
+
+  /**
+   * {@code onGathered} runs whenever the last running task ends, which may be inside the call that
+   * starts it.
+   */
+  FetchEvidence(LeaderLookup leaders, DiskReadBudget diskReadBudget, Runnable onGathered) {
+    this.leaders = leaders;
+    this.diskReadBudget = diskReadBudget;
+    this.onGathered = onGathered;
+  }
+
+  boolean isGathering() {
+    return runningTaskCount > 0;
+  }
+
+  /** Returns whether the image is known to be current, and starts finding out on the first call. */
+  boolean checkMetadataCurrent() {
+    if (!metadataRequested) {
+      metadataRequested = true;
+      runningTaskCount++;
+      leaders.waitForCurrentMetadata(
+          current -> {
+            metadataCurrent = current;
+            finishTask();
+          });
+    }
+    return metadataCurrent;
+  }
+
+  /**
+   * Returns whether the followers have confirmed {@code leader}, and asks them on the first call.
+   */
+  boolean checkLeadershipConfirmed(PartitionKey key, Replica leader) {
+    if (leadershipConfirmations.putIfAbsent(key, false) == null) {
+      runningTaskCount++;
+      leader.confirmLeadership(
+          confirmed -> {
+            leadershipConfirmations.put(key, confirmed);
+            finishTask();
+          });
+    }
+    return leadershipConfirmations.getOrDefault(key, false);
+  }
+
+  boolean hasStartedDiskReads() {
+    return diskReads != null;
+  }
+
+  void startDiskReads(List<DiskReads.Target> targets, int maxBytes) {
+    runningTaskCount++;
+    diskReads = new DiskReads(diskReadBudget, targets, maxBytes, this::finishTask);
+    diskReads.start();
+  }
+
+  DiskReads.@Nullable Result getDiskRead(SessionPartition partition) {
+    return diskReads == null ? null : diskReads.getResult(partition);
+  }
+
+  void close() {
+    if (diskReads != null) {
+      diskReads.close();
+    }
+  }
+
+  private void finishTask() {
+    if (--runningTaskCount == 0) {
+      onGathered.run();
+    }
+  }
+}

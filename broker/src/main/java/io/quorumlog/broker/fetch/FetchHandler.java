@@ -1,0 +1,85 @@
+package io.quorumlog.broker.fetch;
+
+import io.quorumlog.broker.request.BrokerServices;
+import io.quorumlog.broker.request.Deadlines;
+import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.broker.request.RequestSettings;
+import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.runtime.EventLoop;
+import java.util.List;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Handles Fetch: finds or creates the request's session (KIP-227) and starts its wait. Only
+ * consumers fetch; replication has its own protocol.
+ */
+public final class FetchHandler {
+  private static final int INITIAL_SESSION_EPOCH = 0;
+  private static final int FINAL_SESSION_EPOCH = -1;
+
+  /** Bounds how long the request of a disconnected client is held. */
+  private static final int MAX_WAIT_MILLIS = 60_000;
+
+  private final FetchSessions sessions;
+  private final PendingFetch.Shared shared;
+  private final int maxResponseBytes;
+
+  public FetchHandler(BrokerServices services) {
+    EventLoop loop = services.loop();
+    sessions = new FetchSessions(services);
+    maxResponseBytes = services.settings().get(RequestSettings.MAX_FETCH_BYTES);
+    shared =
+        new PendingFetch.Shared(
+            loop,
+            new LeaderLookup(services),
+            services.replicas(),
+            new Deadlines(loop),
+            new DiskReadBudget(loop, services.settings().get(RequestSettings.MAX_DISK_READ_BYTES)));
+  }
+
+  public ApiBinding<FetchRequestData> getApiBinding() {
+    return new ApiBinding<>(ApiKeys.FETCH, 4, 17, FetchRequestData.class, this::handleFetch);
+  }
+
+  private void handleFetch(FetchRequestData request, RequestContext context) {
+    boolean usesTopicIds = context.getApiVersion() >= FetchResponseEncoder.FIRST_TOPIC_ID_VERSION;
+    FetchSession session = sessions.findSession(request.sessionId());
+    if (request.sessionEpoch() == INITIAL_SESSION_EPOCH
+        || request.sessionEpoch() == FINAL_SESSION_EPOCH) {
+      if (session != null) {
+        sessions.removeSession(session);
+      }
+      startFetch(
+          sessions.createSession(
+              request, usesTopicIds, request.sessionEpoch() == INITIAL_SESSION_EPOCH),
+          request,
+          context);
+    } else if (session == null) {
+      refuseFetch(context, Errors.FETCH_SESSION_ID_NOT_FOUND);
+    } else if (request.sessionEpoch() != session.nextEpoch) {
+      refuseFetch(context, Errors.INVALID_FETCH_SESSION_EPOCH);
+    } else if (usesTopicIds != session.usesTopicIds) {
+      refuseFetch(context, Errors.FETCH_SESSION_TOPIC_ID_ERROR);
+    } else if (sessions.updateSession(session, request)) {
+      startFetch(session, request, context);
+    } else {
+      refuseFetch(context, Errors.FETCH_SESSION_ID_NOT_FOUND);
+    }
+  }
+
+  private void startFetch(FetchSession session, FetchRequestData request, RequestContext context) {
+    int maxBytes = Math.clamp(request.maxBytes(), 1, maxResponseBytes);
+    new PendingFetch(shared, session, context, Math.min(request.minBytes(), maxBytes), maxBytes)
+        .start(Math.min(request.maxWaitMs(), MAX_WAIT_MILLIS));
+  }
+
+  private static void refuseFetch(RequestContext context, Errors error) {
+    context.sendEncodedResponse(
+        output ->
+            FetchResponseEncoder.encodeResponse(
+                output, context.getApiVersion(), error, FetchSession.NO_SESSION_ID, List.of()));
+  }
+}

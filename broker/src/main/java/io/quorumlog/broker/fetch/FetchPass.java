@@ -1,0 +1,242 @@
+package io.quorumlog.broker.fetch;
+
+import io.quorumlog.broker.request.LeaderHint;
+import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.replication.Replica;
+import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.ReadableLog;
+import io.quorumlog.storage.ReadableLog.EpochEnd;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over a session's ready partitions, which builds a candidate response. Its slices are
+ * valid only in the current task.
+ *
+ * <p>Partitions get only the error codes from which every client recovers. Java's {@code poll()}
+ * throws on LEADER_NOT_AVAILABLE and REQUEST_TIMED_OUT.
+ */
+final class FetchPass {
+  final List<PartitionResult> results = new ArrayList<>(4);
+
+  private final PendingFetch fetch;
+  private final FetchSession session;
+  private final LeaderLookup leaders;
+  private final int maxBytes;
+  private final boolean isolated;
+  private @Nullable List<DiskReads.Target> diskTargets;
+  private int recordBytes;
+
+  /**
+   * Whether waiting cannot improve the response: it has an error, or leaves out records that exist.
+   */
+  private boolean urgent;
+
+  /** {@code isolated} refuses every partition that another broker may lead by now. */
+  FetchPass(
+      PendingFetch fetch,
+      FetchSession session,
+      LeaderLookup leaders,
+      int maxBytes,
+      boolean isolated) {
+    this.fetch = fetch;
+    this.session = session;
+    this.leaders = leaders;
+    this.maxBytes = maxBytes;
+    this.isolated = isolated;
+  }
+
+  /**
+   * Examines each ready partition once, in order, and drops from the queue those with nothing to
+   * report.
+   */
+  void readPartitions() {
+    ArrayDeque<SessionPartition> queue = session.readyPartitions;
+    for (int remainingCount = queue.size(); remainingCount > 0; remainingCount--) {
+      SessionPartition partition = queue.removeFirst();
+      if (!partition.removed && examinePartition(partition)) {
+        queue.addLast(partition);
+      } else {
+        partition.queued = false;
+      }
+    }
+  }
+
+  /** Starts reading the partitions whose records were not in memory. */
+  void startDiskReads() {
+    if (diskTargets != null && !fetch.getEvidence().hasStartedDiskReads()) {
+      fetch.getEvidence().startDiskReads(diskTargets, maxBytes);
+    }
+  }
+
+  boolean isSufficient(int minBytes) {
+    return urgent || recordBytes >= minBytes;
+  }
+
+  /**
+   * Records that the response was sent. Partitions that got records go behind those that the size
+   * limit left out.
+   */
+  void commitResults() {
+    for (PartitionResult result : results) {
+      result.partition().markReported(result);
+    }
+    if (urgent && recordBytes > 0) {
+      List<SessionPartition> served = new ArrayList<>();
+      for (PartitionResult result : results) {
+        if (result.records() != null) {
+          result.partition().queued = false;
+          served.add(result.partition());
+        }
+      }
+      session.readyPartitions.removeIf(partition -> !partition.queued);
+      served.forEach(session::markReady);
+    }
+  }
+
+  /** Returns whether the partition stays in the ready queue. */
+  private boolean examinePartition(SessionPartition partition) {
+    Replica leader = partition.findLeader(leaders);
+    if (leader == null) {
+      addMissingLeaderError(partition);
+      return true;
+    }
+    ReadableLog log = leader.getLog();
+    if (isolated && hasOtherElectableReplica(leader)) {
+      addError(partition, Errors.NOT_LEADER_OR_FOLLOWER, null);
+      return true;
+    }
+    if (!checkPosition(partition, leader)) {
+      return true;
+    }
+    boolean hasRecords = partition.fetchOffset < log.getHighWatermark();
+    if (hasRecords && !readRecords(partition, leader)) {
+      return true;
+    }
+    if (partition.hasUnreportedOffsets(log)) {
+      results.add(PartitionResult.ofRecords(partition, log, null));
+      return true;
+    }
+    if (!hasRecords) {
+      partition.subscribe();
+    }
+    return hasRecords;
+  }
+
+  private void addMissingLeaderError(SessionPartition partition) {
+    TopicImage topic = partition.key.findTopic(leaders.getImage());
+    int partitionIndex = partition.key.partitionIndex();
+    boolean metadataCurrent =
+        LeaderLookup.isAheadOfImage(topic, partitionIndex, partition.currentLeaderEpoch)
+            && fetch.getEvidence().checkMetadataCurrent();
+    Errors error =
+        LeaderLookup.explainMissingLeader(
+            topic, partitionIndex, partition.currentLeaderEpoch, metadataCurrent);
+    if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION && topic == null && session.usesTopicIds) {
+      error = Errors.UNKNOWN_TOPIC_ID;
+    }
+    addError(
+        partition,
+        error,
+        error == Errors.UNKNOWN_LEADER_EPOCH
+            ? null
+            : leaders.findLeaderHint(topic, partitionIndex));
+  }
+
+  /**
+   * Returns whether the client's position is in the log, and adds the answer if it is not. A
+   * position between the high watermark and the log end is valid: a new leader's high watermark
+   * lags.
+   */
+  private boolean checkPosition(SessionPartition partition, Replica leader) {
+    ReadableLog log = leader.getLog();
+    if (partition.fetchOffset < log.getStartOffset()) {
+      addError(partition, Errors.OFFSET_OUT_OF_RANGE, null);
+      return false;
+    }
+    EpochEnd divergingEpoch = findDivergingEpoch(partition, leader);
+    if (divergingEpoch == null && partition.fetchOffset <= log.getEndOffset()) {
+      return true;
+    }
+    // Both answers make the client reset its position, which may have come from a later leader.
+    if (!fetch.getEvidence().checkLeadershipConfirmed(partition.key, leader)) {
+      addError(partition, Errors.NOT_LEADER_OR_FOLLOWER, null);
+    } else if (divergingEpoch == null) {
+      addError(partition, Errors.OFFSET_OUT_OF_RANGE, null);
+    } else {
+      urgent = true;
+      results.add(PartitionResult.ofDivergence(partition, log, divergingEpoch));
+    }
+    return false;
+  }
+
+  private static @Nullable EpochEnd findDivergingEpoch(SessionPartition partition, Replica leader) {
+    if (partition.lastFetchedEpoch < 0) {
+      return null;
+    }
+    EpochEnd end =
+        LeaderLookup.findEpochEnd(
+            leader, Math.min(partition.lastFetchedEpoch, leader.getLeaderEpoch()));
+    return end.leaderEpoch() < partition.lastFetchedEpoch || end.endOffset() < partition.fetchOffset
+        ? end
+        : null;
+  }
+
+  /** Returns true if the response got nothing for the partition. */
+  private boolean readRecords(SessionPartition partition, Replica leader) {
+    ReadableLog log = leader.getLog();
+    int limitBytes = Math.min(partition.maxBytes, maxBytes - recordBytes);
+    if (recordBytes > 0 && limitBytes <= 0) {
+      urgent = true;
+      return true;
+    }
+    LogSlice records =
+        log.readFromMemory(partition.fetchOffset, log.getHighWatermark(), Math.max(1, limitBytes));
+    if (records == null) {
+      urgent = true;
+      DiskReads.Result diskRead = fetch.getEvidence().getDiskRead(partition);
+      if (diskRead == null || !diskRead.leader().equals(leader)) {
+        if (diskTargets == null) {
+          diskTargets = new ArrayList<>();
+        }
+        diskTargets.add(new DiskReads.Target(partition, leader));
+        return true;
+      }
+      records = diskRead.records();
+      if (records == null) {
+        // The log is damaged, so the leadership is about to move.
+        addError(partition, Errors.NOT_LEADER_OR_FOLLOWER, null);
+        return false;
+      }
+    }
+    if (records.getSizeBytes() == 0) {
+      partition.subscribe();
+      return true;
+    }
+    // Only the first batch of a response may exceed the limits (KIP-74).
+    if (recordBytes > 0 && records.getSizeBytes() > limitBytes) {
+      urgent = true;
+      return true;
+    }
+    urgent |= records.getEndOffset() < log.getHighWatermark();
+    recordBytes += records.getSizeBytes();
+    results.add(PartitionResult.ofRecords(partition, log, records));
+    return false;
+  }
+
+  private boolean hasOtherElectableReplica(Replica leader) {
+    PartitionState state = leaders.getImage().getPartition(leader.getPartitionId());
+    return state == null
+        || Integer.bitCount(state.isrMask() | state.elrMask() | state.unverifiedMask()) > 1;
+  }
+
+  private void addError(SessionPartition partition, Errors error, @Nullable LeaderHint hint) {
+    urgent = true;
+    results.add(PartitionResult.ofError(partition, error, hint));
+  }
+}

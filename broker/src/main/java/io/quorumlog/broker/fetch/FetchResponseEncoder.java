@@ -1,0 +1,100 @@
+package io.quorumlog.broker.fetch;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.broker.request.ResponseWriter;
+import io.quorumlog.storage.ReadableLog.EpochEnd;
+import java.util.List;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Encodes a Fetch response by hand, so that records are copied once, from the log into the
+ * connection's buffer.
+ */
+final class FetchResponseEncoder {
+  static final int FIRST_TOPIC_ID_VERSION = 13;
+
+  private static final int FIRST_LOG_START_OFFSET_VERSION = 5;
+  private static final int FIRST_SESSION_VERSION = 7;
+  private static final int FIRST_READ_REPLICA_VERSION = 11;
+  private static final int FIRST_FLEXIBLE_VERSION = 12;
+  private static final int FIRST_LEADER_HINT_VERSION = 16;
+  private static final int DIVERGING_EPOCH_TAG = 0;
+  private static final int CURRENT_LEADER_TAG = 1;
+
+  /** The usual size of a partition's fields and its topic's, for sizing the buffer once. */
+  private static final int PARTITION_OVERHEAD_BYTES = 80;
+
+  private FetchResponseEncoder() {}
+
+  static void encodeResponse(
+      ByteBuf output, short version, Errors error, int sessionId, List<PartitionResult> results) {
+    int topicCount = 0;
+    int estimatedBytes = 0;
+    for (int index = 0; index < results.size(); index++) {
+      topicCount += startsTopic(results, index) ? 1 : 0;
+      estimatedBytes += PARTITION_OVERHEAD_BYTES + results.get(index).getRecordBytes();
+    }
+    output.ensureWritable(estimatedBytes);
+    ResponseWriter writer = new ResponseWriter(output, version >= FIRST_FLEXIBLE_VERSION);
+    output.writeInt(0); // throttle time
+    if (version >= FIRST_SESSION_VERSION) {
+      output.writeShort(error.code()).writeInt(sessionId);
+    }
+    writer.writeLength(topicCount);
+    int index = 0;
+    while (index < results.size()) {
+      int topicEndIndex = index + 1;
+      while (topicEndIndex < results.size() && !startsTopic(results, topicEndIndex)) {
+        topicEndIndex++;
+      }
+      PartitionKey key = results.get(index).partition().key;
+      if (version >= FIRST_TOPIC_ID_VERSION) {
+        output
+            .writeLong(key.topicId().getMostSignificantBits())
+            .writeLong(key.topicId().getLeastSignificantBits());
+      } else {
+        writer.writeString(key.topicName());
+      }
+      writer.writeLength(topicEndIndex - index);
+      for (; index < topicEndIndex; index++) {
+        encodePartition(output, writer, version, results.get(index));
+      }
+      writer.writeNoTaggedFields();
+    }
+    writer.writeNodeEndpoints();
+  }
+
+  /** As in Kafka, only adjacent partitions share a topic entry, so a topic may have several. */
+  private static boolean startsTopic(List<PartitionResult> results, int index) {
+    return index == 0
+        || !results.get(index).partition().key.hasSameTopic(results.get(index - 1).partition().key);
+  }
+
+  private static void encodePartition(
+      ByteBuf output, ResponseWriter writer, short version, PartitionResult result) {
+    output.writeInt(result.partition().key.partitionIndex()).writeShort(result.error().code());
+    // Without transactions, the last stable offset is the high watermark.
+    output.writeLong(result.highWatermark()).writeLong(result.highWatermark());
+    if (version >= FIRST_LOG_START_OFFSET_VERSION) {
+      output.writeLong(result.startOffset());
+    }
+    writer.writeLength(0); // aborted transactions
+    if (version >= FIRST_READ_REPLICA_VERSION) {
+      output.writeInt(-1); // preferred read replica
+    }
+    writer.writeLength(result.getRecordBytes());
+    if (result.records() != null) {
+      result.records().writeTo(output);
+    }
+    EpochEnd divergingEpoch = result.divergingEpoch();
+    if (divergingEpoch != null) {
+      writer.startOnlyTaggedField(DIVERGING_EPOCH_TAG, Integer.BYTES + Long.BYTES + 1);
+      output.writeInt(divergingEpoch.leaderEpoch()).writeLong(divergingEpoch.endOffset());
+      writer.writeNoTaggedFields();
+    } else if (result.leaderHint() != null && version >= FIRST_LEADER_HINT_VERSION) {
+      writer.writeLeaderHint(CURRENT_LEADER_TAG, result.leaderHint());
+    } else {
+      writer.writeNoTaggedFields();
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.quorumlog.broker.fetch;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchRequestData.ForgottenTopic;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The partitions that one consumer fetches from this broker. A request without a session gets one
+ * that ends with its response.
+ */
+final class FetchSession {
+  static final int NO_SESSION_ID = 0;
+
+  final int id;
+  final boolean usesTopicIds;
+
+  /**
+   * The partitions that may have something to report, least recently served first. Every other
+   * partition listens to its replica.
+   */
+  final ArrayDeque<SessionPartition> readyPartitions = new ArrayDeque<>();
+
+  /** The epoch that the next incremental request must carry. */
+  int nextEpoch = 1;
+
+  /** The consecutive expiry sweeps that found the session unused. */
+  int idleSweepCount;
+
+  @Nullable PendingFetch pendingFetch;
+
+  private final Map<PartitionKey, SessionPartition> partitions = new LinkedHashMap<>();
+
+  FetchSession(int id, boolean usesTopicIds) {
+    this.id = id;
+    this.usesTopicIds = usesTopicIds;
+  }
+
+  int getPartitionCount() {
+    return partitions.size();
+  }
+
+  /** Adds, updates and removes the partitions that {@code request} lists. */
+  void applyRequest(FetchRequestData request) {
+    idleSweepCount = 0;
+    for (FetchTopic topic : request.topics()) {
+      for (FetchPartition position : topic.partitions()) {
+        PartitionKey key = new PartitionKey(topic.topic(), topic.topicId(), position.partition());
+        SessionPartition partition = partitions.get(key);
+        if (partition == null) {
+          partition = new SessionPartition(this, key);
+          partitions.put(key, partition);
+        }
+        partition.updatePosition(position);
+        markReady(partition);
+      }
+    }
+    for (ForgottenTopic topic : request.forgottenTopicsData()) {
+      for (int partitionIndex : topic.partitions()) {
+        SessionPartition partition =
+            partitions.remove(new PartitionKey(topic.topic(), topic.topicId(), partitionIndex));
+        if (partition != null) {
+          partition.removed = true;
+          partition.unsubscribe();
+        }
+      }
+    }
+  }
+
+  void markReady(SessionPartition partition) {
+    enqueuePartition(partition);
+    if (pendingFetch != null) {
+      pendingFetch.wakeUp();
+    }
+  }
+
+  void enqueueAllPartitions() {
+    partitions.values().forEach(this::enqueuePartition);
+  }
+
+  /** Answers a request that the client has superseded. */
+  void finishPendingFetch() {
+    if (pendingFetch != null) {
+      pendingFetch.finishNow();
+    }
+  }
+
+  void close() {
+    finishPendingFetch();
+    partitions.values().forEach(SessionPartition::unsubscribe);
+  }
+
+  private void enqueuePartition(SessionPartition partition) {
+    if (!partition.queued) {
+      partition.queued = true;
+      readyPartitions.addLast(partition);
+    }
+  }
+}

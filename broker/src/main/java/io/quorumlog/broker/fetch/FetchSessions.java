@@ -1,0 +1,122 @@
+package io.quorumlog.broker.fetch;
+
+import io.quorumlog.broker.request.BrokerServices;
+import io.quorumlog.broker.request.RequestSettings;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cache of fetch sessions, bounded in sessions and in partitions. When it is full, new
+ * consumers go without a session, so sessions in use never evict each other.
+ */
+final class FetchSessions {
+  private static final int SWEEPS_PER_IDLE_TIME = 4;
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final int maxSessionCount;
+  private final int maxPartitionCount;
+  private final long sweepIntervalNanos;
+  private final Int2ObjectMap<FetchSession> sessionsById = new Int2ObjectOpenHashMap<>();
+  private long partitionCount;
+  private boolean sweepScheduled;
+
+  FetchSessions(BrokerServices services) {
+    runtime = services.runtime();
+    loop = services.loop();
+    maxSessionCount = services.settings().get(RequestSettings.MAX_SESSIONS);
+    maxPartitionCount = services.settings().get(RequestSettings.MAX_SESSION_PARTITIONS);
+    sweepIntervalNanos =
+        services.settings().get(RequestSettings.SESSION_IDLE_TIME).toNanos() / SWEEPS_PER_IDLE_TIME;
+  }
+
+  @Nullable FetchSession findSession(int sessionId) {
+    return sessionsById.get(sessionId);
+  }
+
+  /**
+   * Creates the session of a full request. It is cached if the client asks for that and it fits.
+   */
+  FetchSession createSession(
+      FetchRequestData request, boolean usesTopicIds, boolean cachingRequested) {
+    boolean cached = cachingRequested && hasCapacityFor(request);
+    FetchSession session =
+        new FetchSession(cached ? chooseSessionId() : FetchSession.NO_SESSION_ID, usesTopicIds);
+    session.applyRequest(request);
+    if (cached) {
+      sessionsById.put(session.id, session);
+      partitionCount += session.getPartitionCount();
+      scheduleSweep();
+    }
+    return session;
+  }
+
+  /**
+   * Applies an incremental request. Returns false if the session has outgrown the cache and was
+   * removed.
+   */
+  boolean updateSession(FetchSession session, FetchRequestData request) {
+    session.finishPendingFetch();
+    session.nextEpoch = session.nextEpoch == Integer.MAX_VALUE ? 1 : session.nextEpoch + 1;
+    partitionCount -= session.getPartitionCount();
+    session.applyRequest(request);
+    partitionCount += session.getPartitionCount();
+    if (partitionCount > maxPartitionCount) {
+      runtime.countEvent("broker.fetch_session_evicted");
+      removeSession(session);
+      return false;
+    }
+    return true;
+  }
+
+  void removeSession(FetchSession session) {
+    sessionsById.remove(session.id);
+    partitionCount -= session.getPartitionCount();
+    session.close();
+  }
+
+  private boolean hasCapacityFor(FetchRequestData request) {
+    long requestedCount = 0;
+    for (FetchTopic topic : request.topics()) {
+      requestedCount += topic.partitions().size();
+    }
+    if (sessionsById.size() < maxSessionCount
+        && partitionCount + requestedCount <= maxPartitionCount) {
+      return true;
+    }
+    runtime.countEvent("broker.fetch_session_cache_full");
+    return false;
+  }
+
+  /** Ids are random, so that one from before a restart does not select another client's session. */
+  private int chooseSessionId() {
+    int sessionId;
+    do {
+      sessionId = loop.getRandom().nextInt(1, Integer.MAX_VALUE);
+    } while (sessionsById.containsKey(sessionId));
+    return sessionId;
+  }
+
+  private void scheduleSweep() {
+    if (!sweepScheduled && !sessionsById.isEmpty()) {
+      sweepScheduled = true;
+      loop.schedule(sweepIntervalNanos, this::removeIdleSessions);
+    }
+  }
+
+  private void removeIdleSessions() {
+    sweepScheduled = false;
+    for (FetchSession session : List.copyOf(sessionsById.values())) {
+      if (session.pendingFetch == null && ++session.idleSweepCount > SWEEPS_PER_IDLE_TIME) {
+        removeSession(session);
+      }
+    }
+    scheduleSweep();
+  }
+}

@@ -1,0 +1,23 @@
+package io.quorumlog.broker.fetch;
+
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.KafkaUuids;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition as a Fetch request names it: by topic name up to version 12, with a zero id, and by
+ * id after that, with an empty name.
+ */
+record PartitionKey(String topicName, Uuid topicId, int partitionIndex) {
+  @Nullable TopicImage findTopic(ClusterImage image) {
+    return topicName.isEmpty()
+        ? image.getTopic(KafkaUuids.convertFromKafka(topicId))
+        : image.getTopic(topicName);
+  }
+
+  boolean hasSameTopic(PartitionKey other) {
+    return topicId.equals(other.topicId) && topicName.equals(other.topicName);
+  }
+}

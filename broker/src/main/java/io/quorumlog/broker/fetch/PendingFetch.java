@@ -1,0 +1,151 @@
+package io.quorumlog.broker.fetch;
+
+import io.quorumlog.broker.request.Deadlines;
+import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.replication.Replicas;
+import io.quorumlog.runtime.EventLoop;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** A Fetch request, from its arrival until it has enough to report or its wait ends. */
+final class PendingFetch extends Deadlines.Entry {
+  /** The objects that all fetches of a broker share. */
+  record Shared(
+      EventLoop loop,
+      LeaderLookup leaders,
+      Replicas replicas,
+      Deadlines deadlines,
+      DiskReadBudget diskReadBudget) {}
+
+  private final Shared shared;
+  private final FetchSession session;
+  private final RequestContext context;
+  private final int minBytes;
+  private final int maxBytes;
+  private @Nullable FetchEvidence evidence;
+  private boolean wakeUpScheduled;
+  private boolean waitEnded;
+  private boolean isolated;
+  private boolean finished;
+
+  PendingFetch(
+      Shared shared, FetchSession session, RequestContext context, int minBytes, int maxBytes) {
+    this.shared = shared;
+    this.session = session;
+    this.context = context;
+    this.minBytes = minBytes;
+    this.maxBytes = maxBytes;
+  }
+
+  void start(int maxWaitMillis) {
+    session.pendingFetch = this;
+    if (maxWaitMillis <= 0 || session.getPartitionCount() == 0) {
+      handleTimeout();
+      return;
+    }
+    tryFinish();
+    if (!finished) {
+      shared.deadlines().startTimeout(this, maxWaitMillis);
+    }
+  }
+
+  /**
+   * Examines the session after the current input is handled, so that all partitions that grow in
+   * one loop iteration share a response.
+   */
+  void wakeUp() {
+    if (!wakeUpScheduled) {
+      wakeUpScheduled = true;
+      shared
+          .loop()
+          .execute(
+              () -> {
+                wakeUpScheduled = false;
+                tryFinish();
+              });
+    }
+  }
+
+  /** Answers with what is available, without waiting for disk reads or confirmations. */
+  void finishNow() {
+    sendResponse(runPass());
+  }
+
+  /**
+   * Returns the request's evidence, which is created on first use because the usual request needs
+   * none.
+   */
+  FetchEvidence getEvidence() {
+    if (evidence == null) {
+      evidence = new FetchEvidence(shared.leaders(), shared.diskReadBudget(), this::wakeUp);
+    }
+    return evidence;
+  }
+
+  @Override
+  protected void handleTimeout() {
+    waitEnded = true;
+    tryFinish();
+  }
+
+  private void tryFinish() {
+    if (finished || isGatheringEvidence()) {
+      return;
+    }
+    FetchPass pass = runPass();
+    pass.startDiskReads();
+    if (!isGatheringEvidence()) {
+      if (pass.isSufficient(minBytes)) {
+        sendResponse(pass);
+        return;
+      }
+      if (waitEnded) {
+        sendResponse(
+            pass.isSufficient(1) || !shared.replicas().isIsolated() ? pass : runIsolatedPass());
+        return;
+      }
+    }
+    // Partitions that stay in the queue subscribe only now, so a request that is answered at once
+    // registers no listener.
+    session.readyPartitions.forEach(SessionPartition::subscribe);
+  }
+
+  /**
+   * A cut-off leader gets no records and no notice of its successor. Empty responses would keep its
+   * consumers here for as long as the cut lasts.
+   */
+  private FetchPass runIsolatedPass() {
+    isolated = true;
+    session.enqueueAllPartitions();
+    return runPass();
+  }
+
+  private boolean isGatheringEvidence() {
+    return evidence != null && evidence.isGathering();
+  }
+
+  private FetchPass runPass() {
+    FetchPass pass = new FetchPass(this, session, shared.leaders(), maxBytes, isolated);
+    pass.readPartitions();
+    return pass;
+  }
+
+  private void sendResponse(FetchPass pass) {
+    finished = true;
+    cancelTimeout();
+    session.pendingFetch = null;
+    context.sendEncodedResponse(
+        output ->
+            FetchResponseEncoder.encodeResponse(
+                output, context.getApiVersion(), Errors.NONE, session.id, pass.results));
+    if (evidence != null) {
+      evidence.close();
+    }
+    if (session.id == FetchSession.NO_SESSION_ID) {
+      session.close();
+    } else {
+      pass.commitResults();
+    }
+  }
+}

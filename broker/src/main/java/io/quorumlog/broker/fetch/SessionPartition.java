@@ -1,0 +1,93 @@
+package io.quorumlog.broker.fetch;
+
+import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.replication.Replica;
+import io.quorumlog.storage.ReadableLog;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.jspecify.annotations.Nullable;
+
+/** One partition of a {@link FetchSession}: the client's position, and what it was last told. */
+final class SessionPartition implements Replica.Listener {
+  private static final long NOT_REPORTED = -2;
+
+  final PartitionKey key;
+  long fetchOffset;
+  int maxBytes;
+  int currentLeaderEpoch;
+  int lastFetchedEpoch;
+
+  /** Whether the partition is in its session's ready queue. */
+  boolean queued;
+
+  /**
+   * Whether the client has removed the partition, which then leaves the ready queue on the next
+   * pass.
+   */
+  boolean removed;
+
+  private final FetchSession session;
+  private long reportedHighWatermark = NOT_REPORTED;
+  private long reportedStartOffset = NOT_REPORTED;
+  private @Nullable Replica leader;
+  private Replica.@Nullable Subscription subscription;
+
+  SessionPartition(FetchSession session, PartitionKey key) {
+    this.session = session;
+    this.key = key;
+  }
+
+  void updatePosition(FetchPartition request) {
+    fetchOffset = request.fetchOffset();
+    maxBytes = Math.max(0, request.partitionMaxBytes());
+    currentLeaderEpoch = request.currentLeaderEpoch();
+    lastFetchedEpoch = request.lastFetchedEpoch();
+  }
+
+  /**
+   * Returns the replica if it leads in the epoch that the client expects. It is looked up only
+   * after a change.
+   */
+  @Nullable Replica findLeader(LeaderLookup leaders) {
+    if (leader == null || !LeaderLookup.isLeaderInEpoch(leader, currentLeaderEpoch)) {
+      unsubscribe();
+      leader =
+          leaders.findLeader(
+              key.findTopic(leaders.getImage()), key.partitionIndex(), currentLeaderEpoch);
+    }
+    return leader;
+  }
+
+  /** Starts listening to the replica that {@link #findLeader} last returned. */
+  void subscribe() {
+    if (subscription == null && leader != null) {
+      subscription = leader.addListener(this);
+    }
+  }
+
+  void unsubscribe() {
+    if (subscription != null) {
+      subscription.cancel();
+      subscription = null;
+    }
+  }
+
+  boolean hasUnreportedOffsets(ReadableLog log) {
+    return log.getHighWatermark() != reportedHighWatermark
+        || log.getStartOffset() != reportedStartOffset;
+  }
+
+  void markReported(PartitionResult result) {
+    reportedHighWatermark = result.highWatermark();
+    reportedStartOffset = result.startOffset();
+  }
+
+  @Override
+  public void handleHighWatermarkAdvance(Replica replica) {
+    session.markReady(this);
+  }
+
+  @Override
+  public void handleRoleChange(Replica replica) {
+    session.markReady(this);
+  }
+}

@@ -1,0 +1,94 @@
+package io.quorumlog.broker.offsets;
+
+import io.quorumlog.broker.request.BrokerServices;
+import io.quorumlog.broker.request.Deadlines;
+import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.replication.Replica;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Handles DeleteRecords (KIP-107), which raises a log's start offset on the whole ISR. */
+public final class DeleteRecordsHandler {
+  private static final long HIGH_WATERMARK_OFFSET = -1;
+
+  private final LeaderLookup leaders;
+  private final Deadlines deadlines;
+
+  public DeleteRecordsHandler(BrokerServices services) {
+    leaders = new LeaderLookup(services);
+    deadlines = new Deadlines(services.loop());
+  }
+
+  public ApiBinding<DeleteRecordsRequestData> getApiBinding() {
+    return new ApiBinding<>(
+        ApiKeys.DELETE_RECORDS, 0, 2, DeleteRecordsRequestData.class, this::handleDeleteRecords);
+  }
+
+  private void handleDeleteRecords(DeleteRecordsRequestData request, RequestContext context) {
+    DeleteRecordsResponseData response = new DeleteRecordsResponseData();
+    PartitionTasks tasks = new PartitionTasks(leaders, context, response);
+    for (DeleteRecordsTopic topic : request.topics()) {
+      DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(topic.name());
+      response.topics().add(topicResult);
+      for (DeleteRecordsPartition partition : topic.partitions()) {
+        DeleteRecordsPartitionResult result =
+            new DeleteRecordsPartitionResult()
+                .setPartitionIndex(partition.partitionIndex())
+                .setLowWatermark(-1);
+        topicResult.partitions().add(result);
+        tasks.addTask(
+            topic.name(),
+            partition.partitionIndex(),
+            LeaderLookup.NO_EPOCH,
+            result::setErrorCode,
+            (leader, onComplete) ->
+                PartitionTasks.runIfConfirmed(
+                    leader,
+                    onComplete,
+                    () -> deleteRecords(leader, partition.offset(), result, onComplete)));
+      }
+    }
+    tasks.start(deadlines, request.timeoutMs());
+  }
+
+  private void deleteRecords(
+      Replica leader,
+      long offset,
+      DeleteRecordsPartitionResult result,
+      Consumer<Errors> onComplete) {
+    TopicImage topic = leaders.getImage().getTopic(leader.getPartitionId().topicId());
+    long highWatermark = leader.getLog().getHighWatermark();
+    if (topic == null) {
+      onComplete.accept(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    } else if (topic.getName().equals(TopicImage.OFFSETS_TOPIC_NAME)) {
+      onComplete.accept(Errors.INVALID_TOPIC_EXCEPTION);
+    } else if (!topic.getConfig().deletionEnabled()) {
+      onComplete.accept(Errors.POLICY_VIOLATION);
+    } else if (offset < HIGH_WATERMARK_OFFSET || offset > highWatermark) {
+      onComplete.accept(Errors.OFFSET_OUT_OF_RANGE);
+    } else {
+      long startOffset =
+          Math.max(
+              offset == HIGH_WATERMARK_OFFSET ? highWatermark : offset,
+              leader.getLog().getStartOffset());
+      leader.deleteRecordsBefore(
+          startOffset,
+          error -> {
+            if (error == Errors.NONE) {
+              result.setLowWatermark(startOffset);
+            }
+            onComplete.accept(error);
+          });
+    }
+  }
+}

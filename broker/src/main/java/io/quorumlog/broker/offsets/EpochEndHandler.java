@@ -1,0 +1,83 @@
+package io.quorumlog.broker.offsets;
+
+import io.quorumlog.broker.request.BrokerServices;
+import io.quorumlog.broker.request.Deadlines;
+import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.replication.Replica;
+import io.quorumlog.storage.ReadableLog.EpochEnd;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Handles OffsetForLeaderEpoch, with which a consumer checks its position after a leader change
+ * (KIP-320).
+ */
+public final class EpochEndHandler {
+  private final LeaderLookup leaders;
+  private final Deadlines deadlines;
+
+  public EpochEndHandler(BrokerServices services) {
+    leaders = new LeaderLookup(services);
+    deadlines = new Deadlines(services.loop());
+  }
+
+  public ApiBinding<OffsetForLeaderEpochRequestData> getApiBinding() {
+    return new ApiBinding<>(
+        ApiKeys.OFFSET_FOR_LEADER_EPOCH,
+        2,
+        4,
+        OffsetForLeaderEpochRequestData.class,
+        this::handleOffsetForLeaderEpoch);
+  }
+
+  private void handleOffsetForLeaderEpoch(
+      OffsetForLeaderEpochRequestData request, RequestContext context) {
+    OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
+    PartitionTasks tasks = new PartitionTasks(leaders, context, response);
+    for (OffsetForLeaderTopic topic : request.topics()) {
+      OffsetForLeaderTopicResult topicResult =
+          new OffsetForLeaderTopicResult().setTopic(topic.topic());
+      response.topics().add(topicResult);
+      for (OffsetForLeaderPartition partition : topic.partitions()) {
+        EpochEndOffset result = new EpochEndOffset().setPartition(partition.partition());
+        topicResult.partitions().add(result);
+        tasks.addTask(
+            topic.topic(),
+            partition.partition(),
+            partition.currentLeaderEpoch(),
+            result::setErrorCode,
+            (leader, onComplete) ->
+                findEpochEnd(leader, partition.leaderEpoch(), result, onComplete));
+      }
+    }
+    tasks.start(deadlines, PartitionTasks.DEFAULT_TIMEOUT_MILLIS);
+  }
+
+  private static void findEpochEnd(
+      Replica leader, int leaderEpoch, EpochEndOffset result, Consumer<Errors> onComplete) {
+    Runnable answer =
+        () -> {
+          if (leaderEpoch >= 0 && leaderEpoch <= leader.getLeaderEpoch()) {
+            EpochEnd end = LeaderLookup.findEpochEnd(leader, leaderEpoch);
+            result.setLeaderEpoch(end.leaderEpoch()).setEndOffset(end.endOffset());
+          }
+          onComplete.accept(Errors.NONE);
+        };
+    if (leaderEpoch > leader.getLeaderEpoch()) {
+      // An undefined answer makes the consumer reset its position, so a deposed leader must not
+      // give it.
+      PartitionTasks.runIfConfirmed(leader, onComplete, answer);
+    } else {
+      answer.run();
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.quorumlog.broker.offsets;
+
+import io.quorumlog.broker.request.BrokerServices;
+import io.quorumlog.broker.request.Deadlines;
+import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.replication.Replica;
+import io.quorumlog.storage.ReadableLog;
+import io.quorumlog.storage.ReadableLog.TimestampSearch;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Handles ListOffsets. Every answer that depends on the end of the log is confirmed with the
+ * followers first, so it covers all records acknowledged before the request, even if this leader
+ * was deposed unawares.
+ */
+public final class ListOffsetsHandler {
+  private static final long LATEST_TIMESTAMP = -1;
+  private static final long EARLIEST_TIMESTAMP = -2;
+  private static final long MAX_TIMESTAMP = -3;
+  private static final int FIRST_LEADER_EPOCH_VERSION = 4;
+  private static final int FIRST_OFFSET_NOT_AVAILABLE_VERSION = 5;
+
+  /** Searches may read the disk. Further ones get a retriable error. */
+  private static final int MAX_RUNNING_SEARCH_COUNT = 4096;
+
+  private final LeaderLookup leaders;
+  private final Deadlines deadlines;
+  private int runningSearchCount;
+
+  public ListOffsetsHandler(BrokerServices services) {
+    leaders = new LeaderLookup(services);
+    deadlines = new Deadlines(services.loop());
+  }
+
+  public ApiBinding<ListOffsetsRequestData> getApiBinding() {
+    return new ApiBinding<>(
+        ApiKeys.LIST_OFFSETS, 1, 7, ListOffsetsRequestData.class, this::handleListOffsets);
+  }
+
+  private void handleListOffsets(ListOffsetsRequestData request, RequestContext context) {
+    ListOffsetsResponseData response = new ListOffsetsResponseData();
+    PartitionTasks tasks = new PartitionTasks(leaders, context, response);
+    for (ListOffsetsTopic topic : request.topics()) {
+      ListOffsetsTopicResponse topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
+      response.topics().add(topicResponse);
+      for (ListOffsetsPartition partition : topic.partitions()) {
+        ListOffsetsPartitionResponse result =
+            new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex());
+        topicResponse.partitions().add(result);
+        tasks.addTask(
+            topic.name(),
+            partition.partitionIndex(),
+            partition.currentLeaderEpoch(),
+            result::setErrorCode,
+            (leader, onComplete) ->
+                findOffset(
+                    leader,
+                    partition.timestamp(),
+                    new Answer(result, context.getApiVersion(), onComplete)));
+      }
+    }
+    tasks.start(deadlines, PartitionTasks.DEFAULT_TIMEOUT_MILLIS);
+  }
+
+  private void findOffset(Replica leader, long timestamp, Answer answer) {
+    ReadableLog log = leader.getLog();
+    if (timestamp == EARLIEST_TIMESTAMP) {
+      answer.reportOffset(log.getStartOffset(), -1, log.findEpochOfOffset(log.getStartOffset()));
+    } else if (timestamp < MAX_TIMESTAMP) {
+      answer.reportError(Errors.UNSUPPORTED_VERSION);
+    } else {
+      PartitionTasks.runIfConfirmed(
+          leader,
+          // KIP-207: a new leader's high watermark may be below an offset that its predecessor
+          // reported.
+          error ->
+              answer.reportError(
+                  leader.isLeader() && !leader.isHighWatermarkCurrent()
+                      ? Errors.OFFSET_NOT_AVAILABLE
+                      : error),
+          () -> {
+            if (timestamp == LATEST_TIMESTAMP) {
+              answer.reportOffset(log.getHighWatermark(), -1, leader.getLeaderEpoch());
+            } else {
+              searchLog(log, timestamp, answer);
+            }
+          });
+    }
+  }
+
+  private void searchLog(ReadableLog log, long timestamp, Answer answer) {
+    if (runningSearchCount >= MAX_RUNNING_SEARCH_COUNT) {
+      answer.reportError(Errors.OFFSET_NOT_AVAILABLE);
+      return;
+    }
+    runningSearchCount++;
+    Consumer<TimestampSearch> callback =
+        search -> {
+          runningSearchCount--;
+          switch (search) {
+            case TimestampSearch.Found(long offset, long timestampMillis, int leaderEpoch) ->
+                answer.reportOffset(offset, timestampMillis, leaderEpoch);
+            case TimestampSearch.NotFound() -> answer.reportOffset(-1, -1, ReadableLog.NO_EPOCH);
+            case TimestampSearch.Failed() -> answer.reportError(Errors.NOT_LEADER_OR_FOLLOWER);
+          }
+        };
+    if (timestamp == MAX_TIMESTAMP) {
+      log.findMaxTimestamp(callback);
+    } else {
+      log.findOffsetByTimestamp(timestamp, callback);
+    }
+  }
+
+  /** Completes one partition with the fields and error codes that the request's version has. */
+  private record Answer(
+      ListOffsetsPartitionResponse result, short version, Consumer<Errors> onComplete) {
+    void reportOffset(long offset, long timestampMillis, int leaderEpoch) {
+      result.setOffset(offset).setTimestamp(timestampMillis);
+      if (version >= FIRST_LEADER_EPOCH_VERSION) {
+        result.setLeaderEpoch(leaderEpoch);
+      }
+      onComplete.accept(Errors.NONE);
+    }
+
+    void reportError(Errors error) {
+      onComplete.accept(
+          error == Errors.OFFSET_NOT_AVAILABLE && version < FIRST_OFFSET_NOT_AVAILABLE_VERSION
+              ? Errors.LEADER_NOT_AVAILABLE
+              : error);
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package io.quorumlog.broker.offsets;
+
+import io.quorumlog.broker.request.Deadlines;
+import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.replication.Replica;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one task for each partition of a request on that partition's leader, and sends the response
+ * when all have ended.
+ *
+ * <p>Tasks fill in their part of the response, which exists from the start. A part that the timeout
+ * finds unfinished reports REQUEST_TIMED_OUT.
+ */
+final class PartitionTasks extends Deadlines.Entry {
+  /** The timeout of requests that carry none. */
+  static final int DEFAULT_TIMEOUT_MILLIS = 30_000;
+
+  /** Work on one leader. */
+  interface Task {
+    /** Calls {@code onComplete} exactly once, with the partition's error code. */
+    void runOnLeader(Replica leader, Consumer<Errors> onComplete);
+  }
+
+  private record Target(String topicName, int partitionIndex) {}
+
+  private record Item(
+      Target target, int expectedLeaderEpoch, Consumer<Short> errorCodeSetter, Task task) {}
+
+  private final LeaderLookup leaders;
+  private final RequestContext context;
+  private final ApiMessage response;
+  private final List<Item> items = new ArrayList<>();
+  private final Set<Target> targets = new HashSet<>();
+  private int incompleteCount;
+  private boolean finished;
+
+  PartitionTasks(LeaderLookup leaders, RequestContext context, ApiMessage response) {
+    this.leaders = leaders;
+    this.context = context;
+    this.response = response;
+  }
+
+  /**
+   * Adds a task. A repeated partition is refused, so the work of a request is bounded by the number
+   * of local leaders.
+   */
+  void addTask(
+      String topicName,
+      int partitionIndex,
+      int expectedLeaderEpoch,
+      Consumer<Short> errorCodeSetter,
+      Task task) {
+    Target target = new Target(topicName, partitionIndex);
+    if (targets.add(target)) {
+      errorCodeSetter.accept(Errors.REQUEST_TIMED_OUT.code());
+      items.add(new Item(target, expectedLeaderEpoch, errorCodeSetter, task));
+    } else {
+      errorCodeSetter.accept(Errors.INVALID_REQUEST.code());
+    }
+  }
+
+  /**
+   * Starts the tasks, after the metadata has caught up if the client knows more than this broker.
+   */
+  void start(Deadlines deadlines, int timeoutMillis) {
+    deadlines.startTimeout(this, timeoutMillis);
+    if (items.stream()
+        .anyMatch(
+            item ->
+                LeaderLookup.isAheadOfImage(
+                    findTopic(item), item.target().partitionIndex(), item.expectedLeaderEpoch()))) {
+      leaders.waitForCurrentMetadata(this::runTasks);
+    } else {
+      runTasks(false);
+    }
+  }
+
+  /**
+   * Runs {@code action} if the followers confirm that {@code leader} leads with a current high
+   * watermark, and reports a retriable error otherwise.
+   */
+  static void runIfConfirmed(Replica leader, Consumer<Errors> onComplete, Runnable action) {
+    leader.confirmLeadership(
+        confirmed -> {
+          if (confirmed && leader.isLeader() && leader.isHighWatermarkCurrent()) {
+            action.run();
+          } else {
+            onComplete.accept(Errors.NOT_LEADER_OR_FOLLOWER);
+          }
+        });
+  }
+
+  @Override
+  protected void handleTimeout() {
+    sendResponse();
+  }
+
+  private void runTasks(boolean metadataCurrent) {
+    incompleteCount = items.size() + 1;
+    for (Item item : items) {
+      TopicImage topic = findTopic(item);
+      int partitionIndex = item.target().partitionIndex();
+      Consumer<Errors> onComplete =
+          error -> {
+            item.errorCodeSetter().accept(error.code());
+            countCompletion();
+          };
+      Replica leader = leaders.findLeader(topic, partitionIndex, item.expectedLeaderEpoch());
+      if (leader == null) {
+        onComplete.accept(
+            LeaderLookup.explainMissingLeader(
+                topic, partitionIndex, item.expectedLeaderEpoch(), metadataCurrent));
+      } else {
+        item.task().runOnLeader(leader, onComplete);
+      }
+    }
+    countCompletion();
+  }
+
+  private @Nullable TopicImage findTopic(Item item) {
+    return leaders.getImage().getTopic(item.target().topicName());
+  }
+
+  private void countCompletion() {
+    if (--incompleteCount == 0) {
+      sendResponse();
+    }
+  }
+
+  private void sendResponse() {
+    if (!finished) {
+      finished = true;
+      cancelTimeout();
+      context.sendResponse(response);
+    }
+  }
+}

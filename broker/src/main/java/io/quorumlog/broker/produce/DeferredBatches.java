@@ -1,0 +1,177 @@
+package io.quorumlog.broker.produce;
+
+import io.quorumlog.broker.produce.Validation.Invalid;
+import io.quorumlog.broker.request.BrokerServices;
+import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.broker.request.RequestSettings;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.Worker;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies of the batches that cannot be appended on arrival, because a worker is validating them or
+ * because this broker may be about to learn that it leads their partition.
+ *
+ * <p>Each partition has one queue, and a batch that finds a queue joins it, so batches are appended
+ * in arrival order. Other partitions are not delayed.
+ */
+final class DeferredBatches {
+  /** Appends or refuses a batch whose wait is over. */
+  interface Sink {
+    void finishBatch(
+        PartitionAppend append, ByteBuffer batch, Validation validation, boolean metadataCurrent);
+  }
+
+  /**
+   * Charged for each batch in addition to its size, so that the byte limit also bounds the count.
+   */
+  private static final int OVERHEAD_BYTES = 256;
+
+  private record QueueKey(String topicName, int partitionIndex) {
+    QueueKey(PartitionAppend append) {
+      this(append.topicName, append.partitionIndex);
+    }
+  }
+
+  private static final class Entry {
+    final PartitionAppend append;
+    final ByteBuffer batch;
+
+    /** Null while the worker owns {@link #batch}. */
+    @Nullable Validation validation;
+
+    boolean waitingForMetadata;
+    boolean metadataCurrent;
+
+    Entry(
+        PartitionAppend append,
+        ByteBuffer batch,
+        @Nullable Validation validation,
+        boolean waitingForMetadata) {
+      this.append = append;
+      this.batch = batch;
+      this.validation = validation;
+      this.waitingForMetadata = waitingForMetadata;
+    }
+  }
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final LeaderLookup leaders;
+  private final Sink sink;
+  private final int maxQueuedBytes;
+  private final int maxDecompressedBytes;
+  private final BatchValidator workerValidator = new BatchValidator();
+  private final Map<QueueKey, ArrayDeque<Entry>> queues = new LinkedHashMap<>();
+  private @Nullable Worker worker;
+  private long queuedBytes;
+
+  DeferredBatches(BrokerServices services, LeaderLookup leaders, Sink sink) {
+    runtime = services.runtime();
+    loop = services.loop();
+    this.leaders = leaders;
+    this.sink = sink;
+    maxQueuedBytes = services.settings().get(RequestSettings.MAX_DEFERRED_BYTES);
+    maxDecompressedBytes = services.settings().get(RequestSettings.MAX_DECOMPRESSED_BYTES);
+    services.metadata().addListener(_ -> List.copyOf(queues.keySet()).forEach(this::drainQueue));
+  }
+
+  boolean hasQueue(PartitionAppend append) {
+    return !queues.isEmpty() && queues.containsKey(new QueueKey(append));
+  }
+
+  /**
+   * Queues a copy of {@code batch}, whose header is valid.
+   *
+   * @param validation null if the records have not been checked
+   * @param isLeader whether this broker leads the partition now
+   */
+  void deferBatch(
+      PartitionAppend append, ByteBuffer batch, @Nullable Validation validation, boolean isLeader) {
+    if (queuedBytes >= maxQueuedBytes) {
+      runtime.countEvent("broker.produce_deferral_overflow");
+      append.refuseBatch(
+          isLeader ? Errors.REQUEST_TIMED_OUT : Errors.NOT_LEADER_OR_FOLLOWER,
+          "produce.max.deferred.bytes=%d is reached".formatted(maxQueuedBytes));
+      return;
+    }
+    QueueKey key = new QueueKey(append);
+    Entry entry =
+        new Entry(
+            append,
+            ByteBuffer.allocate(batch.limit()).put(0, batch, 0, batch.limit()),
+            validation,
+            !isLeader);
+    queuedBytes += batch.limit() + OVERHEAD_BYTES;
+    queues.computeIfAbsent(key, _ -> new ArrayDeque<>()).addLast(entry);
+    if (validation == null) {
+      validateOnWorker(key, entry);
+    }
+    if (!isLeader) {
+      runtime.countEvent("broker.produce_parked");
+      leaders.waitForCurrentMetadata(
+          metadataCurrent -> {
+            entry.waitingForMetadata = false;
+            entry.metadataCurrent = metadataCurrent;
+            drainQueue(key);
+          });
+    }
+  }
+
+  private void validateOnWorker(QueueKey key, Entry entry) {
+    if (worker == null) {
+      worker = loop.createWorker("batch-validator");
+    }
+    worker.submit(
+        () -> checkRecords(entry.batch),
+        validation -> {
+          entry.validation = validation;
+          drainQueue(key);
+        },
+        runtime::halt);
+  }
+
+  /** Runs on the worker. */
+  private Validation checkRecords(ByteBuffer batch) {
+    Validation validation = workerValidator.checkRecords(batch, maxDecompressedBytes);
+    return validation != null
+        ? validation
+        : new Invalid(
+            Errors.MESSAGE_TOO_LARGE,
+            "the batch decompresses to more than message.max.decompressed.bytes=%d"
+                .formatted(maxDecompressedBytes));
+  }
+
+  private void drainQueue(QueueKey key) {
+    ArrayDeque<Entry> queue = queues.get(key);
+    if (queue == null) {
+      return;
+    }
+    while (!queue.isEmpty()) {
+      Entry oldest = queue.getFirst();
+      Validation validation = oldest.validation;
+      if (validation == null || (oldest.waitingForMetadata && !isLeader(key))) {
+        return;
+      }
+      queue.removeFirst();
+      queuedBytes -= oldest.batch.limit() + OVERHEAD_BYTES;
+      sink.finishBatch(oldest.append, oldest.batch, validation, oldest.metadataCurrent);
+    }
+    queues.remove(key);
+  }
+
+  private boolean isLeader(QueueKey key) {
+    return leaders.findLeader(
+            leaders.getImage().getTopic(key.topicName()),
+            key.partitionIndex(),
+            LeaderLookup.NO_EPOCH)
+        != null;
+  }
+}

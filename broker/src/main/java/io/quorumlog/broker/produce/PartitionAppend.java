@@ -1,0 +1,63 @@
+package io.quorumlog.broker.produce;
+
+import io.netty.buffer.Unpooled;
+import io.quorumlog.broker.request.LeaderHint;
+import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.replication.Replica;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** One batch of a Produce request, and its outcome. */
+final class PartitionAppend implements Replica.AppendCallback {
+  final String topicName;
+  final int partitionIndex;
+
+  // The response fields. They describe a timeout until the append completes.
+  Errors error = Errors.REQUEST_TIMED_OUT;
+  @Nullable String errorMessage;
+  long baseOffset = -1;
+  long logAppendTimeMillis = -1;
+  long logStartOffset = -1;
+  @Nullable LeaderHint leaderHint;
+
+  private final PendingProduce request;
+  private boolean usesLogAppendTime;
+
+  PartitionAppend(PendingProduce request, String topicName, int partitionIndex) {
+    this.request = request;
+    this.topicName = topicName;
+    this.partitionIndex = partitionIndex;
+  }
+
+  /** Passes a fully validated batch to {@code leader}. */
+  void appendTo(Replica leader, ByteBuffer batch, boolean usesLogAppendTime) {
+    this.usesLogAppendTime = usesLogAppendTime;
+    logStartOffset = leader.getLog().getStartOffset();
+    try {
+      leader.appendBatch(Unpooled.wrappedBuffer(batch), this);
+    } catch (RuntimeException e) {
+      // The server would close one connection and carry on, but the log may be half updated.
+      InvariantViolationException violation =
+          new InvariantViolationException(
+              "append to %s-%d failed: %s".formatted(topicName, partitionIndex, e));
+      violation.initCause(e);
+      throw violation;
+    }
+  }
+
+  void refuseBatch(Errors error, @Nullable String message) {
+    errorMessage = message;
+    completeAppend(error, -1, -1);
+  }
+
+  @Override
+  public void completeAppend(Errors error, long baseOffset, long maxTimestampMillis) {
+    this.error = error;
+    if (error == Errors.NONE) {
+      this.baseOffset = baseOffset;
+      logAppendTimeMillis = usesLogAppendTime ? maxTimestampMillis : -1;
+    }
+    request.handleAppendCompletion();
+  }
+}

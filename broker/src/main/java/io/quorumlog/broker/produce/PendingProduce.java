@@ -1,0 +1,170 @@
+package io.quorumlog.broker.produce;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.broker.request.Deadlines;
+import io.quorumlog.broker.request.LeaderHint;
+import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.broker.request.ResponseWriter;
+import io.quorumlog.protocol.RequestContext;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.protocol.Errors;
+
+/** A Produce request, from its arrival until all its batches are complete or it times out. */
+final class PendingProduce extends Deadlines.Entry {
+  private static final int FIRST_LOG_START_OFFSET_VERSION = 5;
+  private static final int FIRST_ERROR_MESSAGE_VERSION = 8;
+  private static final int FIRST_FLEXIBLE_VERSION = 9;
+  private static final int FIRST_LEADER_HINT_VERSION = 10;
+  private static final int CURRENT_LEADER_TAG = 0;
+
+  private final RequestContext context;
+  private final LeaderLookup leaders;
+  private final int brokerId;
+  private final boolean expectsResponse;
+  private final List<PartitionAppend> appends = new ArrayList<>(4);
+
+  /** The incomplete appends, plus one until {@link #finishSubmission}. */
+  private int incompleteCount = 1;
+
+  private boolean finished;
+
+  PendingProduce(
+      RequestContext context, LeaderLookup leaders, int brokerId, boolean expectsResponse) {
+    this.context = context;
+    this.leaders = leaders;
+    this.brokerId = brokerId;
+    this.expectsResponse = expectsResponse;
+  }
+
+  PartitionAppend addPartition(String topicName, int partitionIndex) {
+    PartitionAppend append = new PartitionAppend(this, topicName, partitionIndex);
+    appends.add(append);
+    incompleteCount++;
+    return append;
+  }
+
+  /** Declares that all partitions have been added. */
+  void finishSubmission(Deadlines deadlines, int timeoutMillis) {
+    handleAppendCompletion();
+    if (!finished) {
+      deadlines.startTimeout(this, timeoutMillis);
+    }
+  }
+
+  void handleAppendCompletion() {
+    if (--incompleteCount == 0 && !finished) {
+      finishRequest();
+    }
+  }
+
+  @Override
+  protected void handleTimeout() {
+    finishRequest();
+  }
+
+  private void finishRequest() {
+    finished = true;
+    cancelTimeout();
+    if (!expectsResponse) {
+      finishWithoutResponse();
+    } else if (attachLeaderHints()) {
+      context.sendEncodedResponse(this::encodeResponse);
+    } else {
+      // A peer has told this broker of a new leader before the metadata log did. The hint is one
+      // round trip away, and without it the client would back off for 100 ms.
+      leaders.waitForCurrentMetadata(
+          _ -> {
+            attachLeaderHints();
+            context.sendEncodedResponse(this::encodeResponse);
+          });
+    }
+  }
+
+  /**
+   * As in Kafka, a closed connection is the only way to make an {@code acks=0} client refresh its
+   * metadata.
+   */
+  private void finishWithoutResponse() {
+    for (PartitionAppend append : appends) {
+      if (append.error != Errors.NONE) {
+        context.closeConnection(
+            "Produce with acks=0 to %s-%d failed with %s"
+                .formatted(append.topicName, append.partitionIndex, append.error));
+        return;
+      }
+    }
+    context.completeWithoutResponse();
+  }
+
+  /**
+   * Returns false if the image names this broker as the leader of a partition that it refused to
+   * lead.
+   */
+  private boolean attachLeaderHints() {
+    boolean allHintsUseful = true;
+    for (PartitionAppend append : appends) {
+      if (append.error == Errors.NOT_LEADER_OR_FOLLOWER
+          && context.getApiVersion() >= FIRST_LEADER_HINT_VERSION) {
+        LeaderHint hint =
+            leaders.findLeaderHint(
+                leaders.getImage().getTopic(append.topicName), append.partitionIndex);
+        append.leaderHint = hint;
+        allHintsUseful &= hint == null || hint.leader().brokerId() != brokerId;
+      }
+    }
+    return allHintsUseful;
+  }
+
+  private void encodeResponse(ByteBuf output) {
+    short version = context.getApiVersion();
+    ResponseWriter writer = new ResponseWriter(output, version >= FIRST_FLEXIBLE_VERSION);
+    int topicCount = 0;
+    for (int index = 0; index < appends.size(); index = findTopicEnd(index)) {
+      topicCount++;
+    }
+    writer.writeLength(topicCount);
+    int index = 0;
+    while (index < appends.size()) {
+      int topicEndIndex = findTopicEnd(index);
+      writer.writeString(appends.get(index).topicName);
+      writer.writeLength(topicEndIndex - index);
+      for (; index < topicEndIndex; index++) {
+        encodePartition(output, writer, version, appends.get(index));
+      }
+      writer.writeNoTaggedFields();
+    }
+    output.writeInt(0); // throttle time
+    writer.writeNodeEndpoints();
+  }
+
+  private int findTopicEnd(int startIndex) {
+    String topicName = appends.get(startIndex).topicName;
+    int endIndex = startIndex + 1;
+    while (endIndex < appends.size() && appends.get(endIndex).topicName.equals(topicName)) {
+      endIndex++;
+    }
+    return endIndex;
+  }
+
+  private static void encodePartition(
+      ByteBuf output, ResponseWriter writer, short version, PartitionAppend append) {
+    output
+        .writeInt(append.partitionIndex)
+        .writeShort(append.error.code())
+        .writeLong(append.baseOffset)
+        .writeLong(append.logAppendTimeMillis);
+    if (version >= FIRST_LOG_START_OFFSET_VERSION) {
+      output.writeLong(append.logStartOffset);
+    }
+    if (version >= FIRST_ERROR_MESSAGE_VERSION) {
+      writer.writeLength(0); // record errors
+      writer.writeString(append.errorMessage);
+    }
+    if (append.leaderHint == null) {
+      writer.writeNoTaggedFields();
+    } else {
+      writer.writeLeaderHint(CURRENT_LEADER_TAG, append.leaderHint);
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package io.quorumlog.broker.produce;
+
+import io.quorumlog.broker.produce.Validation.Invalid;
+import io.quorumlog.broker.produce.Validation.Valid;
+import io.quorumlog.broker.request.BrokerServices;
+import io.quorumlog.broker.request.Deadlines;
+import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.broker.request.RequestSettings;
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.metadata.TopicConfig;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.replication.Replica;
+import io.quorumlog.runtime.EventLoop;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Handles Produce. In the usual case a batch is validated inside the request's buffer and copied
+ * once, into the log.
+ *
+ * <p>Every {@code acks} value waits for the whole ISR. An {@code acks=1} answer therefore cannot
+ * come from a deposed leader, and {@code acks=0} clients are subject to the connection's
+ * backpressure.
+ */
+public final class ProduceHandler {
+  private static final short ACKS_ALL = -1;
+
+  /** Kafka ignores the timeout unless {@code acks=all}, so other requests may carry any value. */
+  private static final int MIN_IMPLICIT_TIMEOUT_MILLIS = 5_000;
+
+  /**
+   * A batch is assumed to expand at least this much, so that a large one is not decompressed twice.
+   */
+  private static final int EXPECTED_COMPRESSION_RATIO = 4;
+
+  private final EventLoop loop;
+  private final LeaderLookup leaders;
+  private final Deadlines deadlines;
+  private final DeferredBatches deferredBatches;
+  private final BatchValidator validator = new BatchValidator();
+  private final int brokerId;
+  private final int inlineDecompressionBytes;
+
+  /** How much of the current request may still be decompressed on the event loop. */
+  private long remainingInlineBytes;
+
+  /**
+   * Bit i is set once the worker has used codec i. The first use unpacks a native library, which is
+   * too slow for the event loop.
+   */
+  private int loadedCodecMask;
+
+  public ProduceHandler(BrokerServices services) {
+    loop = services.loop();
+    leaders = new LeaderLookup(services);
+    deadlines = new Deadlines(loop);
+    brokerId = services.settings().get(NodeSettings.NODE_ID);
+    inlineDecompressionBytes =
+        Math.min(
+            services.settings().get(RequestSettings.INLINE_DECOMPRESSION_BYTES),
+            services.settings().get(RequestSettings.MAX_DECOMPRESSED_BYTES));
+    deferredBatches = new DeferredBatches(services, leaders, this::finishDeferredBatch);
+  }
+
+  public ApiBinding<ProduceRequestData> getApiBinding() {
+    return new ApiBinding<>(ApiKeys.PRODUCE, 3, 12, ProduceRequestData.class, this::handleProduce);
+  }
+
+  private void handleProduce(ProduceRequestData request, RequestContext context) {
+    PendingProduce pending = new PendingProduce(context, leaders, brokerId, request.acks() != 0);
+    remainingInlineBytes = inlineDecompressionBytes;
+    for (TopicProduceData topicData : request.topicData()) {
+      TopicImage topic = leaders.getImage().getTopic(topicData.name());
+      Invalid refusal = checkRequest(request, topicData.name());
+      for (PartitionProduceData partitionData : topicData.partitionData()) {
+        PartitionAppend append = pending.addPartition(topicData.name(), partitionData.index());
+        if (refusal != null) {
+          append.refuseBatch(refusal.error(), refusal.message());
+        } else if (partitionData.records() instanceof MemoryRecords records) {
+          submitBatch(append, topic, records.buffer().slice(), context.getApiVersion());
+        } else {
+          append.refuseBatch(Errors.INVALID_RECORD, "records are null");
+        }
+      }
+    }
+    pending.finishSubmission(
+        deadlines,
+        request.acks() == ACKS_ALL
+            ? request.timeoutMs()
+            : Math.max(request.timeoutMs(), MIN_IMPLICIT_TIMEOUT_MILLIS));
+  }
+
+  private static @Nullable Invalid checkRequest(ProduceRequestData request, String topicName) {
+    if (request.acks() < ACKS_ALL || request.acks() > 1) {
+      return new Invalid(
+          Errors.INVALID_REQUIRED_ACKS, "acks=%d is not -1, 0 or 1".formatted(request.acks()));
+    }
+    if (request.transactionalId() != null) {
+      return new Invalid(
+          Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
+          "transactions are not supported: unset transactional.id");
+    }
+    if (topicName.equals(TopicImage.OFFSETS_TOPIC_NAME)) {
+      return new Invalid(Errors.INVALID_TOPIC_EXCEPTION, "clients cannot write to " + topicName);
+    }
+    return null;
+  }
+
+  private void submitBatch(
+      PartitionAppend append, @Nullable TopicImage topic, ByteBuffer batch, short version) {
+    Validation validation = topic == null ? null : checkSize(topic, batch);
+    if (validation == null) {
+      validation = validator.checkHeader(batch, version);
+    }
+    if (validation == null) {
+      validation = checkRecordsInline(batch);
+    }
+    if (validation instanceof Invalid(Errors error, String message)) {
+      append.refuseBatch(error, message);
+      return;
+    }
+    Replica leader = leaders.findLeader(topic, append.partitionIndex, LeaderLookup.NO_EPOCH);
+    if (topic != null
+        && leader != null
+        && validation != null
+        && !deferredBatches.hasQueue(append)) {
+      appendBatch(append, topic, leader, batch, validation);
+    } else {
+      deferredBatches.deferBatch(append, batch, validation, leader != null);
+    }
+  }
+
+  /** Returns null if the check would occupy the event loop for too long. */
+  private @Nullable Validation checkRecordsInline(ByteBuffer batch) {
+    int compressionId = BatchValidator.getCompressionId(batch);
+    if (compressionId == 0) {
+      return validator.checkRecords(batch, Long.MAX_VALUE);
+    }
+    if ((loadedCodecMask & (1 << compressionId)) == 0
+        || batch.limit() > remainingInlineBytes / EXPECTED_COMPRESSION_RATIO) {
+      return null;
+    }
+    Validation validation = validator.checkRecords(batch, remainingInlineBytes);
+    remainingInlineBytes =
+        validation instanceof Valid ? remainingInlineBytes - validator.getScannedBytes() : 0;
+    return validation;
+  }
+
+  private void finishDeferredBatch(
+      PartitionAppend append, ByteBuffer batch, Validation validation, boolean metadataCurrent) {
+    if (validation instanceof Valid) {
+      loadedCodecMask |= 1 << BatchValidator.getCompressionId(batch);
+    }
+    TopicImage topic = leaders.getImage().getTopic(append.topicName);
+    Replica leader = leaders.findLeader(topic, append.partitionIndex, LeaderLookup.NO_EPOCH);
+    if (topic == null || leader == null) {
+      append.refuseBatch(
+          LeaderLookup.explainMissingLeader(
+              topic, append.partitionIndex, LeaderLookup.NO_EPOCH, metadataCurrent),
+          null);
+    } else {
+      // The topic may have been unknown when the batch arrived.
+      appendBatch(
+          append,
+          topic,
+          leader,
+          batch,
+          Objects.requireNonNullElse(checkSize(topic, batch), validation));
+    }
+  }
+
+  private static @Nullable Invalid checkSize(TopicImage topic, ByteBuffer batch) {
+    int maxBytes = topic.getConfig().maxMessageBytes();
+    return batch.limit() <= maxBytes
+        ? null
+        : new Invalid(
+            Errors.MESSAGE_TOO_LARGE,
+            "the batch has %d bytes, above max.message.bytes=%d"
+                .formatted(batch.limit(), maxBytes));
+  }
+
+  private void appendBatch(
+      PartitionAppend append,
+      TopicImage topic,
+      Replica leader,
+      ByteBuffer batch,
+      Validation validation) {
+    TopicConfig config = topic.getConfig();
+    if (validation instanceof Invalid(Errors error, String message)) {
+      append.refuseBatch(error, message);
+    } else if (validation == Valid.SOME_RECORD_HAS_NO_KEY && config.compactionEnabled()) {
+      append.refuseBatch(
+          Errors.INVALID_RECORD,
+          "compacted topic %s does not accept a record without a key".formatted(topic.getName()));
+    } else {
+      if (config.usesLogAppendTime()) {
+        validator.setLogAppendTime(batch, loop.getWallClockMillis());
+      }
+      append.appendTo(leader, batch, config.usesLogAppendTime());
+    }
+  }
+}

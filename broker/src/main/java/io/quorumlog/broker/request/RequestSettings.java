@@ -1,0 +1,81 @@
+package io.quorumlog.broker.request;
+
+import io.quorumlog.common.config.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** Limits on the handling of Produce, Fetch and offset requests. */
+public final class RequestSettings {
+  public static final Setting<Duration> METADATA_WAIT =
+      Setting.ofMillis(
+          "request.metadata.wait.ms",
+          200,
+          1,
+          "How long a request that may be ahead of this broker's metadata waits for the metadata to catch up before it is refused.");
+  public static final Setting<Integer> MAX_DECOMPRESSED_BYTES =
+      Setting.ofInt(
+          "message.max.decompressed.bytes",
+          64 << 20,
+          1024,
+          Integer.MAX_VALUE,
+          "The largest size of a record batch after decompression. A larger batch is refused with MESSAGE_TOO_LARGE.");
+  public static final Setting<Integer> INLINE_DECOMPRESSION_BYTES =
+      Setting.ofInt(
+          "produce.inline.decompression.bytes",
+          256 << 10,
+          0,
+          Integer.MAX_VALUE,
+          "How many bytes of one Produce request are decompressed on the event loop. Its remaining batches are validated on a worker thread.");
+  public static final Setting<Integer> MAX_DEFERRED_BYTES =
+      Setting.ofInt(
+          "produce.max.deferred.bytes",
+          64 << 20,
+          1024,
+          Integer.MAX_VALUE,
+          "The limit on produced batches that wait for validation or for metadata. Further ones that would wait get a retriable error.");
+  public static final Setting<Integer> MAX_FETCH_BYTES =
+      Setting.ofInt(
+          "fetch.max.bytes",
+          8 << 20,
+          1024,
+          1 << 30,
+          "The most record bytes in one Fetch response. The first batch is returned even if it is larger.");
+  public static final Setting<Integer> MAX_DISK_READ_BYTES =
+      Setting.ofInt(
+          "fetch.max.disk.read.bytes",
+          32 << 20,
+          1024,
+          Integer.MAX_VALUE,
+          "The memory for records that Fetch requests are reading from disk. Further requests wait in arrival order.");
+  public static final Setting<Integer> MAX_SESSIONS =
+      Setting.ofInt(
+          "max.incremental.fetch.session.cache.slots",
+          20_000,
+          0,
+          Integer.MAX_VALUE,
+          "The most fetch sessions. Further consumers send full Fetch requests.");
+  public static final Setting<Integer> MAX_SESSION_PARTITIONS =
+      Setting.ofInt(
+          "max.incremental.fetch.session.cache.partitions",
+          250_000,
+          0,
+          Integer.MAX_VALUE,
+          "The most partitions in all fetch sessions together.");
+  public static final Setting<Duration> SESSION_IDLE_TIME =
+      Setting.ofMillis(
+          "fetch.session.max.idle.ms", 120_000, 10, "How long an unused fetch session is kept.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          METADATA_WAIT,
+          MAX_DECOMPRESSED_BYTES,
+          INLINE_DECOMPRESSION_BYTES,
+          MAX_DEFERRED_BYTES,
+          MAX_FETCH_BYTES,
+          MAX_DISK_READ_BYTES,
+          MAX_SESSIONS,
+          MAX_SESSION_PARTITIONS,
+          SESSION_IDLE_TIME);
+
+  private RequestSettings() {}
+}
