@@ -1,0 +1,74 @@
+package io.quorumlog.raft;
+
+import io.quorumlog.common.config.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of voters and observers. */
+public final class RaftSettings {
+  public static final Setting<Duration> ELECTION_TIMEOUT =
+      Setting.ofMillis(
+          "controller.quorum.election.timeout.ms",
+          300,
+          30,
+          "How long a voter hears nothing from the leader before it starts an election. The leader sends ten heartbeats in this time, and resigns after 1.5 times this time without a majority.");
+  public static final Setting<Duration> RECOVERY_WAIT =
+      Setting.ofMillis(
+          "controller.quorum.recovery.wait.ms",
+          300,
+          10,
+          "How long an election without a majority of verified voters waits for the remaining voters and brokers.");
+  public static final Setting<Duration> DISK_STALL_TIMEOUT =
+      Setting.ofMillis(
+          "controller.quorum.disk.stall.timeout.ms",
+          1000,
+          10,
+          "How long a write of the metadata log may take before the voter gives up and declines leadership.");
+  public static final Setting<Integer> MAX_MESSAGE_BYTES =
+      Setting.ofInt(
+          "controller.quorum.message.max.bytes",
+          512 * 1024,
+          16,
+          16 * 1024 * 1024,
+          "The size of a snapshot chunk and of a batch of metadata entries on the network. A larger entry is sent alone.");
+  public static final Setting<Integer> MAX_SNAPSHOT_TRANSFERS =
+      Setting.ofInt(
+          "controller.quorum.snapshot.transfers.max",
+          8,
+          1,
+          1024,
+          "The number of brokers to which one controller sends a snapshot at a time.");
+  public static final Setting<Long> SNAPSHOT_INTERVAL_BYTES =
+      Setting.ofLong(
+          "metadata.log.max.record.bytes.between.snapshots",
+          4 * 1024 * 1024,
+          1,
+          512 * 1024 * 1024,
+          "The size of new metadata entries that triggers a snapshot, or the size of the last snapshot if that is larger. Each node lowers it by a random share of up to half.");
+  public static final Setting<Integer> SNAPSHOT_INTERVAL_ENTRIES =
+      Setting.ofInt(
+          "metadata.log.max.entries.between.snapshots",
+          10_000,
+          1,
+          10_000_000,
+          "The number of new metadata entries that triggers a snapshot. Each node lowers it by a random share of up to half.");
+  public static final Setting<Duration> SOURCE_LAG_TIMEOUT =
+      Setting.ofMillis(
+          "metadata.fetch.lag.timeout.ms",
+          30,
+          1,
+          "How long a broker waits for entries that another controller has committed before it fetches from that controller.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          ELECTION_TIMEOUT,
+          RECOVERY_WAIT,
+          DISK_STALL_TIMEOUT,
+          MAX_MESSAGE_BYTES,
+          MAX_SNAPSHOT_TRANSFERS,
+          SNAPSHOT_INTERVAL_BYTES,
+          SNAPSHOT_INTERVAL_ENTRIES,
+          SOURCE_LAG_TIMEOUT);
+
+  private RaftSettings() {}
+}

@@ -1,0 +1,87 @@
+package io.quorumlog.raft;
+
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.raft.voter.QuorumMember;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeIdentity;
+import io.quorumlog.runtime.NodeRuntime;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** A controller's {@link Voter}, which passes calls and callbacks between two event loops. */
+public final class RaftVoter implements Voter {
+  private final EventLoop raftLoop;
+  private final EventLoop applicationLoop;
+  private final QuorumMember member;
+
+  private RaftVoter(EventLoop raftLoop, EventLoop applicationLoop, QuorumMember member) {
+    this.raftLoop = raftLoop;
+    this.applicationLoop = applicationLoop;
+    this.member = member;
+  }
+
+  /**
+   * Recovers the log, which blocks, and joins the quorum. No callback runs before this method
+   * returns.
+   */
+  public static Voter start(
+      NodeRuntime runtime,
+      Settings settings,
+      NodeIdentity identity,
+      EventLoop applicationLoop,
+      StateMachine stateMachine,
+      Voter.LeaderListener leaderListener) {
+    EventLoop raftLoop = runtime.createEventLoop("raft");
+    return new RaftVoter(
+        raftLoop,
+        applicationLoop,
+        new QuorumMember(
+            runtime, settings, identity, raftLoop, applicationLoop, stateMachine, leaderListener));
+  }
+
+  @Override
+  public void appendEntry(int leaderEpoch, byte[] payload) {
+    if (payload.length == 0 || payload.length > MAX_ENTRY_BYTES) {
+      throw new IllegalArgumentException(
+          "expected a payload of 1 to %d bytes, got %d".formatted(MAX_ENTRY_BYTES, payload.length));
+    }
+    raftLoop.execute(() -> member.appendEntry(leaderEpoch, payload));
+  }
+
+  @Override
+  public void confirmLeadership(int leaderEpoch, Consumer<Boolean> callback) {
+    raftLoop.execute(
+        () ->
+            member.confirmLeadership(
+                leaderEpoch, isLeader -> applicationLoop.execute(() -> callback.accept(isLeader))));
+  }
+
+  @Override
+  public void resign(int leaderEpoch, int successorId) {
+    raftLoop.execute(() -> member.resign(leaderEpoch, successorId, "the controller requested it"));
+  }
+
+  @Override
+  public void setWitnessIds(int[] observerIds) {
+    Set<Integer> witnessIds =
+        Arrays.stream(observerIds).boxed().collect(Collectors.toCollection(TreeSet::new));
+    raftLoop.execute(() -> member.setWitnessIds(witnessIds));
+  }
+
+  @Override
+  public void describeQuorum(Consumer<QuorumDescription> callback) {
+    raftLoop.execute(
+        () -> {
+          QuorumDescription description = member.describeQuorum();
+          applicationLoop.execute(() -> callback.accept(description));
+        });
+  }
+
+  @Override
+  public void shutDown(Runnable onStopped) {
+    raftLoop.execute(() -> member.shutDown(() -> applicationLoop.execute(onStopped)));
+  }
+}

@@ -1,0 +1,12 @@
+/**
+ * What voters and observers share in reaching the quorum: the voter set, a connection to each voter
+ * and the agreement on the cluster id.
+ *
+ * <p>Thread: each object is confined to the event loop of its owner.
+ *
+ * <p>Depends on: {@code runtime} and {@code common}.
+ */
+@NullMarked
+package io.quorumlog.raft.cluster;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,103 @@
+package io.quorumlog.raft.log;
+
+import io.quorumlog.common.InvariantViolationException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Consecutive entries in memory. Snapshots bound their number. */
+public final class EntryBuffer {
+  /** {@code endByteCount} is the running total of entry sizes, this entry included. */
+  private record Slot(LogEntry entry, long endByteCount) {}
+
+  private final List<Slot> slots = new ArrayList<>();
+  private LogPosition start;
+  private long startByteCount;
+
+  public EntryBuffer(LogPosition start) {
+    this.start = start;
+  }
+
+  public long getStartOffset() {
+    return start.endOffset();
+  }
+
+  public long getEndOffset() {
+    return start.endOffset() + slots.size();
+  }
+
+  public LogPosition getEndPosition() {
+    return getPosition(getEndOffset());
+  }
+
+  /** Returns the position of the prefix that ends at {@code endOffset}. */
+  public LogPosition getPosition(long endOffset) {
+    int index = findIndex(endOffset);
+    return index == 0 ? start : new LogPosition(slots.get(index - 1).entry().epoch(), endOffset);
+  }
+
+  /** Returns whether the log has that prefix. Trimmed entries were committed, so they match. */
+  public boolean containsPosition(LogPosition position) {
+    long endOffset = position.endOffset();
+    return endOffset < getStartOffset()
+        || (endOffset <= getEndOffset() && getPosition(endOffset).equals(position));
+  }
+
+  /** Returns the entries from {@code startOffset} to {@code endOffset}, exclusive. */
+  public List<LogEntry> readEntries(long startOffset, long endOffset) {
+    return slots.subList(findIndex(startOffset), findIndex(endOffset)).stream()
+        .map(Slot::entry)
+        .toList();
+  }
+
+  /**
+   * Returns the entries from {@code startOffset} that fit {@code maxBytes}, and one if none fits.
+   */
+  public List<LogEntry> readBatch(long startOffset, int maxBytes) {
+    long endOffset = Math.min(startOffset + 1, getEndOffset());
+    while (endOffset < getEndOffset() && getSizeBytes(startOffset, endOffset + 1) <= maxBytes) {
+      endOffset++;
+    }
+    return readEntries(startOffset, endOffset);
+  }
+
+  /** Returns the size of the entries between two offsets. Trimmed entries count as zero. */
+  public long getSizeBytes(long startOffset, long endOffset) {
+    return getByteCount(endOffset) - getByteCount(startOffset);
+  }
+
+  public void appendEntry(LogEntry entry) {
+    slots.add(new Slot(entry, getByteCount(getEndOffset()) + entry.getSizeBytes()));
+  }
+
+  public void removeEntriesFrom(long offset) {
+    slots.subList(findIndex(offset), slots.size()).clear();
+  }
+
+  public void removeEntriesBefore(long offset) {
+    int index = findIndex(offset);
+    startByteCount = getByteCount(offset);
+    start = getPosition(offset);
+    slots.subList(0, index).clear();
+  }
+
+  /** Removes all entries and continues at {@code newStart}. */
+  public void resetTo(LogPosition newStart) {
+    slots.clear();
+    start = newStart;
+  }
+
+  private long getByteCount(long endOffset) {
+    return endOffset <= getStartOffset()
+        ? startByteCount
+        : slots.get(findIndex(endOffset) - 1).endByteCount();
+  }
+
+  private int findIndex(long offset) {
+    if (offset < getStartOffset() || offset > getEndOffset()) {
+      throw new InvariantViolationException(
+          "offset=%d is outside the metadata log: startOffset=%d, endOffset=%d"
+              .formatted(offset, getStartOffset(), getEndOffset()));
+    }
+    return (int) (offset - getStartOffset());
+  }
+}

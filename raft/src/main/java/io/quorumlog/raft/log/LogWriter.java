@@ -1,0 +1,60 @@
+package io.quorumlog.raft.log;
+
+import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.DiskFile;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The open files of a log. Confined to the sync worker. */
+final class LogWriter {
+  /**
+   * The changes of one group commit.
+   *
+   * @param state the new state, if it changed
+   * @param receivedSnapshot a snapshot that is not on disk yet
+   * @param newStart if set, the log file is replaced by one that starts there
+   * @param firstOffset the offset of the first of {@code entries}
+   */
+  record Batch(
+      @Nullable QuorumState state,
+      @Nullable Snapshot receivedSnapshot,
+      @Nullable LogPosition newStart,
+      long firstOffset,
+      List<LogEntry> entries,
+      long commitOffset,
+      boolean syncsMarker) {}
+
+  private final Disk disk;
+  private final SnapshotFiles snapshotFiles;
+  private final DiskFile markerFile;
+  private LogFile logFile;
+
+  LogWriter(Disk disk, LogFile logFile, DiskFile markerFile) {
+    this.disk = disk;
+    this.snapshotFiles = new SnapshotFiles(disk);
+    this.logFile = logFile;
+    this.markerFile = markerFile;
+  }
+
+  /** Makes each step durable before the step that depends on it, so a crash may fall anywhere. */
+  void writeBatch(Batch batch) throws IOException {
+    if (batch.state() != null) {
+      QuorumState.FILE.write(disk, batch.state());
+    }
+    if (batch.receivedSnapshot() != null) {
+      snapshotFiles.writeSnapshot(batch.receivedSnapshot());
+    }
+    if (batch.newStart() != null) {
+      logFile.close();
+      logFile = LogFile.createFile(disk, batch.newStart(), batch.entries());
+      snapshotFiles.deleteSnapshotsBefore(batch.newStart().endOffset());
+    } else if (!batch.entries().isEmpty()) {
+      logFile.appendEntries(batch.firstOffset(), batch.entries());
+    }
+    logFile.createMarker(batch.commitOffset()).writeTo(markerFile);
+    if (batch.syncsMarker()) {
+      markerFile.sync();
+    }
+  }
+}

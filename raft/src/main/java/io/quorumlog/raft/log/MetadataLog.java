@@ -1,0 +1,287 @@
+package io.quorumlog.raft.log;
+
+import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.common.StartupException;
+import io.quorumlog.raft.cluster.ActiveClock;
+import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.Worker;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A node's log and election state. Changes take effect in memory at once and reach the disk by
+ * group commit, with one write outstanding, so the event loop never waits for a sync.
+ */
+public final class MetadataLog {
+  private static final long MARKER_SYNC_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final ActiveClock clock;
+  private final Worker worker;
+  private final Disk disk;
+  private final LogWriter writer;
+  private final EntryBuffer entries;
+  private Runnable syncListener = () -> {};
+
+  private QuorumState state;
+  private QuorumState syncedState;
+  private Snapshot snapshot;
+  private long commitOffset;
+
+  /** The disk holds the same entries as memory below this offset. */
+  private long syncedEndOffset;
+
+  /** The disk will hold the same entries below this offset when the outstanding write ends. */
+  private long submittedEndOffset;
+
+  private boolean isSnapshotUnwritten;
+  private boolean isLogFileOutdated;
+  private boolean isMarkerSyncScheduled;
+  private boolean isMarkerSyncDue;
+  private boolean isWriteRequested;
+
+  /** When the outstanding write was submitted, or 0. */
+  private long writeStartNanos;
+
+  private List<Runnable> syncCallbacks = new ArrayList<>();
+
+  private MetadataLog(
+      NodeRuntime runtime, EventLoop loop, ActiveClock clock, RecoveredLog recovered) {
+    this.runtime = runtime;
+    this.loop = loop;
+    this.clock = clock;
+    worker = loop.createWorker("metadata-sync");
+    disk = recovered.disk();
+    writer = recovered.writer();
+    entries = recovered.entries();
+    state = recovered.state();
+    syncedState = state;
+    snapshot = recovered.snapshot();
+    commitOffset = recovered.commitOffset();
+    syncedEndOffset = entries.getEndOffset();
+    submittedEndOffset = syncedEndOffset;
+  }
+
+  /**
+   * Recovers the log of the node's data directory. Blocks.
+   *
+   * @param hasOtherCopies whether peers can repair damage; otherwise damage prevents start-up
+   */
+  public static MetadataLog openLog(
+      NodeRuntime runtime, EventLoop loop, ActiveClock clock, boolean hasOtherCopies) {
+    try {
+      return new MetadataLog(
+          runtime, loop, clock, RecoveredLog.recoverLog(runtime, hasOtherCopies));
+    } catch (IOException e) {
+      throw new StartupException(
+          "cannot open the metadata log in %s: %s"
+              .formatted(runtime.getDisk().getPath(), e.getMessage()),
+          e);
+    }
+  }
+
+  /** Sets the task that runs after each completed write. */
+  public void setSyncListener(Runnable listener) {
+    syncListener = listener;
+  }
+
+  /** Returns the entries for reading. Only this class changes them. */
+  public EntryBuffer getEntries() {
+    return entries;
+  }
+
+  public QuorumState getState() {
+    return state;
+  }
+
+  public QuorumState getSyncedState() {
+    return syncedState;
+  }
+
+  public Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  public long getCommitOffset() {
+    return commitOffset;
+  }
+
+  public long getSyncedEndOffset() {
+    return syncedEndOffset;
+  }
+
+  /** Returns for how long the outstanding write has been running, or 0. */
+  public long getWriteAgeNanos() {
+    return writeStartNanos == 0 ? 0 : clock.getNanos() - writeStartNanos;
+  }
+
+  SnapshotFiles getSnapshotFiles() {
+    return new SnapshotFiles(disk);
+  }
+
+  public void setState(QuorumState newState) {
+    if (!newState.equals(state)) {
+      state = newState;
+      requestWrite();
+    }
+  }
+
+  /** Runs {@code callback} when all changes made so far are durable. */
+  public void runAfterSync(Runnable callback) {
+    syncCallbacks.add(callback);
+    requestWrite();
+  }
+
+  public void appendEntry(LogEntry entry) {
+    entries.appendEntry(entry);
+    requestWrite();
+  }
+
+  /**
+   * Stores the entries that follow {@code previous} in another node's log. The first one that
+   * conflicts replaces the local entries from there on (Raft section 5.3).
+   *
+   * @return false, with no change, if this log lacks {@code previous}
+   */
+  public boolean mergeEntries(LogPosition previous, List<LogEntry> newEntries) {
+    if (!matchesPosition(previous)) {
+      return false;
+    }
+    long offset = previous.endOffset();
+    for (LogEntry entry : newEntries) {
+      if (!matchesPosition(new LogPosition(entry.epoch(), offset + 1))) {
+        entries.removeEntriesFrom(offset);
+        invalidateDiskFrom(offset);
+        appendEntry(entry);
+      }
+      offset++;
+    }
+    return true;
+  }
+
+  /** Raises the commit offset to {@code newCommitOffset}, which must be within the log. */
+  public void advanceCommitOffset(long newCommitOffset) {
+    if (newCommitOffset > commitOffset) {
+      commitOffset = newCommitOffset;
+      scheduleMarkerSync();
+    }
+  }
+
+  /** Takes over another node's snapshot, unless this log already has the entries that it covers. */
+  public void installSnapshot(Snapshot received) {
+    if (!matchesPosition(received.position())) {
+      runtime.countEvent("raft.snapshot_installed");
+      invalidateDiskFrom(commitOffset);
+      entries.resetTo(received.position());
+      replaceSnapshot(received, true);
+    }
+    advanceCommitOffset(received.getEndOffset());
+  }
+
+  /**
+   * Trims the log to this node's own snapshot, which is on disk. Memory keeps the entries since the
+   * previous snapshot, so that a replica that lags a little needs no snapshot.
+   */
+  public void compactLog(Snapshot written) {
+    if (written.getEndOffset() > snapshot.getEndOffset()) {
+      entries.removeEntriesBefore(snapshot.getEndOffset());
+      replaceSnapshot(written, false);
+    }
+  }
+
+  /** Checks for a position of an authoritative log, which must not contradict committed entries. */
+  private boolean matchesPosition(LogPosition position) {
+    if (entries.containsPosition(position)) {
+      return true;
+    }
+    if (position.endOffset() <= commitOffset) {
+      throw new InvariantViolationException(
+          "the quorum's log has %s, but this node has committed %s (commitOffset=%d): the controllers have lost committed metadata"
+              .formatted(position, entries.getPosition(position.endOffset()), commitOffset));
+    }
+    return false;
+  }
+
+  private void replaceSnapshot(Snapshot newSnapshot, boolean isUnwritten) {
+    snapshot = newSnapshot;
+    isSnapshotUnwritten = isUnwritten;
+    isLogFileOutdated = true;
+    requestWrite();
+  }
+
+  private void invalidateDiskFrom(long offset) {
+    syncedEndOffset = Math.min(syncedEndOffset, offset);
+    submittedEndOffset = Math.min(submittedEndOffset, offset);
+  }
+
+  private void scheduleMarkerSync() {
+    if (!isMarkerSyncScheduled) {
+      isMarkerSyncScheduled = true;
+      loop.schedule(
+          MARKER_SYNC_DELAY_NANOS,
+          () -> {
+            isMarkerSyncScheduled = false;
+            isMarkerSyncDue = true;
+            requestWrite();
+          });
+    }
+  }
+
+  private void requestWrite() {
+    if (!isWriteRequested) {
+      isWriteRequested = true;
+      loop.execute(this::submitWrite);
+    }
+  }
+
+  private void submitWrite() {
+    if (!isWriteRequested || writeStartNanos != 0) {
+      return;
+    }
+    LogWriter.Batch batch = collectBatch();
+    QuorumState writtenState = state;
+    List<Runnable> callbacks = syncCallbacks;
+    syncCallbacks = new ArrayList<>();
+    isWriteRequested = false;
+    writeStartNanos = clock.getNanos();
+    worker.submit(
+        () -> {
+          writer.writeBatch(batch);
+          return writtenState;
+        },
+        durableState -> completeWrite(durableState, callbacks),
+        runtime::halt);
+  }
+
+  private LogWriter.Batch collectBatch() {
+    long firstOffset = isLogFileOutdated ? snapshot.getEndOffset() : submittedEndOffset;
+    LogWriter.Batch batch =
+        new LogWriter.Batch(
+            state.equals(syncedState) ? null : state,
+            isSnapshotUnwritten ? snapshot : null,
+            isLogFileOutdated ? snapshot.position() : null,
+            firstOffset,
+            entries.readEntries(firstOffset, entries.getEndOffset()),
+            commitOffset,
+            isMarkerSyncDue);
+    submittedEndOffset = entries.getEndOffset();
+    isSnapshotUnwritten = false;
+    isLogFileOutdated = false;
+    isMarkerSyncDue = false;
+    return batch;
+  }
+
+  private void completeWrite(QuorumState durableState, List<Runnable> callbacks) {
+    writeStartNanos = 0;
+    syncedState = durableState;
+    syncedEndOffset = submittedEndOffset;
+    submitWrite();
+    syncListener.run();
+    callbacks.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,31 @@
+package io.quorumlog.raft.log;
+
+import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.runtime.VersionedFile;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node has promised.
+ *
+ * @param clusterId null until the node has joined a cluster
+ * @param epoch the highest epoch that the node has seen. It supports no candidate at or below this
+ *     epoch, so the number alone records its vote.
+ * @param hasLostData whether the disk was found empty or damaged, and the node has not caught up
+ */
+public record QuorumState(@Nullable UUID clusterId, int epoch, boolean hasLostData) {
+  static final VersionedFile<QuorumState> FILE =
+      new VersionedFile<>("quorum-state", 1, WireCodec.forType(QuorumState.class));
+
+  public QuorumState withClusterId(UUID newClusterId) {
+    return new QuorumState(newClusterId, epoch, hasLostData);
+  }
+
+  public QuorumState withEpoch(int newEpoch) {
+    return new QuorumState(clusterId, newEpoch, hasLostData);
+  }
+
+  public QuorumState withLostData(boolean newHasLostData) {
+    return new QuorumState(clusterId, epoch, newHasLostData);
+  }
+}

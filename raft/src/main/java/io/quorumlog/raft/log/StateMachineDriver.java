@@ -1,0 +1,121 @@
+package io.quorumlog.raft.log;
+
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.raft.RaftSettings;
+import io.quorumlog.raft.StateMachine;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.Worker;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Applies the committed log on the application's loop, and snapshots the state at intervals. The
+ * queued tasks refer only to entries that the log holds until a later snapshot.
+ */
+public final class StateMachineDriver implements CommitListener {
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final StateMachine stateMachine;
+  private final SnapshotFiles snapshotFiles;
+  private final Consumer<Snapshot> onSnapshotWritten;
+  private final Worker worker;
+  private final long intervalBytes;
+  private final int intervalEntryCount;
+
+  private LogPosition appliedPosition = LogPosition.EMPTY;
+  private long bytesUntilSnapshot;
+  private long entriesUntilSnapshot;
+  private int lastSnapshotSizeBytes;
+  private boolean isSnapshotInProgress;
+
+  /**
+   * Creates a driver that calls {@code onSnapshotWritten} on {@code loop} with each durable
+   * snapshot.
+   */
+  public StateMachineDriver(
+      NodeRuntime runtime,
+      Settings settings,
+      EventLoop loop,
+      StateMachine stateMachine,
+      MetadataLog log,
+      Consumer<Snapshot> onSnapshotWritten) {
+    this.runtime = runtime;
+    this.loop = loop;
+    this.stateMachine = stateMachine;
+    this.snapshotFiles = log.getSnapshotFiles();
+    this.onSnapshotWritten = onSnapshotWritten;
+    worker = loop.createWorker("metadata-snapshot");
+    intervalBytes = settings.get(RaftSettings.SNAPSHOT_INTERVAL_BYTES);
+    intervalEntryCount = settings.get(RaftSettings.SNAPSHOT_INTERVAL_ENTRIES);
+  }
+
+  @Override
+  public void handleClusterId(UUID clusterId) {
+    loop.execute(
+        () -> {
+          startInterval();
+          stateMachine.setClusterId(clusterId);
+        });
+  }
+
+  @Override
+  public void handleSnapshot(Snapshot snapshot) {
+    loop.execute(
+        () -> {
+          appliedPosition = snapshot.position();
+          lastSnapshotSizeBytes = snapshot.bytes().length;
+          startInterval();
+          stateMachine.loadSnapshot(snapshot.getEndOffset(), snapshot.bytes());
+        });
+  }
+
+  @Override
+  public void handleEntries(List<LogEntry> entries) {
+    loop.execute(
+        () -> {
+          for (LogEntry entry : entries) {
+            stateMachine.applyEntry(appliedPosition.endOffset(), entry.payload());
+            appliedPosition = new LogPosition(entry.epoch(), appliedPosition.endOffset() + 1);
+            bytesUntilSnapshot -= entry.getSizeBytes();
+            entriesUntilSnapshot--;
+          }
+          startSnapshotIfDue();
+        });
+  }
+
+  /** Draws the next thresholds, so that nodes that apply the same log do not snapshot together. */
+  private void startInterval() {
+    double share = loop.getRandom().nextDouble(0.5, 1);
+    bytesUntilSnapshot = (long) Math.ceil(share * Math.max(intervalBytes, lastSnapshotSizeBytes));
+    entriesUntilSnapshot = (long) Math.ceil(share * intervalEntryCount);
+  }
+
+  private void startSnapshotIfDue() {
+    if (isSnapshotInProgress || (bytesUntilSnapshot > 0 && entriesUntilSnapshot > 0)) {
+      return;
+    }
+    isSnapshotInProgress = true;
+    startInterval();
+    LogPosition position = appliedPosition;
+    Supplier<byte[]> encoder = stateMachine.captureSnapshot();
+    worker.submit(
+        () -> {
+          Snapshot snapshot = new Snapshot(position, encoder.get());
+          snapshotFiles.writeSnapshot(snapshot);
+          return snapshot;
+        },
+        this::completeSnapshot,
+        runtime::halt);
+  }
+
+  private void completeSnapshot(Snapshot snapshot) {
+    runtime.countEvent("raft.snapshot_written");
+    isSnapshotInProgress = false;
+    lastSnapshotSizeBytes = snapshot.bytes().length;
+    onSnapshotWritten.accept(snapshot);
+    startSnapshotIfDue();
+  }
+}

@@ -1,0 +1,58 @@
+package io.quorumlog.raft.observer;
+
+import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.common.wire.WireTag;
+import io.quorumlog.raft.log.LogEntry;
+import io.quorumlog.raft.log.LogPosition;
+import io.quorumlog.raft.log.SnapshotChunk;
+import io.quorumlog.runtime.Service;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The messages of {@link Service#METADATA_FETCH}. */
+public sealed interface FetchMessage {
+  WireCodec<FetchMessage> CODEC = WireCodec.forType(FetchMessage.class);
+
+  /** Opens a connection and keeps it alive. Answered by {@link SourceStatus}. */
+  @WireTag(1)
+  record ObserverStatus(int observerId, @Nullable UUID clusterId) implements FetchMessage {}
+
+  /** The controller's cluster and progress. */
+  @WireTag(2)
+  record SourceStatus(@Nullable UUID clusterId, long commitOffset) implements FetchMessage {}
+
+  /**
+   * Asks for the entries from {@code offset}. It is answered once, when there are any.
+   *
+   * @param snapshotByteCount how much of the snapshot in transfer has arrived, or 0
+   */
+  @WireTag(3)
+  record Fetch(long offset, int snapshotByteCount) implements FetchMessage {}
+
+  /** The committed entries after {@code previous}. */
+  @WireTag(4)
+  record Entries(LogPosition previous, List<LogEntry> entries) implements FetchMessage {}
+
+  /** The answer to a fetch below the start of the log. */
+  @WireTag(5)
+  record Chunk(SnapshotChunk chunk) implements FetchMessage {}
+
+  /**
+   * Asks an observer for a {@link WitnessReport}.
+   *
+   * @param epoch the candidate's epoch, which the observer stores first, or 0 during a pre-vote
+   */
+  @WireTag(6)
+  record WitnessQuery(long roundId, int epoch) implements FetchMessage {}
+
+  /**
+   * What an observer knows about the quorum.
+   *
+   * @param previousEpoch the highest epoch that it had stored before this query
+   */
+  @WireTag(7)
+  record WitnessReport(
+      long roundId, int observerId, int previousEpoch, LogPosition committedPosition)
+      implements FetchMessage {}
+}

@@ -1,0 +1,276 @@
+package io.quorumlog.raft.observer;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.raft.RaftSettings;
+import io.quorumlog.raft.cluster.ActiveClock;
+import io.quorumlog.raft.log.CommitListener;
+import io.quorumlog.raft.log.EntryBuffer;
+import io.quorumlog.raft.log.LogEntry;
+import io.quorumlog.raft.log.LogPosition;
+import io.quorumlog.raft.log.Snapshot;
+import io.quorumlog.raft.log.SnapshotChunk;
+import io.quorumlog.raft.observer.FetchMessage.Chunk;
+import io.quorumlog.raft.observer.FetchMessage.Entries;
+import io.quorumlog.raft.observer.FetchMessage.Fetch;
+import io.quorumlog.raft.observer.FetchMessage.ObserverStatus;
+import io.quorumlog.raft.observer.FetchMessage.SourceStatus;
+import io.quorumlog.raft.observer.FetchMessage.WitnessQuery;
+import io.quorumlog.raft.observer.FetchMessage.WitnessReport;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.Service;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the committed log to observers from its own view of it, on its own loop. Public methods
+ * may be called from any thread.
+ */
+public final class FetchServer implements CommitListener {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long SESSION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long TRANSFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final ActiveClock clock;
+  private final Consumer<WitnessReport> onWitnessReport;
+  private final int maxMessageBytes;
+  private final int maxTransferCount;
+  private final EntryBuffer entries = new EntryBuffer(LogPosition.EMPTY);
+  private final Set<Session> sessions = new LinkedHashSet<>();
+
+  /** The sessions with an unanswered fetch, oldest first. */
+  private final Set<Session> waitingSessions = new LinkedHashSet<>();
+
+  private @Nullable UUID clusterId;
+  private Snapshot snapshot = Snapshot.EMPTY;
+  private @Nullable WitnessQuery witnessQuery;
+  private int transferCount;
+
+  /** The last response, which all observers at {@link #encodedOffset} share. */
+  private byte[] encodedEntries = new byte[0];
+
+  private long encodedOffset = -1;
+
+  /** Starts serving. {@code onWitnessReport} is called on the server's loop. */
+  public FetchServer(
+      NodeRuntime runtime, Settings settings, Consumer<WitnessReport> onWitnessReport) {
+    this.runtime = runtime;
+    this.onWitnessReport = onWitnessReport;
+    maxMessageBytes = settings.get(RaftSettings.MAX_MESSAGE_BYTES);
+    maxTransferCount = settings.get(RaftSettings.MAX_SNAPSHOT_TRANSFERS);
+    loop = runtime.createEventLoop("metadata-fetch");
+    clock = new ActiveClock(loop, TICK_NANOS);
+    clock.startTicks(this::expireSessions);
+    loop.getNetwork().serve(Service.METADATA_FETCH, this::openSession);
+  }
+
+  @Override
+  public void handleClusterId(UUID newClusterId) {
+    loop.execute(
+        () -> {
+          clusterId = newClusterId;
+          sessions.forEach(Session::sendStatus);
+        });
+  }
+
+  @Override
+  public void handleSnapshot(Snapshot newSnapshot) {
+    loop.execute(
+        () -> {
+          snapshot = newSnapshot;
+          entries.resetTo(newSnapshot.position());
+          answerFetches();
+        });
+  }
+
+  @Override
+  public void handleEntries(List<LogEntry> newEntries) {
+    loop.execute(
+        () -> {
+          newEntries.forEach(entries::appendEntry);
+          encodedOffset = -1;
+          answerFetches();
+        });
+  }
+
+  /** Replaces the entries below {@code startOffset} with a snapshot of delivered entries. */
+  public void trimEntries(Snapshot newSnapshot, long startOffset) {
+    loop.execute(
+        () -> {
+          snapshot = newSnapshot;
+          entries.removeEntriesBefore(Math.max(startOffset, entries.getStartOffset()));
+        });
+  }
+
+  /** Sends {@code query} to every observer, and to those that connect until the next call. */
+  public void setWitnessQuery(@Nullable WitnessQuery query) {
+    loop.execute(
+        () -> {
+          witnessQuery = query;
+          sessions.forEach(Session::sendWitnessQuery);
+        });
+  }
+
+  private Session openSession(Connection connection) {
+    Session session = new Session(connection);
+    sessions.add(session);
+    return session;
+  }
+
+  private void answerFetches() {
+    waitingSessions.removeIf(Session::answerFetch);
+  }
+
+  private void expireSessions() {
+    long nowNanos = clock.getNanos();
+    for (Session session : List.copyOf(sessions)) {
+      if (nowNanos - session.lastFrameNanos > SESSION_TIMEOUT_NANOS) {
+        session.connection.close();
+        session.removeSession();
+      } else if (nowNanos - session.lastChunkNanos > TRANSFER_TIMEOUT_NANOS
+          && transferCount == maxTransferCount) {
+        session.endTransfer();
+      }
+    }
+    answerFetches();
+  }
+
+  private byte[] encodeEntries(long offset) {
+    if (offset != encodedOffset) {
+      encodedOffset = offset;
+      encodedEntries =
+          FetchMessage.CODEC.encodeToBytes(
+              new Entries(entries.getPosition(offset), entries.readBatch(offset, maxMessageBytes)));
+    }
+    return encodedEntries;
+  }
+
+  /** One observer's connection. With one fetch outstanding, it buffers at most one response. */
+  private final class Session implements ConnectionHandler {
+    private final Connection connection;
+    private @Nullable UUID observerClusterId;
+    private Fetch fetch = new Fetch(0, 0);
+    private @Nullable WitnessQuery sentWitnessQuery;
+
+    /** Stays the same during a transfer, even if a newer snapshot appears. */
+    private @Nullable Snapshot transferredSnapshot;
+
+    private int transferredByteCount;
+    private long lastChunkNanos;
+    private long lastFrameNanos = clock.getNanos();
+
+    Session(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void handleFrame(ByteBuf frame) {
+      lastFrameNanos = clock.getNanos();
+      switch (FetchMessage.CODEC.decodeFully(frame)) {
+        case ObserverStatus status -> {
+          observerClusterId = status.clusterId();
+          sendStatus();
+          sendWitnessQuery();
+        }
+        case Fetch request when isSameCluster() -> handleFetch(request);
+        case WitnessReport report when isSameCluster() -> onWitnessReport.accept(report);
+        case FetchMessage other ->
+            throw new MalformedMessageException(
+                "unexpected %s from an observer with clusterId=%s"
+                    .formatted(other.getClass().getSimpleName(), observerClusterId));
+      }
+    }
+
+    @Override
+    public void handleClose(CloseReason reason) {
+      removeSession();
+    }
+
+    private boolean isSameCluster() {
+      return clusterId != null && clusterId.equals(observerClusterId);
+    }
+
+    private void sendStatus() {
+      connection.sendMessage(
+          FetchMessage.CODEC, new SourceStatus(clusterId, entries.getEndOffset()));
+    }
+
+    private void sendWitnessQuery() {
+      if (witnessQuery != null && !witnessQuery.equals(sentWitnessQuery) && isSameCluster()) {
+        sentWitnessQuery = witnessQuery;
+        connection.sendMessage(FetchMessage.CODEC, witnessQuery);
+      }
+    }
+
+    private void handleFetch(Fetch request) {
+      int previousTransferCount = transferCount;
+      fetch = request;
+      if (request.snapshotByteCount() != transferredByteCount) {
+        endTransfer();
+      }
+      if (!answerFetch()) {
+        waitingSessions.add(this);
+      }
+      if (transferCount < previousTransferCount) {
+        answerFetches();
+      }
+    }
+
+    /** Returns false if the fetch has to wait for a commit or for another transfer to end. */
+    private boolean answerFetch() {
+      if (fetch.offset() < entries.getStartOffset()) {
+        return sendChunk();
+      }
+      if (fetch.offset() >= entries.getEndOffset()) {
+        return false;
+      }
+      byte[] response = encodeEntries(fetch.offset());
+      connection.sendFrame(output -> output.writeBytes(response));
+      return true;
+    }
+
+    private boolean sendChunk() {
+      if (transferredSnapshot == null) {
+        if (transferCount == maxTransferCount) {
+          runtime.countEvent("raft.snapshot_transfer_deferred");
+          return false;
+        }
+        transferCount++;
+        transferredSnapshot = snapshot;
+      }
+      SnapshotChunk chunk = transferredSnapshot.createChunk(transferredByteCount, maxMessageBytes);
+      connection.sendMessage(FetchMessage.CODEC, new Chunk(chunk));
+      transferredByteCount = chunk.getEndIndex();
+      lastChunkNanos = clock.getNanos();
+      if (chunk.isLast()) {
+        endTransfer();
+      }
+      return true;
+    }
+
+    private void endTransfer() {
+      if (transferredSnapshot != null) {
+        transferredSnapshot = null;
+        transferredByteCount = 0;
+        transferCount--;
+      }
+    }
+
+    private void removeSession() {
+      endTransfer();
+      sessions.remove(this);
+      waitingSessions.remove(this);
+    }
+  }
+}

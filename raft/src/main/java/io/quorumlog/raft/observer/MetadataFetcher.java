@@ -1,0 +1,237 @@
+package io.quorumlog.raft.observer;
+
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.raft.Observer;
+import io.quorumlog.raft.StateMachine;
+import io.quorumlog.raft.cluster.ActiveClock;
+import io.quorumlog.raft.cluster.ClusterIdTally;
+import io.quorumlog.raft.cluster.VoterLink;
+import io.quorumlog.raft.cluster.VoterSet;
+import io.quorumlog.raft.log.CommitFeed;
+import io.quorumlog.raft.log.MetadataLog;
+import io.quorumlog.raft.log.QuorumState;
+import io.quorumlog.raft.log.Snapshot;
+import io.quorumlog.raft.log.SnapshotAssembler;
+import io.quorumlog.raft.log.SnapshotChunk;
+import io.quorumlog.raft.log.StateMachineDriver;
+import io.quorumlog.raft.observer.FetchMessage.Chunk;
+import io.quorumlog.raft.observer.FetchMessage.Entries;
+import io.quorumlog.raft.observer.FetchMessage.Fetch;
+import io.quorumlog.raft.observer.FetchMessage.ObserverStatus;
+import io.quorumlog.raft.observer.FetchMessage.SourceStatus;
+import io.quorumlog.raft.observer.FetchMessage.WitnessQuery;
+import io.quorumlog.raft.observer.FetchMessage.WitnessReport;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.Service;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An observer: it fetches committed entries from one controller, syncs them and then applies them.
+ * It stays connected to all controllers, so that it can switch at once and serve as a witness.
+ */
+public final class MetadataFetcher implements Observer, VoterLink.Listener<FetchMessage> {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataFetcher.class);
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final VoterLink.Protocol<FetchMessage> PROTOCOL =
+      new VoterLink.Protocol<>(
+          Service.METADATA_FETCH,
+          FetchMessage.CODEC,
+          5 * TICK_NANOS,
+          15 * TICK_NANOS,
+          TICK_NANOS / 2);
+
+  /** Fetching pauses while this much is waiting for the disk. */
+  private static final long MAX_UNSYNCED_BYTES = 4 * 1024 * 1024;
+
+  private final NodeRuntime runtime;
+  private final int observerId;
+  private final MetadataLog log;
+  private final CommitFeed feed;
+  private final ClusterIdTally clusterIds;
+  private final SourceSelector selector;
+  private final SnapshotAssembler assembler = new SnapshotAssembler();
+  private final Map<Integer, VoterLink<FetchMessage>> links = new TreeMap<>();
+
+  /** The voters that owe a response. A former source may still send one. */
+  private final Set<Integer> fetchingVoterIds = new TreeSet<>();
+
+  /** Recovers the local log, which blocks, and starts fetching on {@code loop}. */
+  public MetadataFetcher(
+      NodeRuntime runtime,
+      Settings settings,
+      int observerId,
+      EventLoop loop,
+      StateMachine stateMachine) {
+    this.runtime = runtime;
+    this.observerId = observerId;
+    VoterSet voters = new VoterSet(settings.get(NodeSettings.VOTERS));
+    ActiveClock clock = new ActiveClock(loop, TICK_NANOS);
+    log = MetadataLog.openLog(runtime, loop, clock, true);
+    feed =
+        new CommitFeed(
+            log,
+            List.of(
+                new StateMachineDriver(
+                    runtime, settings, loop, stateMachine, log, log::compactLog)));
+    clusterIds = new ClusterIdTally(voters);
+    selector =
+        new SourceSelector(
+            loop,
+            settings,
+            voters,
+            observerId,
+            this::isUsableSource,
+            log.getEntries()::getEndOffset,
+            this::handleSourceChange);
+    for (int voterId : voters.getIds()) {
+      links.put(
+          voterId,
+          new VoterLink<>(
+              loop.getNetwork(), clock, PROTOCOL, voterId, voters.getEndpoint(voterId), this));
+    }
+    log.setSyncListener(this::handleSync);
+    loop.execute(
+        () -> {
+          log.advanceCommitOffset(log.getEntries().getEndOffset());
+          handleSync();
+          links.values().forEach(VoterLink::openConnection);
+          clock.startTicks(() -> links.values().forEach(VoterLink::handleTick));
+        });
+  }
+
+  @Override
+  public void handleCommitHint(int voterId, long commitOffset) {
+    selector.handleCommitHint(voterId, commitOffset);
+  }
+
+  @Override
+  public FetchMessage createKeepalive() {
+    return new ObserverStatus(observerId, log.getState().clusterId());
+  }
+
+  @Override
+  public void handleMessage(int voterId, FetchMessage message) {
+    switch (message) {
+      case SourceStatus status -> handleStatus(voterId, status);
+      case Entries response when isUsableSource(voterId) -> handleEntries(voterId, response);
+      case Chunk response when isUsableSource(voterId) -> handleChunk(voterId, response.chunk());
+      case WitnessQuery query when isUsableSource(voterId) -> answerWitnessQuery(voterId, query);
+      case FetchMessage other ->
+          throw new MalformedMessageException(
+              "unexpected %s from voterId=%d".formatted(other.getClass().getSimpleName(), voterId));
+    }
+  }
+
+  @Override
+  public void handleDisconnect(int voterId) {
+    fetchingVoterIds.remove(voterId);
+    clusterIds.recordClusterId(voterId, null);
+    selector.selectUsableSource();
+  }
+
+  private boolean isUsableSource(int voterId) {
+    return clusterIds.hasReported(voterId, log.getState().clusterId());
+  }
+
+  private void handleStatus(int voterId, SourceStatus status) {
+    clusterIds.recordClusterId(voterId, status.clusterId());
+    UUID pinnedId = log.getState().clusterId();
+    UUID majorityId = clusterIds.findMajorityClusterId();
+    if (pinnedId != null) {
+      clusterIds.checkPinnedClusterId(pinnedId, runtime.getDisk());
+    } else if (majorityId != null) {
+      LOG.info("Joining the cluster with clusterId={}", majorityId);
+      log.setState(log.getState().withClusterId(majorityId));
+      links.values().forEach(VoterLink::sendKeepalive);
+    }
+    selector.selectUsableSource();
+    selector.handleCommitHint(voterId, status.commitOffset());
+  }
+
+  private void handleEntries(int voterId, Entries response) {
+    fetchingVoterIds.remove(voterId);
+    // Committed entries are the same everywhere, so those of a former source are as good.
+    long endOffset = response.previous().endOffset() + response.entries().size();
+    if (log.mergeEntries(response.previous(), response.entries())
+        && endOffset > log.getCommitOffset()) {
+      log.advanceCommitOffset(endOffset);
+      selector.handleProgress(true);
+    }
+    sendFetch();
+  }
+
+  private void handleChunk(int voterId, SnapshotChunk chunk) {
+    fetchingVoterIds.remove(voterId);
+    if (voterId == selector.getSourceId()) {
+      Snapshot snapshot = assembler.addChunk(chunk);
+      if (snapshot != null) {
+        LOG.info(
+            "Received the metadata snapshot at {} with sizeBytes={} from voterId={}",
+            snapshot.position(),
+            snapshot.bytes().length,
+            voterId);
+        log.installSnapshot(snapshot);
+      }
+      selector.handleProgress(snapshot != null);
+    }
+    sendFetch();
+  }
+
+  private void handleSourceChange() {
+    LOG.debug(
+        "Fetching metadata from voterId={} at offset={}",
+        selector.getSourceId(),
+        log.getCommitOffset());
+    runtime.countEvent("raft.source_changed");
+    assembler.discardChunks();
+    sendFetch();
+  }
+
+  private void handleSync() {
+    feed.deliverUpTo(log.getSyncedEndOffset());
+    sendFetch();
+  }
+
+  private void sendFetch() {
+    int sourceId = selector.getSourceId();
+    VoterLink<FetchMessage> link = links.get(sourceId);
+    long endOffset = log.getEntries().getEndOffset();
+    if (link != null
+        && log.getEntries().getSizeBytes(log.getSyncedEndOffset(), endOffset) < MAX_UNSYNCED_BYTES
+        && fetchingVoterIds.add(sourceId)) {
+      link.sendMessage(new Fetch(endOffset, assembler.getReceivedByteCount()));
+    }
+  }
+
+  private void answerWitnessQuery(int voterId, WitnessQuery query) {
+    QuorumState state = log.getState();
+    WitnessReport report =
+        new WitnessReport(
+            query.roundId(), observerId, state.epoch(), log.getEntries().getEndPosition());
+    VoterLink<FetchMessage> link = Objects.requireNonNull(links.get(voterId));
+    if (query.epoch() > state.epoch()) {
+      log.setState(state.withEpoch(query.epoch()));
+      log.runAfterSync(() -> sendWitnessReport(voterId, link, report));
+    } else {
+      sendWitnessReport(voterId, link, report);
+    }
+  }
+
+  private void sendWitnessReport(int voterId, VoterLink<FetchMessage> link, WitnessReport report) {
+    if (isUsableSource(voterId)) {
+      link.sendMessage(report);
+    }
+  }
+}

@@ -1,0 +1,237 @@
+package io.quorumlog.raft.voter;
+
+import io.quorumlog.common.Uuids;
+import io.quorumlog.raft.log.MetadataLog;
+import io.quorumlog.raft.observer.FetchMessage.WitnessQuery;
+import io.quorumlog.raft.observer.FetchMessage.WitnessReport;
+import io.quorumlog.raft.voter.VoteTally.Rule;
+import io.quorumlog.raft.voter.VoterMessage.PreVoteRequest;
+import io.quorumlog.raft.voter.VoterMessage.VoteRequest;
+import io.quorumlog.raft.voter.VoterMessage.VoteResponse;
+import java.util.Locale;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One attempt to become the leader: a round of pre-votes, then a round of votes. */
+final class Candidacy {
+  /**
+   * A witnessed majority may have forgotten epochs whose entries reached no broker. Its epoch skips
+   * this many, so that it lies above them.
+   */
+  static final int WITNESSED_EPOCH_GAP = 1000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Candidacy.class);
+
+  /** The election's side of a candidacy. */
+  interface Listener {
+    Set<Integer> getWitnessIds();
+
+    void setWitnessQuery(@Nullable WitnessQuery query);
+
+    void handleVictory(int recoveryQuorumSize);
+  }
+
+  private enum Phase {
+    PRE_VOTE,
+    VOTE,
+    ENDED
+  }
+
+  private final VoterContext context;
+  private final MetadataLog log;
+  private final Listener listener;
+  private final boolean isSuccessor;
+  private final boolean isGenesis;
+
+  private Phase phase = Phase.PRE_VOTE;
+
+  /** Random, so that no response to an earlier process matches. */
+  private long roundId;
+
+  private VoteTally tally;
+  private long deadlineNanos;
+
+  /** When a majority had granted the pre-vote, or 0. */
+  private long majorityNanos;
+
+  private int highestVoterEpoch;
+  private int highestWitnessEpoch;
+  private boolean isQueryingWitnesses;
+
+  Candidacy(VoterContext context, Listener listener, boolean isSuccessor) {
+    this.context = context;
+    this.log = context.log();
+    this.listener = listener;
+    this.isSuccessor = isSuccessor;
+    isGenesis = log.getState().clusterId() == null;
+    tally = new VoteTally(context.voters(), isGenesis);
+  }
+
+  void startPreVote() {
+    roundId = context.loop().getRandom().nextLong();
+    restartTimeout(0);
+    tally.addGrant(context.nodeId(), context.verification().getTrust());
+    handleTick();
+  }
+
+  /** Returns whether this node has raised the epoch and is waiting for votes. */
+  boolean isVoting() {
+    return phase == Phase.VOTE;
+  }
+
+  boolean isExpired() {
+    return context.clock().getNanos() >= deadlineNanos;
+  }
+
+  void endCandidacy() {
+    phase = Phase.ENDED;
+    if (isQueryingWitnesses) {
+      LOG.info(
+          "An election without a verified majority has ended with {}, expected witnessCount={}",
+          tally,
+          listener.getWitnessIds().size());
+      listener.setWitnessQuery(null);
+    }
+  }
+
+  /** Repeats the pre-vote to those that refused, since they may have lost the leader by now. */
+  void handleTick() {
+    if (phase == Phase.PRE_VOTE) {
+      context.transport().getPeerIds().forEach(this::requestPreVote);
+      if (majorityNanos != 0 && !isQueryingWitnesses && !isGenesis) {
+        isQueryingWitnesses = true;
+        listener.setWitnessQuery(new WitnessQuery(roundId, 0));
+      }
+      evaluateTally();
+    }
+  }
+
+  void requestPreVote(int peerId) {
+    if (phase == Phase.PRE_VOTE
+        && !tally.hasGrant(peerId)
+        && context.transport().isConnected(peerId)) {
+      context
+          .transport()
+          .sendRequest(
+              peerId,
+              new PreVoteRequest(
+                  roundId, context.getEpoch(), log.getEntries().getEndPosition(), isSuccessor));
+    }
+  }
+
+  void handleVoteResponse(int voterId, VoteResponse response) {
+    if (response.roundId() == roundId) {
+      highestVoterEpoch = Math.max(highestVoterEpoch, response.epoch());
+      if (response.isGranted()) {
+        tally.addGrant(voterId, response.trust());
+        evaluateTally();
+      }
+    }
+  }
+
+  void handleWitnessReport(WitnessReport report) {
+    if (report.roundId() != roundId) {
+      return;
+    }
+    highestWitnessEpoch = Math.max(highestWitnessEpoch, report.previousEpoch());
+    if (!log.getEntries().containsPosition(report.committedPosition())) {
+      context.runtime().countEvent("raft.witness_veto");
+      tally.addVeto();
+    } else if (phase == Phase.PRE_VOTE || report.previousEpoch() < context.getEpoch()) {
+      tally.addWitness(report.observerId());
+      evaluateTally();
+    }
+  }
+
+  private void evaluateTally() {
+    if (phase == Phase.PRE_VOTE && tally.hasMajority()) {
+      long nowNanos = context.clock().getNanos();
+      long waitNanos = context.timing().recoveryWaitNanos();
+      if (majorityNanos == 0) {
+        majorityNanos = nowNanos;
+        restartTimeout(waitNanos);
+      }
+      Rule rule =
+          tally.findSatisfiedRule(listener.getWitnessIds(), nowNanos - majorityNanos >= waitNanos);
+      if (rule != null) {
+        startVote(rule == Rule.WITNESSED_MAJORITY);
+      }
+    } else if (phase == Phase.VOTE && tally.hasGrant(context.nodeId())) {
+      Rule rule = tally.findSatisfiedRule(listener.getWitnessIds(), true);
+      if (rule != null && (rule != Rule.WITNESSED_MAJORITY || isQueryingWitnesses)) {
+        declareVictory(rule);
+      }
+    }
+  }
+
+  private void startVote(boolean needsWitnesses) {
+    int previousEpoch = Math.max(context.getEpoch(), highestVoterEpoch);
+    if (needsWitnesses) {
+      previousEpoch =
+          Math.addExact(Math.max(previousEpoch, highestWitnessEpoch), WITNESSED_EPOCH_GAP);
+    }
+    int epoch = context.voters().findNextEpoch(context.nodeId(), previousEpoch);
+    context.runtime().countEvent("raft.election_started");
+    phase = Phase.VOTE;
+    roundId++;
+    tally = new VoteTally(context.voters(), isGenesis);
+    if (needsWitnesses || isQueryingWitnesses) {
+      listener.setWitnessQuery(needsWitnesses ? new WitnessQuery(roundId, epoch) : null);
+    }
+    isQueryingWitnesses = needsWitnesses;
+    // The requests leave while the own vote syncs. The timeout starts after that sync, so that
+    // elections succeed on disks of any speed.
+    deadlineNanos = Long.MAX_VALUE;
+    log.setState(log.getState().withEpoch(epoch));
+    log.runAfterSync(
+        () -> {
+          restartTimeout(0);
+          tally.addGrant(context.nodeId(), context.verification().getTrust());
+          evaluateTally();
+        });
+    VoteRequest request = new VoteRequest(roundId, epoch, log.getEntries().getEndPosition());
+    context
+        .transport()
+        .getPeerIds()
+        .forEach(peerId -> context.transport().sendRequest(peerId, request));
+  }
+
+  private void declareVictory(Rule rule) {
+    LOG.info(
+        "Won epoch={} by rule={} at {} with {}",
+        context.getEpoch(),
+        rule,
+        log.getEntries().getEndPosition(),
+        tally);
+    context.runtime().countEvent("raft.elected_by_" + rule.name().toLowerCase(Locale.ROOT));
+    int recoveryQuorumSize = tally.getRecoveryQuorumSize(rule);
+    if (rule != Rule.GENESIS) {
+      listener.handleVictory(recoveryQuorumSize);
+      return;
+    }
+    // No peer may learn the id before it is durable here, or a second genesis could choose another.
+    UUID clusterId = Uuids.createRandomUuid(context.loop().getRandom());
+    LOG.info("Creating the cluster with clusterId={}", clusterId);
+    tally = new VoteTally(context.voters(), true);
+    deadlineNanos = Long.MAX_VALUE;
+    log.setState(log.getState().withClusterId(clusterId));
+    log.runAfterSync(
+        () -> {
+          if (phase == Phase.VOTE) {
+            listener.handleVictory(recoveryQuorumSize);
+          }
+        });
+  }
+
+  private void restartTimeout(long extraNanos) {
+    long timeoutNanos = context.timing().electionTimeoutNanos();
+    deadlineNanos =
+        context.clock().getNanos()
+            + extraNanos
+            + timeoutNanos
+            + context.loop().getRandom().nextLong(timeoutNanos / 2);
+  }
+}

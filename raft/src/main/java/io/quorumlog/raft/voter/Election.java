@@ -1,0 +1,295 @@
+package io.quorumlog.raft.voter;
+
+import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.raft.Voter;
+import io.quorumlog.raft.log.MetadataLog;
+import io.quorumlog.raft.log.QuorumState;
+import io.quorumlog.raft.observer.FetchMessage.WitnessQuery;
+import io.quorumlog.raft.observer.FetchMessage.WitnessReport;
+import io.quorumlog.raft.observer.FetchServer;
+import io.quorumlog.raft.voter.VoterMessage.PreVoteRequest;
+import io.quorumlog.raft.voter.VoterMessage.VoteRequest;
+import io.quorumlog.raft.voter.VoterMessage.VoteResponse;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Knows who leads, and decides when this voter becomes a candidate and whom it supports. */
+final class Election implements Candidacy.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Election.class);
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** Learns the outcomes. */
+  interface Listener {
+    /** This node leads the current epoch. */
+    void handleVictory(int recoveryQuorumSize);
+
+    /** The epoch or the leader has changed. */
+    void handleLeaderChange();
+  }
+
+  private final VoterContext context;
+  private final MetadataLog log;
+  private final FetchServer fetchServer;
+  private final Listener listener;
+
+  private int leaderId = Voter.NO_LEADER;
+  private Set<Integer> witnessIds = Set.of();
+  private @Nullable Candidacy candidacy;
+  private long candidacyStartNanos;
+
+  /** Pre-votes are refused until then, since a leader is alive or about to be elected. */
+  private long stickyUntilNanos;
+
+  private long ineligibleUntilNanos;
+
+  Election(VoterContext context, FetchServer fetchServer, Listener listener) {
+    this.context = context;
+    this.log = context.log();
+    this.fetchServer = fetchServer;
+    this.listener = listener;
+    scheduleCandidacy(getStaggerNanos(context.voters().getIds().getFirst()));
+  }
+
+  int getLeaderId() {
+    return leaderId;
+  }
+
+  @Override
+  public Set<Integer> getWitnessIds() {
+    return witnessIds;
+  }
+
+  void setWitnessIds(Set<Integer> newWitnessIds) {
+    witnessIds = newWitnessIds;
+  }
+
+  @Override
+  public void setWitnessQuery(@Nullable WitnessQuery query) {
+    fetchServer.setWitnessQuery(query);
+  }
+
+  @Override
+  public void handleVictory(int recoveryQuorumSize) {
+    endCandidacy();
+    leaderId = context.nodeId();
+    stickyUntilNanos = NEVER;
+    candidacyStartNanos = NEVER;
+    listener.handleVictory(recoveryQuorumSize);
+  }
+
+  void handleTick() {
+    if (candidacy != null && candidacy.isExpired()) {
+      endCandidacy();
+    }
+    if (candidacy != null) {
+      candidacy.handleTick();
+    } else {
+      startCandidacyIfDue(false);
+    }
+  }
+
+  /** Moves to {@code epoch} if it is newer, which ends any leadership or candidacy. */
+  void observeEpoch(int epoch) {
+    if (epoch > context.getEpoch()) {
+      log.setState(log.getState().withEpoch(epoch));
+      releaseLeader(context.timing().getStaggerNanos());
+    }
+  }
+
+  /** Handles a message from the leader of the current epoch. */
+  void followLeader(int senderId) {
+    if (leaderId != senderId && leaderId != Voter.NO_LEADER) {
+      throw new InvariantViolationException(
+          "epoch=%d has two leaders: leaderId=%d and senderId=%d"
+              .formatted(context.getEpoch(), leaderId, senderId));
+    }
+    endCandidacy();
+    awaitLeader(senderId);
+    if (leaderId != senderId) {
+      LOG.info("Following leaderId={} in epoch={}", senderId, context.getEpoch());
+      leaderId = senderId;
+      listener.handleLeaderChange();
+    }
+  }
+
+  void handleCrash(int peerId) {
+    if (peerId == leaderId) {
+      LOG.info(
+          "The connection to leaderId={} of epoch={} was closed and then refused",
+          leaderId,
+          context.getEpoch());
+      context.runtime().countEvent("raft.leader_crash_detected");
+      releaseLeader(getStaggerNanos(peerId) - context.timing().getStaggerNanos());
+      startCandidacyIfDue(false);
+    }
+  }
+
+  /** Handles the resignation of the current epoch's leader, which may be this node. */
+  void handleResignation(int successorId) {
+    if (leaderId == context.nodeId()) {
+      suspendCandidacy(context.clock().getNanos() + context.timing().electionTimeoutNanos());
+    }
+    boolean isSuccessor = successorId == context.nodeId();
+    releaseLeader(
+        isSuccessor ? 0 : context.timing().getStaggerNanos() + getStaggerNanos(successorId));
+    startCandidacyIfDue(isSuccessor);
+  }
+
+  /** Keeps this node from becoming a candidate before {@code untilNanos}. It still votes. */
+  void suspendCandidacy(long untilNanos) {
+    ineligibleUntilNanos = Math.max(ineligibleUntilNanos, untilNanos);
+    endCandidacy();
+  }
+
+  VoteResponse handlePreVoteRequest(int senderId, boolean isGenesis, PreVoteRequest request) {
+    // The successor's request can overtake the resignation, and a leader that asks for votes has
+    // stepped down or restarted.
+    boolean hasLeaderLeft =
+        request.epoch() >= context.getEpoch() && (request.isSuccessor() || senderId == leaderId);
+    if (hasLeaderLeft && leaderId != Voter.NO_LEADER && leaderId != context.nodeId()) {
+      releaseLeader(2 * context.timing().getStaggerNanos());
+    }
+    if (context.clock().getNanos() < stickyUntilNanos
+        || (candidacy != null && candidacy.isVoting())
+        || isGenesisRefused(isGenesis)) {
+      return createResponse(request.roundId(), false);
+    }
+    int logOrder = request.endPosition().compareTo(log.getEntries().getEndPosition());
+    if (logOrder < 0) {
+      scheduleCandidacy(0);
+      startCandidacyIfDue(false);
+    } else if (candidacy == null
+        || logOrder > 0
+        || senderId < context.nodeId()
+        || request.isSuccessor()) {
+      // Of two simultaneous candidates, one yields.
+      endCandidacy();
+      scheduleCandidacy(context.timing().getStaggerNanos() + getStaggerNanos(senderId));
+    }
+    return createResponse(request.roundId(), logOrder >= 0);
+  }
+
+  void handleVoteRequest(
+      int senderId, boolean isGenesis, VoteRequest request, Consumer<VoterMessage> responder) {
+    if (request.epoch() <= context.getEpoch() || isGenesisRefused(isGenesis)) {
+      responder.accept(createResponse(request.roundId(), false));
+      return;
+    }
+    observeEpoch(request.epoch());
+    if (request.endPosition().compareTo(log.getEntries().getEndPosition()) < 0) {
+      responder.accept(createResponse(request.roundId(), false));
+      return;
+    }
+    VoteResponse grant = createResponse(request.roundId(), true);
+    awaitLeader(senderId);
+    log.runAfterSync(
+        () -> {
+          responder.accept(grant);
+          if (context.getEpoch() == request.epoch()
+              && leaderId == Voter.NO_LEADER
+              && stickyUntilNanos != 0) {
+            awaitLeader(senderId);
+          }
+        });
+  }
+
+  void handleVoteResponse(int voterId, VoteResponse response) {
+    if (candidacy != null && candidacy.isVoting()) {
+      observeEpoch(response.epoch());
+    }
+    if (candidacy != null) {
+      candidacy.handleVoteResponse(voterId, response);
+    }
+  }
+
+  void handleWitnessReport(WitnessReport report) {
+    if (candidacy != null) {
+      candidacy.handleWitnessReport(report);
+    }
+  }
+
+  void handleConnect(int peerId) {
+    if (candidacy != null) {
+      candidacy.requestPreVote(peerId);
+    }
+  }
+
+  private boolean isGenesisRefused(boolean isGenesis) {
+    return isGenesis && log.getState().clusterId() != null;
+  }
+
+  private VoteResponse createResponse(long roundId, boolean isGranted) {
+    return new VoteResponse(
+        roundId, context.getEpoch(), isGranted, context.verification().getTrust());
+  }
+
+  /**
+   * Restarts the election timeout. Stickiness ends earlier, so the first candidate finds support.
+   */
+  private void awaitLeader(int expectedLeaderId) {
+    VoterTiming timing = context.timing();
+    stickyUntilNanos =
+        context.clock().getNanos()
+            + timing.electionTimeoutNanos()
+            - timing.getHeartbeatIntervalNanos();
+    scheduleCandidacy(
+        timing.electionTimeoutNanos()
+            + getStaggerNanos(expectedLeaderId)
+            - timing.getStaggerNanos());
+  }
+
+  private void releaseLeader(long candidacyDelayNanos) {
+    endCandidacy();
+    leaderId = Voter.NO_LEADER;
+    stickyUntilNanos = 0;
+    scheduleCandidacy(candidacyDelayNanos);
+    listener.handleLeaderChange();
+  }
+
+  private void scheduleCandidacy(long delayNanos) {
+    candidacyStartNanos = context.clock().getNanos() + delayNanos;
+  }
+
+  private long getStaggerNanos(int firstVoterId) {
+    return context.voters().getRingDistance(firstVoterId, context.nodeId())
+        * context.timing().getStaggerNanos();
+  }
+
+  private void startCandidacyIfDue(boolean isSuccessor) {
+    if (candidacy != null || context.clock().getNanos() < candidacyStartNanos) {
+      return;
+    }
+    if (leaderId != Voter.NO_LEADER) {
+      LOG.info(
+          "Heard nothing from leaderId={} of epoch={} within the election timeout",
+          leaderId,
+          context.getEpoch());
+      context.runtime().countEvent("raft.leader_timeout");
+      releaseLeader(0);
+    }
+    if (isEligible()) {
+      Candidacy started = new Candidacy(context, this, isSuccessor);
+      candidacy = started;
+      started.startPreVote();
+    }
+  }
+
+  private boolean isEligible() {
+    QuorumState state = log.getState();
+    boolean hasLostClusterId = state.clusterId() == null && log.getEntries().getEndOffset() > 0;
+    return context.clock().getNanos() >= ineligibleUntilNanos
+        && state.epoch() == log.getSyncedState().epoch()
+        && !hasLostClusterId
+        && !context.isDiskStalled();
+  }
+
+  private void endCandidacy() {
+    if (candidacy != null) {
+      candidacy.endCandidacy();
+      candidacy = null;
+    }
+  }
+}

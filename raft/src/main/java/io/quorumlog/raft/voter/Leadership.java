@@ -1,0 +1,240 @@
+package io.quorumlog.raft.voter;
+
+import io.quorumlog.raft.QuorumDescription;
+import io.quorumlog.raft.cluster.VoterSet;
+import io.quorumlog.raft.log.LogEntry;
+import io.quorumlog.raft.log.MetadataLog;
+import io.quorumlog.raft.voter.VoterMessage.AppendResponse;
+import io.quorumlog.raft.voter.VoterMessage.EndEpoch;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's leadership of one epoch: it appends, commits, and keeps checking that a quorum
+ * follows.
+ */
+final class Leadership {
+  /** A recovery quorum size that no set of voters reaches. */
+  static final int NO_RECOVERY_QUORUM = Integer.MAX_VALUE;
+
+  /**
+   * A leadership check that succeeds when a quorum has answered a request after {@code sequence}.
+   */
+  private record Confirmation(long sequence, Consumer<Boolean> callback) {}
+
+  private final VoterContext context;
+  private final MetadataLog log;
+  private final int epoch;
+  private final long epochStartOffset;
+  private final Runnable onCommit;
+  private final Map<Integer, Replicator> replicators = new TreeMap<>();
+  private final Map<Integer, Long> lastContactMillis = new TreeMap<>();
+  private final Map<Integer, Long> lastCaughtUpMillis = new TreeMap<>();
+
+  /** Bounded in time: without a quorum the leadership ends and fails them all. */
+  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+
+  /** How many voters in any state form a quorum, until a majority is verified. */
+  private int recoveryQuorumSize;
+
+  private long sequence;
+  private long lastQuorumContactNanos;
+  private boolean isSendScheduled;
+  private boolean hasEnded;
+
+  Leadership(VoterContext context, int recoveryQuorumSize, Runnable onCommit) {
+    this.context = context;
+    this.log = context.log();
+    this.recoveryQuorumSize = recoveryQuorumSize;
+    this.onCommit = onCommit;
+    epoch = context.getEpoch();
+    epochStartOffset = log.getEntries().getEndOffset();
+    lastQuorumContactNanos = context.clock().getNanos();
+    context.transport().getPeerIds().forEach(this::resetReplicator);
+    appendEntry(new byte[0]);
+  }
+
+  int getEpoch() {
+    return epoch;
+  }
+
+  /** Returns whether the epoch's first entry, and so every earlier one, has committed. */
+  boolean isEstablished() {
+    return log.getCommitOffset() > epochStartOffset;
+  }
+
+  /** Appends {@code payload}. It is sent while the leader's own sync runs. */
+  void appendEntry(byte[] payload) {
+    log.appendEntry(new LogEntry(epoch, payload));
+    scheduleSend();
+  }
+
+  void confirmLeadership(Consumer<Boolean> callback) {
+    confirmations.add(new Confirmation(sequence, callback));
+    replicators.values().forEach(Replicator::requestHeartbeat);
+    completeConfirmations();
+    scheduleSend();
+  }
+
+  void resetReplicator(int peerId) {
+    replicators.put(peerId, new Replicator(context, peerId, () -> ++sequence));
+  }
+
+  void handleAppendResponse(int peerId, AppendResponse response) {
+    Replicator replicator = Objects.requireNonNull(replicators.get(peerId));
+    replicator.handleResponse(response);
+    lastContactMillis.put(peerId, context.loop().getWallClockMillis());
+    if (replicator.getMatchedEndOffset() >= log.getCommitOffset()) {
+      lastCaughtUpMillis.put(peerId, context.loop().getWallClockMillis());
+    }
+    if (replicator.needsBarrier()) {
+      replicator.setBarrierOffset(log.getEntries().getEndOffset());
+      appendEntry(new byte[0]);
+    }
+    lastQuorumContactNanos =
+        Math.max(
+            lastQuorumContactNanos,
+            findQuorumValue(context.clock().getNanos(), Replicator::getLastResponseNanos));
+    advanceCommitOffset();
+    completeConfirmations();
+  }
+
+  void advanceCommitOffset() {
+    long quorumEndOffset =
+        findQuorumValue(log.getSyncedEndOffset(), Replicator::getMatchedEndOffset);
+    // Counting replicas commits only entries of the current epoch (Raft section 5.4.2).
+    if (quorumEndOffset > epochStartOffset && quorumEndOffset > log.getCommitOffset()) {
+      log.advanceCommitOffset(quorumEndOffset);
+      onCommit.run();
+    }
+    verifyVoters();
+    scheduleSend();
+  }
+
+  void sendRequests() {
+    if (!hasEnded) {
+      replicators.values().forEach(Replicator::sendRequests);
+    }
+  }
+
+  /** Returns why this node should resign, or null. */
+  @Nullable String findReasonToResign() {
+    long silenceNanos = context.clock().getNanos() - lastQuorumContactNanos;
+    if (!replicators.isEmpty() && silenceNanos > context.timing().getCheckQuorumTimeoutNanos()) {
+      return "no quorum has responded for %d ms"
+          .formatted(TimeUnit.NANOSECONDS.toMillis(silenceNanos));
+    }
+    // Only if the others commit without this node is a successor any better.
+    if (context.isDiskStalled() && log.getCommitOffset() > log.getSyncedEndOffset()) {
+      return "a write has taken %d ms so far"
+          .formatted(TimeUnit.NANOSECONDS.toMillis(log.getWriteAgeNanos()));
+    }
+    return null;
+  }
+
+  /**
+   * Sends the remaining entries and then the resignation, so that the successor's log is complete
+   * when it asks for votes.
+   *
+   * @return the successor: {@code preferredId} if it is connected, or else the most current voter
+   */
+  int announceResignation(int preferredId) {
+    sendRequests();
+    long recentNanos =
+        context.clock().getNanos() - 3 * context.timing().getHeartbeatIntervalNanos();
+    int successorId =
+        replicators.values().stream()
+            .filter(replicator -> context.transport().isConnected(replicator.getPeerId()))
+            .max(
+                Comparator.comparing(
+                        (Replicator replicator) -> replicator.getPeerId() == preferredId)
+                    .thenComparing(replicator -> replicator.getLastResponseNanos() > recentNanos)
+                    .thenComparing(Replicator::isVerified)
+                    .thenComparingLong(Replicator::getMatchedEndOffset))
+            .map(Replicator::getPeerId)
+            .orElse(context.nodeId());
+    replicators
+        .keySet()
+        .forEach(
+            peerId -> context.transport().sendRequest(peerId, new EndEpoch(epoch, successorId)));
+    return successorId;
+  }
+
+  void endLeadership() {
+    hasEnded = true;
+    confirmations.forEach(confirmation -> confirmation.callback().accept(false));
+    confirmations.clear();
+  }
+
+  QuorumDescription.VoterProgress describeFollower(int peerId) {
+    Replicator replicator = Objects.requireNonNull(replicators.get(peerId));
+    return new QuorumDescription.VoterProgress(
+        peerId,
+        context.voters().getEndpoint(peerId),
+        context.transport().getDirectoryId(peerId),
+        replicator.getLastResponseNanos() == 0 ? -1 : replicator.getMatchedEndOffset(),
+        lastContactMillis.getOrDefault(peerId, -1L),
+        lastCaughtUpMillis.getOrDefault(peerId, -1L));
+  }
+
+  private void verifyVoters() {
+    if (Verification.isBarrierPassed(
+        epochStartOffset, log.getSyncedEndOffset(), log.getCommitOffset())) {
+      context.verification().markVerified();
+    }
+    replicators.values().forEach(Replicator::verifyIfBarrierPassed);
+    if (findVerifiedMajorityValue(1, _ -> 1) == 1) {
+      recoveryQuorumSize = NO_RECOVERY_QUORUM;
+    }
+  }
+
+  private void completeConfirmations() {
+    if (!confirmations.isEmpty()) {
+      long quorumSequence = findQuorumValue(Long.MAX_VALUE, Replicator::getAcknowledgedSequence);
+      while (!confirmations.isEmpty() && confirmations.getFirst().sequence() < quorumSequence) {
+        confirmations.removeFirst().callback().accept(true);
+      }
+    }
+  }
+
+  /** Returns the highest value that a quorum has reached, or 0. */
+  private long findQuorumValue(long ownValue, ToLongFunction<Replicator> getValue) {
+    long verifiedValue = findVerifiedMajorityValue(ownValue, getValue);
+    if (recoveryQuorumSize == NO_RECOVERY_QUORUM) {
+      return verifiedValue;
+    }
+    LongStream values =
+        LongStream.concat(
+            LongStream.of(ownValue), replicators.values().stream().mapToLong(getValue));
+    return Math.max(verifiedValue, VoterSet.findValueReachedBy(recoveryQuorumSize, values));
+  }
+
+  private long findVerifiedMajorityValue(long ownValue, ToLongFunction<Replicator> getValue) {
+    LongStream values =
+        LongStream.concat(
+            LongStream.of(context.verification().isVerified() ? ownValue : 0),
+            replicators.values().stream().filter(Replicator::isVerified).mapToLong(getValue));
+    return VoterSet.findValueReachedBy(context.voters().getMajoritySize(), values);
+  }
+
+  private void scheduleSend() {
+    if (!isSendScheduled) {
+      isSendScheduled = true;
+      context
+          .loop()
+          .execute(
+              () -> {
+                isSendScheduled = false;
+                sendRequests();
+              });
+    }
+  }
+}

@@ -1,0 +1,361 @@
+package io.quorumlog.raft.voter;
+
+import io.quorumlog.common.StartupException;
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.raft.QuorumDescription;
+import io.quorumlog.raft.QuorumDescription.VoterProgress;
+import io.quorumlog.raft.RaftSettings;
+import io.quorumlog.raft.StateMachine;
+import io.quorumlog.raft.Voter;
+import io.quorumlog.raft.cluster.ActiveClock;
+import io.quorumlog.raft.cluster.VoterSet;
+import io.quorumlog.raft.log.CommitFeed;
+import io.quorumlog.raft.log.MetadataLog;
+import io.quorumlog.raft.log.Snapshot;
+import io.quorumlog.raft.log.StateMachineDriver;
+import io.quorumlog.raft.observer.FetchMessage.WitnessReport;
+import io.quorumlog.raft.observer.FetchServer;
+import io.quorumlog.raft.voter.VoterMessage.AppendRequest;
+import io.quorumlog.raft.voter.VoterMessage.AppendResponse;
+import io.quorumlog.raft.voter.VoterMessage.EndEpoch;
+import io.quorumlog.raft.voter.VoterMessage.Envelope;
+import io.quorumlog.raft.voter.VoterMessage.PreVoteRequest;
+import io.quorumlog.raft.voter.VoterMessage.SnapshotRequest;
+import io.quorumlog.raft.voter.VoterMessage.VoteRequest;
+import io.quorumlog.raft.voter.VoterMessage.VoteResponse;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeIdentity;
+import io.quorumlog.runtime.NodeRuntime;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One voter. It routes events to its {@link Election} and its current role, and passes commits and
+ * leader changes to the application in the order in which they happen. The public methods are those
+ * of {@link Voter}, on the Raft loop.
+ */
+public final class QuorumMember {
+  private static final Logger LOG = LoggerFactory.getLogger(QuorumMember.class);
+
+  private record LeaderAndEpoch(int leaderId, int epoch) {}
+
+  private final VoterContext context;
+  private final MetadataLog log;
+  private final Election election;
+  private final FetchServer fetchServer;
+  private final CommitFeed feed;
+  private final Voter.LeaderListener leaderListener;
+
+  private @Nullable Leadership leadership;
+  private @Nullable Follower follower;
+  private LeaderAndEpoch reportedLeader = new LeaderAndEpoch(Voter.NO_LEADER, 0);
+  private @Nullable Runnable onStopped;
+
+  /** Recovers the log, which blocks, and starts the voter on {@code loop}. */
+  public QuorumMember(
+      NodeRuntime runtime,
+      Settings settings,
+      NodeIdentity identity,
+      EventLoop loop,
+      EventLoop applicationLoop,
+      StateMachine stateMachine,
+      Voter.LeaderListener listener) {
+    VoterSet voters = new VoterSet(settings.get(NodeSettings.VOTERS));
+    if (!voters.containsVoter(identity.nodeId())) {
+      throw new StartupException(
+          "node.id=%d is not among the voters %s".formatted(identity.nodeId(), voters.getIds()));
+    }
+    VoterTiming timing = VoterTiming.fromSettings(settings);
+    ActiveClock clock = new ActiveClock(loop, timing.getTickNanos());
+    log = MetadataLog.openLog(runtime, loop, clock, voters.getSize() > 1);
+    VoterTransport transport =
+        new VoterTransport(
+            runtime,
+            loop.getNetwork(),
+            clock,
+            identity,
+            voters,
+            timing,
+            log,
+            new TransportListener());
+    context =
+        new VoterContext(
+            identity.nodeId(),
+            voters,
+            timing,
+            settings.get(RaftSettings.MAX_MESSAGE_BYTES),
+            runtime,
+            loop,
+            clock,
+            log,
+            transport,
+            new Verification(runtime, log));
+    fetchServer =
+        new FetchServer(
+            runtime, settings, report -> loop.execute(() -> handleWitnessReport(report)));
+    election = new Election(context, fetchServer, new ElectionListener());
+    StateMachineDriver driver =
+        new StateMachineDriver(
+            runtime,
+            settings,
+            applicationLoop,
+            stateMachine,
+            log,
+            snapshot -> loop.execute(() -> compactLog(snapshot)));
+    feed = new CommitFeed(log, List.of(fetchServer, driver));
+    leaderListener =
+        (epoch, leaderId) ->
+            applicationLoop.execute(() -> listener.handleLeaderChange(epoch, leaderId));
+    log.setSyncListener(this::handleSync);
+    loop.execute(this::startVoter);
+  }
+
+  public void appendEntry(int leaderEpoch, byte[] payload) {
+    if (leadership != null && leadership.getEpoch() == leaderEpoch) {
+      leadership.appendEntry(payload);
+    }
+  }
+
+  public void confirmLeadership(int leaderEpoch, Consumer<Boolean> callback) {
+    if (leadership != null && leadership.getEpoch() == leaderEpoch) {
+      leadership.confirmLeadership(callback);
+    } else {
+      callback.accept(false);
+    }
+  }
+
+  public void resign(int leaderEpoch, int preferredSuccessorId, String reason) {
+    if (leadership != null && leadership.getEpoch() == leaderEpoch) {
+      int successorId = leadership.announceResignation(preferredSuccessorId);
+      LOG.info("Resigning from epoch={} to successorId={}: {}", leaderEpoch, successorId, reason);
+      context.runtime().countEvent("raft.leader_resigned");
+      election.handleResignation(successorId);
+    }
+  }
+
+  public void setWitnessIds(Set<Integer> witnessIds) {
+    election.setWitnessIds(witnessIds);
+  }
+
+  public QuorumDescription describeQuorum() {
+    return new QuorumDescription(
+        context.getEpoch(),
+        election.getLeaderId(),
+        log.getCommitOffset(),
+        context.voters().getIds().stream().map(this::describeVoter).toList());
+  }
+
+  /** A leader stays until its successor is elected, which may need its vote. */
+  public void shutDown(Runnable callback) {
+    election.suspendCandidacy(Long.MAX_VALUE);
+    boolean hasSuccessor = leadership != null && context.voters().getSize() > 1;
+    resign(context.getEpoch(), Voter.NO_LEADER, "this node is shutting down");
+    if (hasSuccessor) {
+      onStopped = callback;
+      context.loop().schedule(context.timing().electionTimeoutNanos(), this::completeShutdown);
+    } else {
+      callback.run();
+    }
+  }
+
+  private void completeShutdown() {
+    if (onStopped != null) {
+      onStopped.run();
+      onStopped = null;
+    }
+  }
+
+  private VoterProgress describeVoter(int voterId) {
+    boolean isSelf = voterId == context.nodeId();
+    if (leadership != null && !isSelf) {
+      return leadership.describeFollower(voterId);
+    }
+    long contactMillis = leadership != null ? context.loop().getWallClockMillis() : -1;
+    return new VoterProgress(
+        voterId,
+        context.voters().getEndpoint(voterId),
+        context.transport().getDirectoryId(voterId),
+        isSelf ? log.getEntries().getEndOffset() : -1,
+        contactMillis,
+        contactMillis);
+  }
+
+  private void startVoter() {
+    LOG.info(
+        "Starting as an unverified voter at {} with commitOffset={} and {}",
+        log.getEntries().getEndPosition(),
+        log.getCommitOffset(),
+        log.getState());
+    publishChanges();
+    context.transport().openConnections();
+    context.clock().startTicks(this::handleTick);
+  }
+
+  private void handleTick() {
+    context.transport().handleTick();
+    election.handleTick();
+    if (leadership != null) {
+      leadership.sendRequests();
+      String reason = leadership.findReasonToResign();
+      if (reason != null) {
+        resign(context.getEpoch(), Voter.NO_LEADER, reason);
+      }
+    }
+  }
+
+  private void handleSync() {
+    if (leadership != null) {
+      leadership.advanceCommitOffset();
+    } else if (follower != null && follower.getEpoch() == context.getEpoch()) {
+      follower.handleSync();
+    }
+    publishChanges();
+  }
+
+  private void handleWitnessReport(WitnessReport report) {
+    election.handleWitnessReport(report);
+  }
+
+  private void compactLog(Snapshot snapshot) {
+    log.compactLog(snapshot);
+    if (log.getSnapshot().position().equals(snapshot.position())) {
+      fetchServer.trimEntries(snapshot, log.getEntries().getStartOffset());
+    }
+  }
+
+  /**
+   * Delivers new commits first, so that a new leader has applied its first entry when it is told.
+   */
+  private void publishChanges() {
+    feed.deliverUpTo(log.getCommitOffset());
+    int leaderId =
+        leadership != null && !leadership.isEstablished()
+            ? Voter.NO_LEADER
+            : election.getLeaderId();
+    LeaderAndEpoch current = new LeaderAndEpoch(leaderId, context.getEpoch());
+    if (!current.equals(reportedLeader)
+        && (leaderId != Voter.NO_LEADER || reportedLeader.leaderId() != Voter.NO_LEADER)) {
+      reportedLeader = current;
+      leaderListener.handleLeaderChange(current.epoch(), leaderId);
+      if (leaderId != Voter.NO_LEADER) {
+        completeShutdown();
+      }
+    }
+  }
+
+  /**
+   * Passes a leader's request to the follower of its epoch, or tells a deposed leader the epoch.
+   */
+  private void handleLeaderRequest(
+      Envelope request, int epoch, Consumer<VoterMessage> responder, Consumer<Follower> handler) {
+    UUID clusterId = request.clusterId();
+    if (epoch < context.getEpoch() || clusterId == null) {
+      responder.accept(
+          new AppendResponse(context.getEpoch(), 0, false, 0, context.verification().isVerified()));
+      return;
+    }
+    log.setState(log.getState().withClusterId(clusterId));
+    election.observeEpoch(epoch);
+    election.followLeader(request.senderId());
+    if (follower == null || follower.getEpoch() != epoch) {
+      follower = new Follower(context);
+    }
+    handler.accept(follower);
+    publishChanges();
+  }
+
+  private final class ElectionListener implements Election.Listener {
+    @Override
+    public void handleVictory(int recoveryQuorumSize) {
+      leadership = new Leadership(context, recoveryQuorumSize, QuorumMember.this::publishChanges);
+    }
+
+    @Override
+    public void handleLeaderChange() {
+      Leadership ended = leadership;
+      leadership = null;
+      publishChanges();
+      if (ended != null) {
+        ended.endLeadership();
+      }
+    }
+  }
+
+  private final class TransportListener implements VoterTransport.Listener {
+    @Override
+    public void handleRequest(Envelope envelope, Consumer<VoterMessage> responder) {
+      int senderId = envelope.senderId();
+      boolean isGenesis = envelope.clusterId() == null;
+      switch (envelope.message()) {
+        case AppendRequest request ->
+            handleLeaderRequest(
+                envelope,
+                request.epoch(),
+                responder,
+                role -> role.handleAppendRequest(request, responder));
+        case SnapshotRequest request ->
+            handleLeaderRequest(
+                envelope,
+                request.epoch(),
+                responder,
+                role -> role.handleSnapshotRequest(request, responder));
+        case PreVoteRequest request ->
+            responder.accept(election.handlePreVoteRequest(senderId, isGenesis, request));
+        case VoteRequest request ->
+            election.handleVoteRequest(senderId, isGenesis, request, responder);
+        case EndEpoch(int epoch, int successorId) -> {
+          if (epoch == context.getEpoch() && senderId == election.getLeaderId()) {
+            election.handleResignation(successorId);
+          }
+        }
+        case VoterMessage other ->
+            throw new MalformedMessageException(
+                "%s is not a request".formatted(other.getClass().getSimpleName()));
+      }
+    }
+
+    @Override
+    public void handleResponse(int peerId, VoterMessage message) {
+      switch (message) {
+        case VoteResponse response -> election.handleVoteResponse(peerId, response);
+        case AppendResponse response -> {
+          election.observeEpoch(response.epoch());
+          if (leadership != null && response.epoch() == leadership.getEpoch()) {
+            leadership.handleAppendResponse(peerId, response);
+          }
+        }
+        case VoterMessage other ->
+            throw new MalformedMessageException(
+                "%s is not a response".formatted(other.getClass().getSimpleName()));
+      }
+    }
+
+    @Override
+    public void handleWritable(int peerId) {
+      if (leadership != null) {
+        leadership.sendRequests();
+      } else {
+        election.handleConnect(peerId);
+      }
+    }
+
+    @Override
+    public void handleDisconnect(int peerId) {
+      if (leadership != null) {
+        leadership.resetReplicator(peerId);
+      }
+    }
+
+    @Override
+    public void handleCrash(int peerId) {
+      election.handleCrash(peerId);
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package io.quorumlog.raft.voter;
+
+import io.quorumlog.raft.log.EntryBuffer;
+import io.quorumlog.raft.log.LogEntry;
+import io.quorumlog.raft.log.MetadataLog;
+import io.quorumlog.raft.log.Snapshot;
+import io.quorumlog.raft.log.SnapshotChunk;
+import io.quorumlog.raft.voter.VoterMessage.AppendRequest;
+import io.quorumlog.raft.voter.VoterMessage.AppendResponse;
+import io.quorumlog.raft.voter.VoterMessage.SnapshotRequest;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pushes the leader's log over one connection, and tracks the process at its other end. A new
+ * connection gets a new replicator, so nothing that an earlier process acknowledged is credited to
+ * a later one.
+ */
+final class Replicator {
+  private static final long NO_BARRIER = Long.MAX_VALUE;
+  private static final int MAX_UNACKNOWLEDGED_MESSAGES = 8;
+
+  private final VoterContext context;
+  private final MetadataLog log;
+  private final EntryBuffer entries;
+  private final int peerId;
+  private final LongSupplier nextSequence;
+
+  private long nextOffset;
+
+  /** Flow control counts the bytes from this offset to {@link #nextOffset}. */
+  private long windowStartOffset;
+
+  /** The follower has synced the leader's entries below this offset. */
+  private long matchedEndOffset;
+
+  private @Nullable Snapshot transferredSnapshot;
+  private int transferredByteCount;
+
+  private long sentSequence;
+
+  /** Rejections up to this sequence were caused by requests that a rewind has already replaced. */
+  private long rewindSequence;
+
+  private long acknowledgedSequence;
+  private long sentCommitOffset;
+  private long heartbeatDueNanos;
+  private long lastResponseNanos;
+  private long barrierOffset = NO_BARRIER;
+  private boolean isVerified;
+
+  Replicator(VoterContext context, int peerId, LongSupplier nextSequence) {
+    this.context = context;
+    this.log = context.log();
+    this.entries = log.getEntries();
+    this.peerId = peerId;
+    this.nextSequence = nextSequence;
+    nextOffset = entries.getEndOffset();
+    windowStartOffset = nextOffset;
+  }
+
+  int getPeerId() {
+    return peerId;
+  }
+
+  long getMatchedEndOffset() {
+    return matchedEndOffset;
+  }
+
+  long getAcknowledgedSequence() {
+    return acknowledgedSequence;
+  }
+
+  long getLastResponseNanos() {
+    return lastResponseNanos;
+  }
+
+  boolean isVerified() {
+    return isVerified;
+  }
+
+  /**
+   * Returns whether the follower is unverified and has no barrier yet; see {@link Verification}.
+   */
+  boolean needsBarrier() {
+    return lastResponseNanos != 0 && !isVerified && barrierOffset == NO_BARRIER;
+  }
+
+  void setBarrierOffset(long offset) {
+    barrierOffset = offset;
+  }
+
+  void verifyIfBarrierPassed() {
+    if (!isVerified
+        && Verification.isBarrierPassed(barrierOffset, matchedEndOffset, log.getCommitOffset())) {
+      isVerified = true;
+      requestHeartbeat();
+    }
+  }
+
+  void requestHeartbeat() {
+    heartbeatDueNanos = 0;
+  }
+
+  void handleResponse(AppendResponse response) {
+    lastResponseNanos = context.clock().getNanos();
+    acknowledgedSequence = Math.max(acknowledgedSequence, response.sequence());
+    isVerified |= response.isVerified();
+    long offset = Math.min(response.offset(), entries.getEndOffset());
+    if (response.isAccepted()) {
+      matchedEndOffset = Math.max(matchedEndOffset, offset);
+      nextOffset = Math.max(nextOffset, offset);
+      windowStartOffset = Math.max(windowStartOffset, offset);
+    } else if (response.sequence() > rewindSequence) {
+      rewindSequence = sentSequence;
+      nextOffset = offset;
+      windowStartOffset = offset;
+      requestHeartbeat();
+    }
+  }
+
+  /**
+   * Sends what flow control permits, and a heartbeat if one is due or the commit offset is news.
+   */
+  void sendRequests() {
+    if (!context.transport().isConnected(peerId)) {
+      return;
+    }
+    while (context.transport().isWritable(peerId)) {
+      if (needsSnapshot()) {
+        sendChunk();
+      } else if (nextOffset < entries.getEndOffset() && isWindowOpen()) {
+        sendEntries(entries.readBatch(nextOffset, context.maxMessageBytes()));
+      } else {
+        break;
+      }
+    }
+    if (!needsSnapshot()
+        && (sentCommitOffset < log.getCommitOffset()
+            || context.clock().getNanos() >= heartbeatDueNanos)) {
+      sendEntries(List.of());
+    }
+  }
+
+  private boolean needsSnapshot() {
+    return nextOffset < entries.getStartOffset();
+  }
+
+  private boolean isWindowOpen() {
+    return entries.getSizeBytes(windowStartOffset, nextOffset)
+        < (long) MAX_UNACKNOWLEDGED_MESSAGES * context.maxMessageBytes();
+  }
+
+  private void sendEntries(List<LogEntry> batch) {
+    transferredSnapshot = null;
+    sentSequence = nextSequence.getAsLong();
+    sentCommitOffset = log.getCommitOffset();
+    heartbeatDueNanos =
+        context.clock().getNanos()
+            + context.timing().getHeartbeatIntervalNanos()
+            - context.timing().getTickNanos() / 2;
+    context
+        .transport()
+        .sendRequest(
+            peerId,
+            new AppendRequest(
+                context.getEpoch(),
+                sentSequence,
+                entries.getPosition(nextOffset),
+                batch,
+                sentCommitOffset,
+                isVerified));
+    nextOffset += batch.size();
+  }
+
+  private void sendChunk() {
+    if (transferredSnapshot == null) {
+      transferredSnapshot = log.getSnapshot();
+      transferredByteCount = 0;
+    }
+    SnapshotChunk chunk =
+        transferredSnapshot.createChunk(transferredByteCount, context.maxMessageBytes());
+    sentSequence = nextSequence.getAsLong();
+    context
+        .transport()
+        .sendRequest(peerId, new SnapshotRequest(context.getEpoch(), sentSequence, chunk));
+    transferredByteCount = chunk.getEndIndex();
+    if (chunk.isLast()) {
+      transferredSnapshot = null;
+      nextOffset = Math.max(nextOffset, chunk.position().endOffset());
+      windowStartOffset = nextOffset;
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.quorumlog.raft.voter;
+
+import io.quorumlog.raft.cluster.VoterSet;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The support that one round of an election has gathered, and the rule for when it suffices. With
+ * intact disks every rule implies a majority, so it is at least as safe as Raft's.
+ */
+final class VoteTally {
+  /** The ground on which a candidate wins. */
+  enum Rule {
+    /** All voters are present and empty. */
+    GENESIS,
+    /** A majority of verified voters, or the only voter. */
+    VERIFIED_MAJORITY,
+    /**
+     * A majority remains without the voters known to have lost data, or else without any one voter.
+     */
+    SUPERMAJORITY,
+    /**
+     * A majority of voters in any state, and brokers that hold no entry that the candidate lacks.
+     */
+    WITNESSED_MAJORITY
+  }
+
+  private final VoterSet voters;
+  private final boolean isGenesis;
+  private final Map<Integer, DiskTrust> grants = new TreeMap<>();
+  private final Set<Integer> supportingObserverIds = new TreeSet<>();
+  private boolean isVetoed;
+
+  VoteTally(VoterSet voters, boolean isGenesis) {
+    this.voters = voters;
+    this.isGenesis = isGenesis;
+  }
+
+  void addGrant(int voterId, DiskTrust trust) {
+    grants.put(voterId, trust);
+  }
+
+  void addWitness(int observerId) {
+    supportingObserverIds.add(observerId);
+  }
+
+  /** Records that an observer holds a committed entry that the candidate lacks. */
+  void addVeto() {
+    isVetoed = true;
+  }
+
+  boolean hasGrant(int voterId) {
+    return grants.containsKey(voterId);
+  }
+
+  boolean hasMajority() {
+    return grants.size() >= voters.getMajoritySize();
+  }
+
+  /**
+   * Returns the rule that the support meets, or null.
+   *
+   * @param witnessIds the unfenced brokers
+   * @param hasWaited whether absent voters and brokers have had time to answer
+   */
+  @Nullable Rule findSatisfiedRule(Set<Integer> witnessIds, boolean hasWaited) {
+    boolean isUnanimous = grants.size() == voters.getSize();
+    if (isGenesis) {
+      return isUnanimous ? Rule.GENESIS : null;
+    }
+    if (countGrants(DiskTrust.VERIFIED) >= voters.getMajoritySize()
+        || (isUnanimous && voters.getSize() == 1)) {
+      return Rule.VERIFIED_MAJORITY;
+    }
+    if (isVetoed || !hasMajority()) {
+      return null;
+    }
+    if (grants.size() >= getSupermajoritySize() && (isUnanimous || hasWaited)) {
+      return Rule.SUPERMAJORITY;
+    }
+    return hasWaited && hasEnoughWitnesses(witnessIds, isUnanimous)
+        ? Rule.WITNESSED_MAJORITY
+        : null;
+  }
+
+  /**
+   * Returns how many voters in any state must store an entry for it to commit, until the winner has
+   * verified a majority. It is the number that {@code rule} needed, so that the same disk faults
+   * are tolerated.
+   */
+  int getRecoveryQuorumSize(Rule rule) {
+    return switch (rule) {
+      case GENESIS, WITNESSED_MAJORITY -> voters.getMajoritySize();
+      case SUPERMAJORITY -> getSupermajoritySize();
+      case VERIFIED_MAJORITY -> voters.getSize() == 1 ? 1 : Leadership.NO_RECOVERY_QUORUM;
+    };
+  }
+
+  private int getSupermajoritySize() {
+    return voters.getMajoritySize() + Math.max(1, countGrants(DiskTrust.LOST_DATA));
+  }
+
+  private boolean hasEnoughWitnesses(Set<Integer> witnessIds, boolean isUnanimous) {
+    if (witnessIds.isEmpty()) {
+      return isUnanimous || !supportingObserverIds.isEmpty();
+    }
+    long witnessCount = witnessIds.stream().filter(supportingObserverIds::contains).count();
+    // If the majority is known to have forgotten entries, one absent broker may hold the last copy.
+    boolean needsAll =
+        !isUnanimous && grants.size() - countGrants(DiskTrust.LOST_DATA) < voters.getMajoritySize();
+    return needsAll ? witnessCount == witnessIds.size() : witnessCount > witnessIds.size() / 2;
+  }
+
+  private int countGrants(DiskTrust trust) {
+    return Collections.frequency(grants.values(), trust);
+  }
+
+  @Override
+  public String toString() {
+    return "votes=%s, witnessCount=%d, isVetoed=%b"
+        .formatted(grants, supportingObserverIds.size(), isVetoed);
+  }
+}

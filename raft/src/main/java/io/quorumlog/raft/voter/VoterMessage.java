@@ -1,0 +1,80 @@
+package io.quorumlog.raft.voter;
+
+import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.common.wire.WireTag;
+import io.quorumlog.raft.log.LogEntry;
+import io.quorumlog.raft.log.LogPosition;
+import io.quorumlog.raft.log.SnapshotChunk;
+import io.quorumlog.runtime.Service;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The messages of {@link Service#RAFT}. A response returns on the connection of its request. */
+sealed interface VoterMessage {
+  /** One frame. {@code clusterId} is null while the sender has not joined a cluster. */
+  record Envelope(int senderId, @Nullable UUID clusterId, VoterMessage message) {
+    static final WireCodec<Envelope> CODEC = WireCodec.forType(Envelope.class);
+  }
+
+  /** Opens a connection and keeps it alive. */
+  @WireTag(1)
+  record Ping() implements VoterMessage {}
+
+  @WireTag(2)
+  record Pong(UUID directoryId) implements VoterMessage {}
+
+  /**
+   * Asks whether the sender could win, without changing any state (Raft dissertation, section 9.6).
+   *
+   * @param epoch the sender's current epoch
+   * @param isSuccessor whether the leader of {@code epoch} resigned in favor of the sender
+   */
+  @WireTag(3)
+  record PreVoteRequest(long roundId, int epoch, LogPosition endPosition, boolean isSuccessor)
+      implements VoterMessage {}
+
+  @WireTag(4)
+  record VoteRequest(long roundId, int epoch, LogPosition endPosition) implements VoterMessage {}
+
+  /** Answers a vote or a pre-vote. */
+  @WireTag(5)
+  record VoteResponse(long roundId, int epoch, boolean isGranted, DiskTrust trust)
+      implements VoterMessage {}
+
+  /**
+   * Entries, or a heartbeat.
+   *
+   * @param sequence counts the leader's requests in {@code epoch}, from 1
+   * @param isVerified whether the leader has verified the process at the other end of the
+   *     connection
+   */
+  @WireTag(6)
+  record AppendRequest(
+      int epoch,
+      long sequence,
+      LogPosition previous,
+      List<LogEntry> entries,
+      long commitOffset,
+      boolean isVerified)
+      implements VoterMessage {}
+
+  @WireTag(7)
+  record SnapshotRequest(int epoch, long sequence, SnapshotChunk chunk) implements VoterMessage {}
+
+  /**
+   * Answers an append or a snapshot chunk at once, and is sent again when a sync completes.
+   *
+   * @param sequence that of the last request received in {@code epoch}, or 0
+   * @param offset if accepted, the end of the synced entries that match the leader's; otherwise the
+   *     offset from which the leader should send
+   */
+  @WireTag(8)
+  record AppendResponse(
+      int epoch, long sequence, boolean isAccepted, long offset, boolean isVerified)
+      implements VoterMessage {}
+
+  /** The leader of {@code epoch} has resigned. */
+  @WireTag(9)
+  record EndEpoch(int epoch, int successorId) implements VoterMessage {}
+}
