@@ -12,7 +12,8 @@ public interface Replica {
 
   /**
    * Returns whether this replica leads, and has learned of no later leader epoch from the log or
-   * from a peer.
+   * from a peer. It is false while the leader is isolated, and may then become true again in the
+   * same epoch.
    */
   boolean isLeader();
 
@@ -37,7 +38,8 @@ public interface Replica {
    * returns.
    *
    * <p>Success is reported once the whole ISR has synced the batch in this leader epoch, also for a
-   * duplicate. Successes are reported in log order. There is no timeout; the caller has its own.
+   * duplicate. Successes are reported in log order. There is no timeout; the caller has its own. An
+   * append that was already replicated may succeed shortly after the leadership has ended.
    */
   void appendBatch(ByteBuf batch, AppendCallback callback);
 

@@ -1,0 +1,49 @@
+package io.quorumlog.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.wire.Varints;
+import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.ReadableLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's share of a frame, as a reusable decoder. All numbers are varints.
+ *
+ * <pre>
+ * entry = session id, from offset, high watermark - from offset, start offset, size, batches
+ * </pre>
+ *
+ * <p>The from offset is the end offset that the follower's log must have.
+ */
+final class AppendEntry {
+  long sessionId;
+  long fromOffset;
+  long highWatermark;
+  long startOffset;
+
+  /** Valid only as long as the frame is. */
+  ByteBuf batches = Unpooled.EMPTY_BUFFER;
+
+  /** Copies {@code slice}, so that a later truncation cannot change the bytes in flight. */
+  static void writeEntry(
+      ByteBuf output, long sessionId, long fromOffset, ReadableLog log, @Nullable LogSlice slice) {
+    Varints.writeLong(output, sessionId);
+    Varints.writeLong(output, fromOffset);
+    Varints.writeLong(output, log.getHighWatermark() - fromOffset);
+    Varints.writeLong(output, log.getStartOffset());
+    Varints.writeLong(output, slice == null ? 0 : slice.getSizeBytes());
+    if (slice != null) {
+      slice.writeTo(output);
+    }
+  }
+
+  void readEntry(ByteBuf input) {
+    sessionId = Varints.readLong(input);
+    fromOffset = Varints.readLong(input);
+    highWatermark = fromOffset + Varints.readLong(input);
+    startOffset = Varints.readLong(input);
+    int sizeBytes = Varints.readLength(input);
+    batches = sizeBytes == 0 ? Unpooled.EMPTY_BUFFER : input.readSlice(sizeBytes);
+  }
+}

@@ -1,0 +1,160 @@
+package io.quorumlog.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.Varints;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.Service;
+import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.ReadableLog;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the backlogs of one peer's sessions over a connection of their own, one chunk per session
+ * at a time and in rotation. Each frame after the {@link Hello} is one {@link AppendEntry}. The
+ * small window keeps the follower's syncs, which live traffic shares, short.
+ */
+final class CatchUpSender implements ConnectionHandler {
+  private static final int MAX_READ_COUNT = 4;
+  private static final int MAX_UNACKED_CHUNK_COUNT = 256;
+
+  private record SentChunk(PushSession session, int sizeBytes, boolean reachedEnd) {}
+
+  private final ReplicationContext context;
+  private final Peer peer;
+  private final ArrayDeque<PushSession> readySessions = new ArrayDeque<>();
+  private final ArrayDeque<SentChunk> unackedChunks = new ArrayDeque<>();
+  private @Nullable Connection connection;
+  private long ackedSequence;
+  private long unackedBytes;
+  private int readCount;
+  private long lastProgressNanos;
+
+  CatchUpSender(ReplicationContext context, Peer peer) {
+    this.context = context;
+    this.peer = peer;
+  }
+
+  void enqueueSession(PushSession session) {
+    readySessions.add(session);
+    sendChunks();
+  }
+
+  @Override
+  public void handleFrame(ByteBuf frame) {
+    long sequence = Varints.readLong(frame);
+    if (sequence <= ackedSequence || sequence > ackedSequence + unackedChunks.size()) {
+      throw new MalformedMessageException(
+          "catch-up sequence=%d does not follow %d with %d chunks in flight"
+              .formatted(sequence, ackedSequence, unackedChunks.size()));
+    }
+    lastProgressNanos = context.clock.getNanos();
+    while (ackedSequence < sequence) {
+      SentChunk chunk = unackedChunks.remove();
+      ackedSequence++;
+      unackedBytes -= chunk.sizeBytes;
+      if (!chunk.reachedEnd) {
+        readySessions.add(chunk.session);
+      } else if (chunk.session.isCatchingUp()) {
+        chunk.session.finishCatchUp();
+      }
+    }
+    sendChunks();
+  }
+
+  @Override
+  public void handleClose(CloseReason reason) {
+    abortUnackedChunks();
+  }
+
+  void checkTimeout() {
+    if (!unackedChunks.isEmpty()
+        && context.clock.hasElapsed(lastProgressNanos, context.config.maxLagNanos())) {
+      abortUnackedChunks();
+    }
+  }
+
+  void close() {
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+  }
+
+  private void abortUnackedChunks() {
+    close();
+    List<SentChunk> lostChunks = List.copyOf(unackedChunks);
+    unackedChunks.clear();
+    ackedSequence = 0;
+    unackedBytes = 0;
+    lostChunks.forEach(chunk -> chunk.session.abort());
+    sendChunks();
+  }
+
+  private void sendChunks() {
+    while (!readySessions.isEmpty()
+        && readCount < MAX_READ_COUNT
+        && unackedChunks.size() < MAX_UNACKED_CHUNK_COUNT
+        && unackedBytes <= context.config.windowBytes() / 4) {
+      PushSession session = readySessions.remove();
+      if (session.isCatchingUp() && !session.reopenIfBehindLogStart()) {
+        readChunk(session);
+      }
+    }
+  }
+
+  private void readChunk(PushSession session) {
+    ReadableLog log = session.getLog();
+    long endOffset = log.getEndOffset();
+    if (session.getSentOffset() == endOffset) {
+      session.finishCatchUp();
+      return;
+    }
+    LogSlice slice =
+        log.readFromMemory(session.getSentOffset(), endOffset, context.config.chunkBytes());
+    if (slice != null) {
+      sendChunk(session, slice, endOffset);
+      return;
+    }
+    readCount++;
+    context.runtime.countEvent("replication.catch_up_disk_read");
+    log.readFromDisk(
+        session.getSentOffset(),
+        endOffset,
+        context.config.chunkBytes(),
+        diskSlice -> {
+          readCount--;
+          if (session.isCatchingUp() && !session.reopenIfBehindLogStart()) {
+            sendChunk(session, diskSlice, endOffset);
+          }
+          sendChunks();
+        });
+  }
+
+  private void sendChunk(PushSession session, @Nullable LogSlice slice, long endOffset) {
+    BrokerRegistration registration = peer.getRegistration();
+    if (slice == null || slice.getSizeBytes() == 0 || registration == null) {
+      session.abort();
+      return;
+    }
+    if (connection == null) {
+      connection =
+          context
+              .loop
+              .getNetwork()
+              .connect(registration.internalEndpoint(), Service.REPLICATION_CATCH_UP, this);
+      connection.sendMessage(Hello.CODEC, Hello.createFor(context, peer.getBrokerId()));
+    }
+    if (unackedChunks.isEmpty()) {
+      lastProgressNanos = context.clock.getNanos();
+    }
+    unackedChunks.add(
+        new SentChunk(session, slice.getSizeBytes(), slice.getEndOffset() >= endOffset));
+    unackedBytes += slice.getSizeBytes();
+    connection.sendFrame(output -> session.writeCatchUpEntry(output, slice));
+  }
+}

@@ -1,0 +1,68 @@
+package io.quorumlog.replication;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.common.wire.WireTag;
+
+/**
+ * The messages that set up and end a session: one partition's replication from a leader to a
+ * follower, in one leader epoch and over one connection. The leader chooses the session id.
+ */
+sealed interface ControlMessage {
+  WireCodec<ControlMessage> CODEC = WireCodec.forType(ControlMessage.class);
+
+  /** From a leader: announces its epoch, possibly before the follower's metadata does. */
+  @WireTag(1)
+  record Open(long sessionId, PartitionId partitionId, int leaderEpoch) implements ControlMessage {}
+
+  /**
+   * From a follower: where its last epoch ends, or its last one at or below that of a {@link
+   * Probe}.
+   *
+   * @param unreadable whether its log must be copied again
+   */
+  @WireTag(2)
+  record Position(long sessionId, int leaderEpoch, long endOffset, boolean unreadable)
+      implements ControlMessage {}
+
+  /**
+   * From a leader that has no batches of the reported epoch: asks about an earlier one (KIP-279).
+   */
+  @WireTag(3)
+  record Probe(long sessionId, int leaderEpoch) implements ControlMessage {}
+
+  /**
+   * From a leader: batches follow from {@code offset}.
+   *
+   * @param caughtUpOffset the leader's end offset, at which the follower records the caught-up
+   *     epoch
+   */
+  @WireTag(4)
+  record Start(long sessionId, long offset, Prefix prefix, long caughtUpOffset)
+      implements ControlMessage {}
+
+  /**
+   * From a follower: it ignores the session's entries in frames after {@code acceptedSequence}. It
+   * precedes the acknowledgement of any such frame.
+   *
+   * @param knownEpoch the latest leader epoch that the follower knows
+   * @param faulty whether the follower should leave the ISR
+   */
+  @WireTag(5)
+  record Close(long sessionId, int knownEpoch, long acceptedSequence, boolean faulty)
+      implements ControlMessage {}
+
+  /** From a leader: withdraws an {@link Open} that may be parked until the partition is known. */
+  @WireTag(6)
+  record Cancel(PartitionId partitionId) implements ControlMessage {}
+
+  /** What is known about the follower's log below the offset of a {@link Start}. */
+  enum Prefix {
+    /** It equals the leader's. */
+    MATCHING,
+    /** The leader's log starts at the offset, so it cannot be compared. */
+    UNKNOWN,
+    /** It is damaged, and the leader has verified that it can replace all of it. */
+    UNREADABLE
+  }
+}

@@ -1,0 +1,227 @@
+package io.quorumlog.replication;
+
+import org.jspecify.annotations.Nullable;
+
+/** What one leader knows about one follower, across the sessions that it opens in its epoch. */
+final class FollowerProgress {
+  private final ReplicationContext context;
+  private final LeaderState leader;
+  private final Peer peer;
+  private int replicaBit;
+  private @Nullable PushSession session;
+
+  /** Durable on the follower together with its caught-up epoch, as the current session reported. */
+  private long syncedOffset = LeaderState.NOT_SYNCED;
+
+  private long syncedStartOffset = LeaderState.NOT_SYNCED;
+
+  /**
+   * Whether the high watermark waits for this follower although it is outside the ISR. Otherwise a
+   * follower that always acknowledges last would never reach the high watermark of a busy
+   * partition.
+   */
+  private boolean joining;
+
+  /** Whether the follower cannot replicate this partition, even if its link is healthy. */
+  private boolean faulty;
+
+  private long blockedSinceNanos = LivenessClock.NEVER;
+  private long sessionLossNanos = LivenessClock.NEVER;
+
+  FollowerProgress(ReplicationContext context, LeaderState leader, Peer peer, int replicaBit) {
+    this.context = context;
+    this.leader = leader;
+    this.peer = peer;
+    this.replicaBit = replicaBit;
+  }
+
+  LeaderState getLeader() {
+    return leader;
+  }
+
+  Peer getPeer() {
+    return peer;
+  }
+
+  int getReplicaBit() {
+    return replicaBit;
+  }
+
+  long getSyncedOffset() {
+    return syncedOffset;
+  }
+
+  long getSyncedStartOffset() {
+    return syncedStartOffset;
+  }
+
+  void applyReplicaBit(int newReplicaBit) {
+    replicaBit = newReplicaBit;
+    joining = false;
+  }
+
+  boolean isInMaximalIsr() {
+    return (leader.getIsr().getMaximalMask() & replicaBit) != 0;
+  }
+
+  boolean holdsHighWatermark() {
+    return joining || isInMaximalIsr();
+  }
+
+  boolean isLagging() {
+    return faulty || !peer.isResponsive();
+  }
+
+  /**
+   * A synced offset is at or after the start of the leader's epoch, which joining also requires.
+   */
+  boolean canJoinIsr() {
+    return isCandidate() && syncedOffset >= leader.getLog().getHighWatermark();
+  }
+
+  /**
+   * Returns whether the follower accepted this epoch, and will say so first if it learns of a later
+   * one.
+   */
+  boolean isFollowing() {
+    return session != null && session.isAccepted();
+  }
+
+  /** Returns whether batches that were already sent may bring the follower to {@code endOffset}. */
+  boolean mayStillSync(long endOffset) {
+    return syncedOffset >= endOffset || (session != null && session.isAwaitingAck(endOffset));
+  }
+
+  void sendMutations() {
+    if (session != null) {
+      session.sendMutations();
+    }
+  }
+
+  void sendHighWatermark() {
+    if (session != null) {
+      session.sendHighWatermark();
+    }
+  }
+
+  /** Starts a new session if the peer is connected. Nothing that an earlier one reported counts. */
+  void openSession() {
+    closeSession();
+    PeerLink link = peer.getLink();
+    if (link != null && leader.isReplicating()) {
+      session = link.getPushStream().openSession(this);
+      peer.watchFollower(this);
+    }
+  }
+
+  /** Ends the session after an error. Another one is opened after the stall timeout. */
+  void abortSession(boolean followerAtFault) {
+    closeSession();
+    sessionLossNanos = context.clock.getNanos();
+    peer.watchFollower(this);
+    if (followerAtFault) {
+      markFaulty();
+    }
+    leader.advanceHighWatermark();
+  }
+
+  void markFaulty() {
+    faulty = true;
+    context.proposer.requestReview(leader);
+  }
+
+  /** Records an acknowledgement from a follower that has caught up to this epoch. */
+  void handleSynced(long startOffset, long endOffset) {
+    syncedStartOffset = startOffset;
+    syncedOffset = endOffset;
+    if (isLive()) {
+      faulty = false;
+      blockedSinceNanos = LivenessClock.NEVER;
+    }
+    if (!isInMaximalIsr() && !leader.isDeposed() && isCandidate()) {
+      updateJoining();
+      if (leader.getIsr().isBelowMinimum()) {
+        context.proposer.requestUrgentReview(leader);
+      } else {
+        context.proposer.requestReview(leader);
+      }
+    }
+  }
+
+  /**
+   * Called when the session leaves the live link, where it must not hold the high watermark
+   * needlessly.
+   */
+  void handleCatchUpStart() {
+    joining = false;
+    peer.watchFollower(this);
+    context.proposer.requestReview(leader);
+  }
+
+  void reviewMembership() {
+    updateJoining();
+    if (session != null && !isInMaximalIsr() && !leader.isDamaged()) {
+      session.startRepairIfRequested();
+    }
+  }
+
+  /**
+   * Applies the timeouts of a follower that is not replicating live.
+   *
+   * @return whether it needs no further checks
+   */
+  boolean checkProgress() {
+    if (!leader.isReplicating() || (isLive() && syncedOffset != LeaderState.NOT_SYNCED)) {
+      return true;
+    }
+    if (session == null
+        && context.clock.hasElapsed(sessionLossNanos, context.config.stallTimeoutNanos())) {
+      openSession();
+    }
+    if (!isInMaximalIsr() || !leader.hasUncommittedWork()) {
+      blockedSinceNanos = LivenessClock.NEVER;
+    } else if (blockedSinceNanos == LivenessClock.NEVER) {
+      blockedSinceNanos = context.clock.getNanos();
+    } else if (context.clock.hasElapsed(blockedSinceNanos, context.config.getSetupTimeoutNanos())) {
+      markFaulty();
+    }
+    return false;
+  }
+
+  void closeSession() {
+    if (session != null) {
+      session.close();
+      session = null;
+    }
+    syncedOffset = LeaderState.NOT_SYNCED;
+    syncedStartOffset = LeaderState.NOT_SYNCED;
+    if (joining) {
+      joining = false;
+      context.proposer.requestReview(leader);
+    }
+  }
+
+  void close() {
+    closeSession();
+    peer.removeFollower(this);
+  }
+
+  private void updateJoining() {
+    joining =
+        !isInMaximalIsr()
+            && isCandidate()
+            && session != null
+            && session.getSentOffset() >= leader.getLog().getHighWatermark();
+  }
+
+  private boolean isLive() {
+    return session != null && session.isLive();
+  }
+
+  private boolean isCandidate() {
+    return isLive()
+        && syncedOffset != LeaderState.NOT_SYNCED
+        && !isLagging()
+        && peer.isEligibleForIsr();
+  }
+}

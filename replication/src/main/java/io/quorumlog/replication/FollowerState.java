@@ -1,0 +1,121 @@
+package io.quorumlog.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.PartitionLog;
+
+/** The follower's side of a session: truncates as the leader's epochs require, then appends. */
+final class FollowerState {
+  private final ReplicationContext context;
+  private final PartitionReplica replica;
+  private final PartitionLog log;
+  private final PeerLink link;
+  private final long sessionId;
+  private final int leaderEpoch;
+
+  /** Whether the log is a prefix of the leader's. Nothing is appended before. */
+  private boolean started;
+
+  /** The end offset at which the caught-up epoch is due, or {@link Long#MAX_VALUE} if it is not. */
+  private long caughtUpOffset = Long.MAX_VALUE;
+
+  FollowerState(
+      ReplicationContext context,
+      PartitionReplica replica,
+      PeerLink link,
+      ControlMessage.Open open) {
+    this.context = context;
+    this.replica = replica;
+    this.log = replica.getLog();
+    this.link = link;
+    this.sessionId = open.sessionId();
+    this.leaderEpoch = open.leaderEpoch();
+  }
+
+  PartitionReplica getReplica() {
+    return replica;
+  }
+
+  void sendPosition(int maxLeaderEpoch) {
+    link.sendControl(Reconciliation.describePosition(sessionId, log, maxLeaderEpoch));
+  }
+
+  void handleStart(ControlMessage.Start start) {
+    long offset = start.offset();
+    boolean matching = start.prefix() == ControlMessage.Prefix.MATCHING;
+    if (started
+        || offset < 0
+        || offset > start.caughtUpOffset()
+        || (matching && offset > log.getEndOffset())) {
+      throw new MalformedMessageException(
+          "unexpected %s with started=%b, endOffset=%d"
+              .formatted(start, started, log.getEndOffset()));
+    }
+    boolean repair = start.prefix() == ControlMessage.Prefix.UNREADABLE;
+    if (repair != (log.getDamage() == PartitionLog.Damage.UNREADABLE_RANGE)) {
+      replica.stopFollowing(true);
+      return;
+    }
+    long replaceableOffset = repair ? start.caughtUpOffset() : offset;
+    if (replaceableOffset < log.getHighWatermark()) {
+      // This log may be the last copy of those records, so it is kept for the operator.
+      replica.refuseLeader(
+          "the leader lacks committed records from offset %d to highWatermark=%d"
+              .formatted(replaceableOffset, log.getHighWatermark()));
+      return;
+    }
+    if (repair || (!matching && log.getHighWatermark() < offset)) {
+      replica.resetLog(offset);
+    } else if (offset < log.getEndOffset()) {
+      replica.truncateLog(offset);
+    }
+    started = true;
+    caughtUpOffset = start.caughtUpOffset();
+  }
+
+  void handleEntry(AppendEntry entry) {
+    if (!started) {
+      throw new MalformedMessageException("entry before the start of sessionId=" + sessionId);
+    }
+    String defect = Batches.findDefect(entry, log, leaderEpoch);
+    if (defect != null) {
+      replica.refuseLeader(defect);
+      return;
+    }
+    if (entry.batches.isReadable()) {
+      appendBatches(entry.batches);
+    }
+    if (log.getEndOffset() >= caughtUpOffset) {
+      caughtUpOffset = Long.MAX_VALUE;
+      replica.recordCaughtUpEpoch(leaderEpoch);
+    }
+    replica.advanceHighWatermark(Math.min(entry.highWatermark, log.getEndOffset()));
+    long startOffset = Math.min(entry.startOffset, log.getHighWatermark());
+    if (startOffset > log.getStartOffset()) {
+      log.advanceStartOffset(startOffset);
+    }
+  }
+
+  /**
+   * Tells the leader which of its frames still count for this partition, and which epoch is known.
+   */
+  void closeSession(boolean faulty) {
+    link.getReceiveStream().removeSession(sessionId);
+    link.sendControl(
+        new ControlMessage.Close(
+            sessionId, replica.getKnownEpoch(), link.getReceivedSequence(), faulty));
+  }
+
+  private void appendBatches(ByteBuf batches) {
+    long baseOffset = batches.getLong(batches.readerIndex() + BatchHeader.BASE_OFFSET);
+    if (baseOffset < log.getEndOffset()) {
+      // The log is empty and starts inside this batch. The entry's start offset is applied again
+      // below.
+      replica.resetLog(baseOffset);
+      caughtUpOffset = caughtUpOffset == Long.MAX_VALUE ? baseOffset : caughtUpOffset;
+    }
+    log.appendBatches(batches);
+    context.scheduler.countAppend();
+  }
+}

@@ -1,0 +1,115 @@
+package io.quorumlog.replication;
+
+import io.quorumlog.controllerclient.IsrProposal;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reviews the leaders whose circumstances changed, and sends their ISR changes in one request. */
+final class IsrProposer {
+  private static final Logger LOG = LoggerFactory.getLogger(IsrProposer.class);
+
+  private final ReplicationContext context;
+  private final Set<LeaderState> leadersToReview = new LinkedHashSet<>();
+  private boolean reviewScheduled;
+  private long quorumReachableSinceNanos = LivenessClock.NEVER;
+
+  IsrProposer(ReplicationContext context) {
+    this.context = context;
+  }
+
+  /** Reviews {@code leader} when the monitor next runs, so that changes share a metadata batch. */
+  void requestReview(LeaderState leader) {
+    leadersToReview.add(leader);
+  }
+
+  /** Reviews {@code leader} without delay, because its partition is not writable. */
+  void requestUrgentReview(LeaderState leader) {
+    requestReview(leader);
+    if (!reviewScheduled) {
+      reviewScheduled = true;
+      context.loop.execute(this::reviewLeaders);
+    }
+  }
+
+  /**
+   * Returns whether the quorum has been reachable for long enough to reconnect to peers as well.
+   */
+  boolean isQuorumStable() {
+    return context.clock.hasElapsed(
+        quorumReachableSinceNanos, context.config.getSetupTimeoutNanos());
+  }
+
+  void reviewLeaders() {
+    reviewScheduled = false;
+    boolean quorumReachable = context.controllerSession.isQuorumReachable();
+    if (quorumReachable != (quorumReachableSinceNanos != LivenessClock.NEVER)) {
+      quorumReachableSinceNanos = quorumReachable ? context.clock.getNanos() : LivenessClock.NEVER;
+      context.peers.reviewSilentPeers();
+    }
+    if (leadersToReview.isEmpty()) {
+      return;
+    }
+    List<LeaderState> leaders = List.copyOf(leadersToReview);
+    leadersToReview.clear();
+    Batch batch = new Batch();
+    for (LeaderState leader : leaders) {
+      if (!leader.isDeposed() && !leader.getIsr().reviewIsr(batch)) {
+        leadersToReview.add(leader);
+      }
+    }
+    batch.sendProposals();
+  }
+
+  /** The proposals of one request. */
+  final class Batch {
+    private final List<IsrState> proposers = new ArrayList<>();
+    private final List<IsrProposal> proposals = new ArrayList<>();
+    private final Set<Integer> removedBrokerIds = new TreeSet<>();
+    private int shrinkCount;
+    private int handoverCount;
+
+    void addProposal(IsrState proposer, IsrProposal proposal, int removedMask, int leaderBit) {
+      proposers.add(proposer);
+      proposals.add(proposal);
+      for (int brokerId : proposer.getState().selectReplicas(removedMask)) {
+        removedBrokerIds.add(brokerId);
+      }
+      if ((removedMask & leaderBit) != 0) {
+        handoverCount++;
+        context.runtime.countEvent("replication.handover_proposed");
+      } else if (removedMask != 0) {
+        shrinkCount++;
+        context.runtime.countEvent("replication.shrink_proposed");
+      } else {
+        context.runtime.countEvent("replication.expansion_proposed");
+      }
+    }
+
+    private void sendProposals() {
+      if (proposals.isEmpty()) {
+        return;
+      }
+      LOG.info(
+          "Proposing {} ISR expansions, {} shrinks and {} handovers; brokers to remove: {}",
+          proposals.size() - shrinkCount - handoverCount,
+          shrinkCount,
+          handoverCount,
+          removedBrokerIds);
+      context.controllerSession.proposeIsrChanges(proposals, this::handleOutcomes);
+    }
+
+    private void handleOutcomes(List<IsrProposal.Outcome> outcomes) {
+      for (int index = 0; index < outcomes.size(); index++) {
+        if (outcomes.get(index) == IsrProposal.Outcome.REFUSED) {
+          context.runtime.countEvent("replication.proposal_refused");
+          proposers.get(index).handleRefusal(proposals.get(index));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.quorumlog.replication;
+
+import io.quorumlog.controllerclient.ControllerSession;
+import io.quorumlog.controllerclient.IsrProposal;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.PartitionState;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A leader's committed ISR, its one pending proposal, and the rules that choose the next (KIP-497).
+ */
+final class IsrState {
+  private final ReplicationContext context;
+  private final LeaderState leader;
+  private PartitionState state;
+  private int minIsr;
+
+  /**
+   * The proposed ISR, or 0. Only a refusal or a later partition epoch clears it, because a proposal
+   * with any other outcome may have committed.
+   */
+  private int proposedMask;
+
+  private long refusalNanos = LivenessClock.NEVER;
+  private long handoverRefusalNanos = LivenessClock.NEVER;
+
+  IsrState(ReplicationContext context, LeaderState leader, PartitionState state, int minIsr) {
+    this.context = context;
+    this.leader = leader;
+    this.state = state;
+    this.minIsr = minIsr;
+  }
+
+  PartitionState getState() {
+    return state;
+  }
+
+  void applyState(PartitionState newState, int newMinIsr) {
+    if (newState.partitionEpoch() != state.partitionEpoch()) {
+      proposedMask = 0;
+    }
+    state = newState;
+    minIsr = newMinIsr;
+  }
+
+  boolean isBelowMinimum() {
+    return Integer.bitCount(state.isrMask()) < minIsr;
+  }
+
+  boolean hasFollowers() {
+    return (state.isrMask() & ~getLeaderBit()) != 0;
+  }
+
+  /**
+   * Returns the union of the committed and the proposed ISR. A controller may elect from either.
+   */
+  int getMaximalMask() {
+    return state.isrMask() | proposedMask;
+  }
+
+  /** Returns the other replicas that a controller could make the next leader. */
+  int getSuccessorMask() {
+    return (getMaximalMask() | state.elrMask() | state.unverifiedMask()) & ~getLeaderBit();
+  }
+
+  /**
+   * Updates the leader's isolation and adds the ISR change that is due, if any, to {@code batch}.
+   *
+   * @return false if a change is due that cannot be proposed yet
+   */
+  boolean reviewIsr(IsrProposer.Batch batch) {
+    int laggingMask = 0;
+    int joiningMask = 0;
+    boolean allSilent = true;
+    long shortestSilenceNanos = Long.MAX_VALUE;
+    for (FollowerProgress follower : leader.getFollowers()) {
+      follower.reviewMembership();
+      laggingMask |= follower.isLagging() ? follower.getReplicaBit() : 0;
+      joiningMask |= follower.canJoinIsr() ? follower.getReplicaBit() : 0;
+      allSilent &= follower.getPeer().isSilent();
+      shortestSilenceNanos = Math.min(shortestSilenceNanos, follower.getPeer().getSilenceNanos());
+    }
+    boolean quorumReachable = context.controllerSession.isQuorumReachable();
+    leader.setIsolated(allSilent && !quorumReachable && getSuccessorMask() != 0);
+    leader.advanceHighWatermark();
+
+    int targetMask = (state.isrMask() & ~laggingMask) | joiningMask;
+    if (proposedMask != 0
+        || (targetMask == state.isrMask() && !(leader.isDamaged() && hasFollowers()))) {
+      return true;
+    }
+    if (!quorumReachable || isRecent(refusalNanos, context.config.getMonitorIntervalNanos())) {
+      return false;
+    }
+    boolean mayHandOver =
+        hasFollowers() && !isRecent(handoverRefusalNanos, context.config.getSetupTimeoutNanos());
+    int healthyFollowerMask = state.isrMask() & ~laggingMask & ~getLeaderBit();
+    if (mayHandOver && leader.isDamaged() && healthyFollowerMask != 0) {
+      targetMask = healthyFollowerMask;
+    } else if (mayHandOver && shortestSilenceNanos > context.config.stallTimeoutNanos() / 2) {
+      // Either this broker is cut off or all followers failed. In the second case the controller
+      // fences them during the additional timeout.
+      if (shortestSilenceNanos <= 2 * context.config.stallTimeoutNanos()
+          || !context.proposer.isQuorumStable()) {
+        return false;
+      }
+      targetMask = state.isrMask() & ~getLeaderBit();
+    }
+    if (targetMask == state.isrMask()) {
+      return false;
+    }
+    proposedMask = targetMask;
+    batch.addProposal(this, createProposal(), state.isrMask() & ~targetMask, getLeaderBit());
+    return true;
+  }
+
+  /** Withdraws {@code proposal}, which a controller refused definitely. */
+  void handleRefusal(IsrProposal proposal) {
+    if (leader.isDeposed() || proposal.partitionEpoch() != state.partitionEpoch()) {
+      return;
+    }
+    refusalNanos = context.clock.getNanos();
+    if ((proposedMask & getLeaderBit()) == 0) {
+      handoverRefusalNanos = refusalNanos;
+    }
+    proposedMask = 0;
+    context.proposer.requestReview(leader);
+    leader.advanceHighWatermark();
+  }
+
+  private IsrProposal createProposal() {
+    List<IsrProposal.Member> members = new ArrayList<>();
+    for (int brokerId : state.selectReplicas(proposedMask)) {
+      // A joining follower's link has the registered broker epoch, see Peer.isEligibleForIsr
+      // (KIP-903).
+      BrokerRegistration registration = context.metadata.getImage().getBroker(brokerId);
+      members.add(
+          new IsrProposal.Member(
+              brokerId,
+              registration == null ? ControllerSession.UNREGISTERED : registration.brokerEpoch()));
+    }
+    return new IsrProposal(
+        leader.getReplica().getPartitionId(), state.leaderEpoch(), state.partitionEpoch(), members);
+  }
+
+  private boolean isRecent(long eventNanos, long durationNanos) {
+    return eventNanos != LivenessClock.NEVER
+        && !context.clock.hasElapsed(eventNanos, durationNanos);
+  }
+
+  private int getLeaderBit() {
+    return state.getReplicaBit(context.brokerId);
+  }
+}

@@ -1,0 +1,326 @@
+package io.quorumlog.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.PartitionLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's leadership in one epoch: it assigns offsets and moves the high watermark to what
+ * the maximal ISR has synced in this epoch.
+ */
+final class LeaderState {
+  /** The synced offset of a replica that does not count in this epoch yet. */
+  static final long NOT_SYNCED = -1;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderState.class);
+
+  private enum Mode {
+    SERVING,
+    /** Hears neither a controller quorum nor a follower, so it may have been replaced. */
+    ISOLATED,
+    /** The log may lack committed records, so no follower may be truncated to it. */
+    INCOMPLETE,
+    /** Deposed. Appends that the maximal ISR accepted in this epoch may still complete. */
+    DRAINING,
+    CLOSED
+  }
+
+  private final ReplicationContext context;
+  private final PartitionReplica replica;
+  private final PartitionLog log;
+  private final int leaderEpoch;
+  private final IsrState isr;
+  private final WaitingRequests waiting = new WaitingRequests();
+  private List<FollowerProgress> followers = List.of();
+  private Mode mode = Mode.INCOMPLETE;
+
+  /** The end offset when serving began or resumed. No earlier acknowledgement lies above it. */
+  private long takeoverOffset;
+
+  private long localSyncedOffset = NOT_SYNCED;
+  private long localSyncedStartOffset = NOT_SYNCED;
+
+  LeaderState(
+      ReplicationContext context, PartitionReplica replica, PartitionState state, int minIsr) {
+    this.context = context;
+    this.replica = replica;
+    this.log = replica.getLog();
+    this.leaderEpoch = state.leaderEpoch();
+    this.isr = new IsrState(context, this, state, minIsr);
+  }
+
+  void startEpoch() {
+    if (Math.max(log.getCaughtUpEpoch(), log.getLastEpoch()) >= leaderEpoch) {
+      throw new InvariantViolationException(
+          "partition %s would resume leaderEpoch=%d: caughtUpEpoch=%d, lastEpoch=%d"
+              .formatted(
+                  replica.getPartitionId(),
+                  leaderEpoch,
+                  log.getCaughtUpEpoch(),
+                  log.getLastEpoch()));
+    }
+    // A controller elects a log with a lost tail, alone, only if it found no better one. It does
+    // not
+    // know of a rebuild.
+    if (replica.isRebuilding()
+        || (log.getDamage() == PartitionLog.Damage.LOST_TAIL && isr.hasFollowers())) {
+      LOG.warn(
+          "Partition {} does not serve leaderEpoch={}: its log may lack committed records",
+          replica.getPartitionId(),
+          leaderEpoch);
+      context.runtime.countEvent("replication.incomplete_leader");
+    } else {
+      mode = Mode.SERVING;
+      takeoverOffset = log.getEndOffset();
+      replica.recordCaughtUpEpoch(leaderEpoch);
+      context.localSyncs.trackMutation(this);
+    }
+    updateFollowers();
+  }
+
+  PartitionReplica getReplica() {
+    return replica;
+  }
+
+  PartitionLog getLog() {
+    return log;
+  }
+
+  int getLeaderEpoch() {
+    return leaderEpoch;
+  }
+
+  IsrState getIsr() {
+    return isr;
+  }
+
+  List<FollowerProgress> getFollowers() {
+    return followers;
+  }
+
+  boolean isServing() {
+    return mode == Mode.SERVING;
+  }
+
+  /** Returns whether this leader may send to followers. */
+  boolean isReplicating() {
+    return mode == Mode.SERVING || mode == Mode.ISOLATED;
+  }
+
+  boolean isDeposed() {
+    return mode == Mode.DRAINING || mode == Mode.CLOSED;
+  }
+
+  boolean isDamaged() {
+    return mode == Mode.INCOMPLETE || log.getDamage() != PartitionLog.Damage.NONE;
+  }
+
+  boolean isHighWatermarkCurrent() {
+    return isServing() && log.getHighWatermark() >= takeoverOffset;
+  }
+
+  /** Returns whether a request or a record waits for the ISR. */
+  boolean hasUncommittedWork() {
+    return waiting.getCount() > 0 || log.getHighWatermark() < log.getEndOffset();
+  }
+
+  /** Applies a change within this leader epoch. A smaller ISR may commit waiting appends. */
+  void applyState(PartitionState state, int minIsr) {
+    isr.applyState(state, minIsr);
+    updateFollowers();
+    if (isr.isBelowMinimum()) {
+      waiting.failRequests(Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
+    }
+    advanceHighWatermark();
+  }
+
+  void appendBatch(ByteBuf batch, Replica.AppendCallback callback) {
+    Errors admissionError = checkAdmission();
+    if (admissionError != Errors.NONE) {
+      WaitingRequests.failAppend(callback, admissionError);
+      return;
+    }
+    switch (Batches.checkSequence(log, batch)) {
+      case PartitionLog.SequenceCheck.Accepted _ -> appendNewBatch(batch, callback);
+      case PartitionLog.SequenceCheck.Duplicate original -> {
+        context.runtime.countEvent("replication.duplicate_batch");
+        waiting.addAppend(
+            original.baseOffset(), original.endOffset(), original.maxTimestampMillis(), callback);
+        advanceHighWatermark();
+      }
+      case PartitionLog.SequenceCheck.OutOfOrder _ ->
+          WaitingRequests.failAppend(callback, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+      case PartitionLog.SequenceCheck.StaleEpoch _ ->
+          WaitingRequests.failAppend(callback, Errors.INVALID_PRODUCER_EPOCH);
+    }
+  }
+
+  void deleteRecordsBefore(long startOffset, Consumer<Errors> callback) {
+    if (startOffset > log.getHighWatermark()) {
+      boolean mayBeCommitted = !isHighWatermarkCurrent() && startOffset <= takeoverOffset;
+      callback.accept(mayBeCommitted ? Errors.LEADER_NOT_AVAILABLE : Errors.OFFSET_OUT_OF_RANGE);
+    } else if (isr.isBelowMinimum()) {
+      callback.accept(Errors.NOT_ENOUGH_REPLICAS);
+    } else if (waiting.getCount() >= context.config.maxWaitingAppends()) {
+      callback.accept(Errors.REQUEST_TIMED_OUT);
+    } else {
+      if (startOffset > log.getStartOffset()) {
+        log.advanceStartOffset(startOffset);
+      }
+      waiting.addDeletion(log.getStartOffset(), callback);
+      replicateMutation();
+      // If nothing is unsynced, no sync notification follows.
+      context.localSyncs.handleSync();
+    }
+  }
+
+  void handleLocalSync(long startOffset, long endOffset) {
+    localSyncedStartOffset = startOffset;
+    localSyncedOffset = endOffset;
+    advanceHighWatermark();
+  }
+
+  /** Commits what the maximal ISR has synced, unless the ISR is below its minimum (KIP-966). */
+  void advanceHighWatermark() {
+    if (mode == Mode.CLOSED || isr.isBelowMinimum()) {
+      return;
+    }
+    long startOffset = localSyncedStartOffset;
+    long endOffset = localSyncedOffset;
+    for (int index = 0; index < followers.size(); index++) {
+      FollowerProgress follower = followers.get(index);
+      if (follower.holdsHighWatermark()) {
+        startOffset = Math.min(startOffset, follower.getSyncedStartOffset());
+        endOffset = Math.min(endOffset, follower.getSyncedOffset());
+      }
+    }
+    if (replica.advanceHighWatermark(endOffset)) {
+      for (int index = 0; index < followers.size(); index++) {
+        followers.get(index).sendHighWatermark();
+      }
+    }
+    waiting.completeRequests(startOffset, endOffset);
+    finishDrainIfBlocked();
+  }
+
+  void setIsolated(boolean isolated) {
+    if (isolated && mode == Mode.SERVING) {
+      mode = Mode.ISOLATED;
+      context.runtime.countEvent("replication.leader_isolated");
+      replica.publishRole();
+      waiting.failRequests(Errors.NOT_LEADER_OR_FOLLOWER);
+    } else if (!isolated && mode == Mode.ISOLATED) {
+      mode = Mode.SERVING;
+      takeoverOffset = log.getEndOffset();
+      replica.publishRole();
+    }
+  }
+
+  /**
+   * Stops leading. A batch that the whole maximal ISR accepted in this epoch is in the successor's
+   * log, so it may still be acknowledged. The others fail once the metadata names the successor,
+   * which lets the response carry a leader hint (KIP-951), or after one monitor interval.
+   */
+  void startDrain() {
+    mode = Mode.DRAINING;
+    if (waiting.getCount() == 0) {
+      close();
+    } else {
+      context.runtime.countEvent("replication.leader_drained");
+      context.loop.schedule(context.config.getMonitorIntervalNanos(), this::close);
+    }
+  }
+
+  void finishDrainIfBlocked() {
+    if (mode != Mode.DRAINING || replica.getLeaderEpoch() == leaderEpoch) {
+      return;
+    }
+    boolean blocked = waiting.getCount() == 0;
+    for (FollowerProgress follower : followers) {
+      blocked |=
+          follower.holdsHighWatermark() && !follower.mayStillSync(waiting.getFirstEndOffset());
+    }
+    if (blocked) {
+      close();
+    }
+  }
+
+  void close() {
+    if (mode != Mode.CLOSED) {
+      mode = Mode.CLOSED;
+      followers.forEach(FollowerProgress::close);
+      waiting.failRequests(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+  }
+
+  private Errors checkAdmission() {
+    if (isr.isBelowMinimum()) {
+      return Errors.NOT_ENOUGH_REPLICAS;
+    }
+    if (waiting.getCount() >= context.config.maxWaitingAppends()
+        || !context.store.isAcceptingAppends()) {
+      context.runtime.countEvent("replication.append_overflow");
+      return Errors.REQUEST_TIMED_OUT;
+    }
+    return Errors.NONE;
+  }
+
+  private void appendNewBatch(ByteBuf batch, Replica.AppendCallback callback) {
+    int batchIndex = batch.readerIndex();
+    long baseOffset = log.getEndOffset();
+    batch.setLong(batchIndex + BatchHeader.BASE_OFFSET, baseOffset);
+    batch.setInt(batchIndex + BatchHeader.LEADER_EPOCH, leaderEpoch);
+    log.appendBatches(batch);
+    waiting.addAppend(
+        baseOffset,
+        log.getEndOffset(),
+        batch.getLong(batchIndex + BatchHeader.MAX_TIMESTAMP),
+        callback);
+    context.scheduler.countAppend();
+    replicateMutation();
+  }
+
+  private void replicateMutation() {
+    context.localSyncs.trackMutation(this);
+    for (int index = 0; index < followers.size(); index++) {
+      followers.get(index).sendMutations();
+    }
+  }
+
+  /** Matches the followers to the replica set, which a reassignment changes. */
+  private void updateFollowers() {
+    PartitionState state = isr.getState();
+    List<FollowerProgress> updated = new ArrayList<>(state.replicas().length - 1);
+    int knownMask = state.getReplicaBit(context.brokerId);
+    for (FollowerProgress follower : followers) {
+      int replicaBit = state.getReplicaBit(follower.getPeer().getBrokerId());
+      if (replicaBit == 0) {
+        follower.close();
+      } else {
+        follower.applyReplicaBit(replicaBit);
+        updated.add(follower);
+        knownMask |= replicaBit;
+      }
+    }
+    for (int brokerId : state.replicas()) {
+      int replicaBit = state.getReplicaBit(brokerId);
+      if ((knownMask & replicaBit) == 0) {
+        FollowerProgress follower =
+            new FollowerProgress(
+                context, this, context.peers.getOrCreatePeer(brokerId), replicaBit);
+        follower.getPeer().addFollower(follower);
+        updated.add(follower);
+      }
+    }
+    followers = updated;
+    context.proposer.requestReview(this);
+  }
+}

@@ -1,0 +1,208 @@
+package io.quorumlog.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.Varints;
+import io.quorumlog.runtime.Connection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The live connection to one incarnation of a peer, which carries both brokers' batches and
+ * acknowledgements.
+ *
+ * <pre>
+ * frame = flags (int8), acknowledged sequence (varint), control count (varint),
+ *         {@link ControlMessage}*, {@link AppendEntry}* up to the end of the frame
+ * </pre>
+ *
+ * <p>The frames with {@link #ACK_REQUESTED} are numbered from 1 in each direction, and one
+ * acknowledgement covers all of them up to its sequence.
+ */
+final class PeerLink {
+  static final int ACK_REQUESTED = 1;
+
+  /** The acknowledgement must wait until the receiver's WAL is synced up to this frame. */
+  static final int SYNC_REQUESTED = 2;
+
+  private final ReplicationContext context;
+  private final Peer peer;
+  private final Connection connection;
+  private final long peerBrokerEpoch;
+  private final PushStream pushStream;
+  private final ReceiveStream receiveStream;
+  private final CatchUpSender catchUpSender;
+  private final AckQueue acks;
+
+  /**
+   * Emptied by every frame, whatever the window, so it holds the messages of one loop iteration.
+   */
+  private final List<ControlMessage> unsentControls = new ArrayList<>();
+
+  private final Consumer<ByteBuf> frameWriter = this::writeFrame;
+  private @Nullable CatchUpReceiver catchUpReceiver;
+  private boolean tickRequested;
+  private boolean flushNeeded;
+  private long lastSendNanos;
+
+  PeerLink(ReplicationContext context, Peer peer, Connection connection, long peerBrokerEpoch) {
+    this.context = context;
+    this.peer = peer;
+    this.connection = connection;
+    this.peerBrokerEpoch = peerBrokerEpoch;
+    this.acks = new AckQueue(context);
+    this.pushStream = new PushStream(context, this);
+    this.receiveStream = new ReceiveStream(context, this);
+    this.catchUpSender = new CatchUpSender(context, peer);
+    this.lastSendNanos = context.clock.getNanos();
+  }
+
+  Peer getPeer() {
+    return peer;
+  }
+
+  long getPeerBrokerEpoch() {
+    return peerBrokerEpoch;
+  }
+
+  PushStream getPushStream() {
+    return pushStream;
+  }
+
+  ReceiveStream getReceiveStream() {
+    return receiveStream;
+  }
+
+  CatchUpSender getCatchUpSender() {
+    return catchUpSender;
+  }
+
+  /** Returns the sequence of the last frame whose entries have all been handled. */
+  long getReceivedSequence() {
+    return acks.getReceivedSequence();
+  }
+
+  boolean isWritable() {
+    return connection.isWritable();
+  }
+
+  void attachCatchUpReceiver(@Nullable CatchUpReceiver receiver) {
+    if (catchUpReceiver != null) {
+      catchUpReceiver.close();
+    }
+    catchUpReceiver = receiver;
+  }
+
+  /**
+   * Sends {@code message} after the current task, without waiting for the tick: a failover depends
+   * on it.
+   */
+  void sendControl(ControlMessage message) {
+    if (unsentControls.isEmpty()) {
+      context.loop.execute(this::flushIfNeeded);
+    }
+    unsentControls.add(message);
+    flushNeeded = true;
+  }
+
+  void requestFlush() {
+    flushNeeded = true;
+    if (!tickRequested) {
+      tickRequested = true;
+      context.scheduler.enqueueLink(this);
+    }
+  }
+
+  void handleTick() {
+    tickRequested = false;
+    flushIfNeeded();
+  }
+
+  void handleSync() {
+    if (acks.advanceSyncedSequence()) {
+      requestFlush();
+    }
+    if (catchUpReceiver != null) {
+      catchUpReceiver.sendAckIfSynced();
+    }
+  }
+
+  void handleFrame(ByteBuf frame) {
+    int flags = frame.isReadable() ? frame.readByte() : -1;
+    if ((flags & ~(ACK_REQUESTED | SYNC_REQUESTED)) != 0) {
+      throw new MalformedMessageException("replication frame has flags=" + flags);
+    }
+    long ackedSequence = Varints.readLong(frame);
+    for (int remaining = Varints.readLength(frame); remaining > 0; remaining--) {
+      dispatchControl(ControlMessage.CODEC.decode(frame));
+    }
+    while (frame.isReadable()) {
+      receiveStream.handleEntry(frame);
+    }
+    if ((flags & ACK_REQUESTED) != 0) {
+      acks.addFrame((flags & SYNC_REQUESTED) != 0);
+      if (acks.advanceSyncedSequence()) {
+        requestFlush();
+      }
+    }
+    // After the control messages, which may exclude sessions from this acknowledgement.
+    pushStream.handleAck(ackedSequence);
+    peer.recordFrame();
+    context.confirmations.completeRequests();
+  }
+
+  /**
+   * Sends the high watermarks that found no frame to share, or else a keep-alive frame when it is
+   * due.
+   */
+  void checkTimeouts() {
+    flushNeeded |=
+        pushStream.hasSendableEntries()
+            || context.clock.getNanos() - lastSendNanos
+                >= context.config.getKeepAliveIntervalNanos();
+    if (!tickRequested) {
+      flushIfNeeded();
+    }
+    catchUpSender.checkTimeout();
+  }
+
+  void close() {
+    connection.close();
+    catchUpSender.close();
+    attachCatchUpReceiver(null);
+    receiveStream.close();
+  }
+
+  private void dispatchControl(ControlMessage message) {
+    switch (message) {
+      case ControlMessage.Open open -> receiveStream.handleOpen(open);
+      case ControlMessage.Probe probe -> receiveStream.handleProbe(probe);
+      case ControlMessage.Start start -> receiveStream.handleStart(start);
+      case ControlMessage.Cancel cancel -> receiveStream.handleCancel(cancel);
+      case ControlMessage.Position position -> pushStream.handlePosition(position);
+      case ControlMessage.Close close -> pushStream.handleClose(close);
+    }
+  }
+
+  private void flushIfNeeded() {
+    while (flushNeeded && connection.isOpen()) {
+      connection.sendFrame(frameWriter);
+      lastSendNanos = context.clock.getNanos();
+      flushNeeded = !unsentControls.isEmpty() || pushStream.hasSendableEntries();
+    }
+  }
+
+  private void writeFrame(ByteBuf output) {
+    int flagsIndex = output.writerIndex();
+    output.writeByte(0);
+    Varints.writeLong(output, acks.getSyncedSequence());
+    Varints.writeLong(output, unsentControls.size());
+    for (int index = 0; index < unsentControls.size(); index++) {
+      ControlMessage.CODEC.encode(unsentControls.get(index), output);
+    }
+    unsentControls.clear();
+    output.setByte(flagsIndex, pushStream.writeEntries(output));
+  }
+}

@@ -1,0 +1,102 @@
+package io.quorumlog.replication;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The brokers that share a partition with this one. Followers connect too, so a failover needs no
+ * handshake.
+ */
+final class Peers {
+  private final ReplicationContext context;
+  private final Map<Integer, Peer> peersById = new TreeMap<>();
+
+  Peers(ReplicationContext context) {
+    this.context = context;
+  }
+
+  Peer getOrCreatePeer(int brokerId) {
+    return peersById.computeIfAbsent(brokerId, _ -> new Peer(context, brokerId));
+  }
+
+  @Nullable PeerLink findLink(int brokerId) {
+    Peer peer = peersById.get(brokerId);
+    return peer == null ? null : peer.getLink();
+  }
+
+  void addSharedReplica(int[] replicaIds) {
+    changeSharedReplicaCounts(replicaIds, 1);
+  }
+
+  void removeSharedReplica(int[] replicaIds) {
+    changeSharedReplicaCounts(replicaIds, -1);
+  }
+
+  /**
+   * Answers the leaders that learned of the partition of {@code replica} before this broker did.
+   */
+  void resumeParkedOpens(PartitionReplica replica) {
+    for (int brokerId : replica.getState().replicas()) {
+      PeerLink link = findLink(brokerId);
+      if (link != null) {
+        link.getReceiveStream().resumeParkedOpen(replica.getPartitionId());
+      }
+    }
+  }
+
+  void handleBrokerChange(int brokerId) {
+    Peer peer = peersById.get(brokerId);
+    if (peer != null) {
+      peer.handleRegistrationChange();
+    }
+  }
+
+  void handleSync() {
+    for (Peer peer : peersById.values()) {
+      PeerLink link = peer.getLink();
+      if (link != null) {
+        link.handleSync();
+      }
+    }
+  }
+
+  void checkPeers() {
+    peersById.values().removeIf(Peer::closeIfUnused);
+    for (Peer peer : List.copyOf(peersById.values())) {
+      peer.checkHealth();
+    }
+  }
+
+  void reviewSilentPeers() {
+    for (Peer peer : peersById.values()) {
+      if (peer.isSilent()) {
+        peer.reviewLeaders();
+      }
+    }
+  }
+
+  void disconnectAll() {
+    peersById.values().forEach(Peer::disconnect);
+    peersById.clear();
+  }
+
+  /** Returns false without peers: such a broker shares nothing that another could take over. */
+  boolean areAllSilent() {
+    return !peersById.isEmpty() && peersById.values().stream().allMatch(Peer::isSilent);
+  }
+
+  int[] selectIds(Predicate<Peer> condition) {
+    return peersById.values().stream().filter(condition).mapToInt(Peer::getBrokerId).toArray();
+  }
+
+  private void changeSharedReplicaCounts(int[] replicaIds, int change) {
+    for (int brokerId : replicaIds) {
+      if (brokerId != context.brokerId) {
+        getOrCreatePeer(brokerId).changeSharedReplicaCount(change);
+      }
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.quorumlog.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.util.collection.LongObjectHashMap;
+import io.quorumlog.common.wire.MalformedMessageException;
+import java.util.ArrayDeque;
+
+/**
+ * The leader's half of a link: fills frames from the sessions that have something to send, within a
+ * window, and turns cumulative acknowledgements into per-partition progress. Batches that do not
+ * fit the window stay in the log, so a slow follower costs no further memory.
+ */
+final class PushStream {
+  private record SentFrame(int sizeBytes, long confirmationNumber) {}
+
+  private record SentEntry(long sequence, PushSession session, long startOffset, long endOffset) {}
+
+  private final ReplicationContext context;
+  private final PeerLink link;
+  private final LongObjectHashMap<PushSession> sessionsById = new LongObjectHashMap<>();
+  private final ArrayDeque<PushSession> readySessions = new ArrayDeque<>();
+  private final ArrayDeque<SentFrame> unackedFrames = new ArrayDeque<>();
+  private final ArrayDeque<SentEntry> unackedEntries = new ArrayDeque<>();
+  private long ackedSequence;
+  private long unackedBytes;
+  private boolean ackRequested;
+  private long lastProgressNanos;
+  private long windowFullSinceNanos = LivenessClock.NEVER;
+
+  PushStream(ReplicationContext context, PeerLink link) {
+    this.context = context;
+    this.link = link;
+  }
+
+  PushSession openSession(FollowerProgress follower) {
+    PushSession session = new PushSession(context.allocateSessionId(), link, follower);
+    sessionsById.put(session.getId(), session);
+    LeaderState leader = follower.getLeader();
+    link.sendControl(
+        new ControlMessage.Open(
+            session.getId(), leader.getReplica().getPartitionId(), leader.getLeaderEpoch()));
+    // Also repeats a leadership confirmation that was lost with the previous link.
+    ackRequested = true;
+    return session;
+  }
+
+  void removeSession(PushSession session) {
+    sessionsById.remove(session.getId());
+  }
+
+  /** Lets {@code session} write an entry into the next frame. A session is queued at most once. */
+  void enqueueSession(PushSession session) {
+    readySessions.add(session);
+  }
+
+  /** Makes the peer acknowledge a frame that is sent after this call. */
+  void requestAck() {
+    ackRequested = true;
+    link.requestFlush();
+  }
+
+  void resumeSending() {
+    if (hasSendableEntries()) {
+      link.requestFlush();
+    }
+  }
+
+  boolean hasSendableEntries() {
+    return (ackRequested || !readySessions.isEmpty()) && isWindowOpen();
+  }
+
+  /**
+   * Returns whether the peer has synced nothing for the stall timeout, or has been too slow for
+   * long.
+   */
+  boolean isStalled() {
+    return (!unackedFrames.isEmpty()
+            && context.clock.hasElapsed(lastProgressNanos, context.config.stallTimeoutNanos()))
+        || context.clock.hasElapsed(windowFullSinceNanos, context.config.maxLagNanos());
+  }
+
+  /** Appends entries to a frame, and returns its flags. */
+  int writeEntries(ByteBuf output) {
+    if (!isWindowOpen()) {
+      return 0;
+    }
+    int startIndex = output.writerIndex();
+    int previousEntryCount = unackedEntries.size();
+    while (!readySessions.isEmpty()
+        && output.writerIndex() - startIndex < context.config.chunkBytes()) {
+      readySessions.remove().writeLiveEntry(output, context.config.chunkBytes());
+    }
+    if (readySessions.isEmpty()) {
+      windowFullSinceNanos = LivenessClock.NEVER;
+    } else if (windowFullSinceNanos == LivenessClock.NEVER) {
+      windowFullSinceNanos = context.clock.getNanos();
+    }
+    boolean needsSync = unackedEntries.size() > previousEntryCount;
+    if (!needsSync && !ackRequested) {
+      return 0;
+    }
+    ackRequested = false;
+    if (unackedFrames.isEmpty()) {
+      lastProgressNanos = context.clock.getNanos();
+    }
+    int sizeBytes = output.writerIndex() - startIndex;
+    unackedFrames.add(new SentFrame(sizeBytes, context.confirmations.getLastRequestNumber()));
+    unackedBytes += sizeBytes;
+    return PeerLink.ACK_REQUESTED | (needsSync ? PeerLink.SYNC_REQUESTED : 0);
+  }
+
+  /**
+   * Notes the offsets that the follower has synced once it acknowledges the frame being written.
+   */
+  void trackEntry(PushSession session, long startOffset, long endOffset) {
+    unackedEntries.add(
+        new SentEntry(ackedSequence + unackedFrames.size() + 1, session, startOffset, endOffset));
+  }
+
+  void handleAck(long sequence) {
+    if (sequence == ackedSequence) {
+      return;
+    }
+    if (sequence < ackedSequence || sequence > ackedSequence + unackedFrames.size()) {
+      throw new MalformedMessageException(
+          "acknowledged sequence=%d is outside %d to %d"
+              .formatted(sequence, ackedSequence, ackedSequence + unackedFrames.size()));
+    }
+    while (ackedSequence < sequence) {
+      SentFrame frame = unackedFrames.remove();
+      ackedSequence++;
+      unackedBytes -= frame.sizeBytes;
+      link.getPeer().recordConfirmation(frame.confirmationNumber);
+    }
+    lastProgressNanos = context.clock.getNanos();
+    resumeSending();
+    while (!unackedEntries.isEmpty() && unackedEntries.element().sequence <= sequence) {
+      SentEntry entry = unackedEntries.remove();
+      entry.session.handleAck(entry.sequence, entry.startOffset, entry.endOffset);
+    }
+  }
+
+  void handlePosition(ControlMessage.Position position) {
+    PushSession session = sessionsById.get(position.sessionId());
+    if (session != null) {
+      session.handlePosition(position);
+    }
+  }
+
+  void handleClose(ControlMessage.Close close) {
+    PushSession session = sessionsById.get(close.sessionId());
+    if (session != null) {
+      session.handleClose(close);
+    }
+  }
+
+  private boolean isWindowOpen() {
+    return unackedBytes < context.config.windowBytes()
+        && unackedFrames.size() < AckQueue.MAX_FRAME_COUNT
+        && link.isWritable();
+  }
+}

@@ -1,0 +1,237 @@
+package io.quorumlog.replication;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.controllerclient.ControllerSession;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.Service;
+import io.quorumlog.storage.LogStore;
+import io.quorumlog.storage.PartitionLog;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Creates, updates and deletes this broker's replicas as the metadata changes, and runs the
+ * monitor.
+ */
+public final class ReplicaManager implements Replicas {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
+
+  private final ReplicationContext context;
+  private long brokerEpoch = ControllerSession.UNREGISTERED;
+
+  /** Starts serving peers. No replica exists until this broker's registration is applied. */
+  public ReplicaManager(
+      NodeRuntime runtime,
+      EventLoop loop,
+      Settings settings,
+      LogStore store,
+      MetadataView metadata,
+      ControllerSession session) {
+    context = new ReplicationContext(runtime, loop, settings, store, metadata, session);
+    metadata.addListener(this::applyDelta);
+    store.addSyncListener(this::handleSync);
+    store.addDamageListener(partitionId -> loop.execute(() -> handleDamage(partitionId)));
+    loop.getNetwork()
+        .serve(
+            Service.REPLICATION, connection -> Handshake.acceptLiveConnection(context, connection));
+    loop.getNetwork()
+        .serve(
+            Service.REPLICATION_CATCH_UP, connection -> new CatchUpReceiver(context, connection));
+    loop.schedule(context.config.getMonitorIntervalNanos(), this::runMonitor);
+  }
+
+  @Override
+  public @Nullable Replica getReplica(PartitionId partitionId) {
+    return context.replicas.get(partitionId);
+  }
+
+  @Override
+  public boolean isIsolated() {
+    return !context.controllerSession.isQuorumReachable() && context.peers.areAllSilent();
+  }
+
+  @Override
+  public long getSyncedWalPosition() {
+    return context.store.getSyncedPosition();
+  }
+
+  @Override
+  public boolean hasLostSyncedData() {
+    return context.store.hasLostSyncedData();
+  }
+
+  @Override
+  public long getSyncStallNanos() {
+    return context.store.getSyncStallNanos();
+  }
+
+  @Override
+  public int[] getReachablePeerIds() {
+    return context.peers.selectIds(Peer::isReachable);
+  }
+
+  @Override
+  public int[] getUnreachablePeerIds() {
+    return context.peers.selectIds(Peer::isUnreachable);
+  }
+
+  @Override
+  public ReplicaPosition describeReplica(PartitionId partitionId) {
+    PartitionReplica replica = context.replicas.get(partitionId);
+    PartitionLog log = replica != null ? replica.getLog() : context.store.openLog(partitionId);
+    boolean damaged =
+        log.getDamage() != PartitionLog.Damage.NONE || (replica != null && replica.isRebuilding());
+    return new ReplicaPosition(log.getCaughtUpEpoch(), log.getEndOffset(), damaged);
+  }
+
+  private void applyDelta(MetadataDelta delta) {
+    ClusterImage image = delta.image();
+    if (context.controllerSession.getBrokerEpoch() != brokerEpoch) {
+      changeRegistration(image);
+    } else if (brokerEpoch != ControllerSession.UNREGISTERED) {
+      delta.changedBrokerIds().forEach(context.peers::handleBrokerChange);
+      for (UUID topicId : delta.deletedTopicIds()) {
+        applyTopic(delta.previousImage().getTopic(topicId), image);
+      }
+      for (UUID topicId : delta.reconfiguredTopicIds()) {
+        applyTopic(image.getTopic(topicId), image);
+      }
+      applyPartitions(delta.changedPartitions(), image);
+    }
+  }
+
+  private void changeRegistration(ClusterImage image) {
+    brokerEpoch = context.controllerSession.getBrokerEpoch();
+    List<PartitionReplica> previousReplicas = List.copyOf(context.replicas.values());
+    context.replicas.clear();
+    previousReplicas.forEach(PartitionReplica::close);
+    context.peers.disconnectAll();
+    if (brokerEpoch != ControllerSession.UNREGISTERED) {
+      deleteUnassignedLogs(image);
+      applyPartitions(image.listPartitionsOfBroker(context.brokerId), image);
+      LOG.info("Opened {} replicas with brokerEpoch={}", context.replicas.size(), brokerEpoch);
+    }
+  }
+
+  /**
+   * Deletes the logs that were removed while this broker was down. {@code image} contains this
+   * process's registration, so it is newer than any image for which a log was created, and an
+   * absent topic is a committed deletion.
+   */
+  private void deleteUnassignedLogs(ClusterImage image) {
+    int deletedCount = 0;
+    for (PartitionId partitionId : context.store.listPartitions()) {
+      PartitionState state = image.getPartition(partitionId);
+      if (image.getTopic(partitionId.topicId()) == null || (state != null && !isAssigned(state))) {
+        deleteLog(partitionId);
+        deletedCount++;
+      }
+    }
+    if (deletedCount > 0) {
+      LOG.info(
+          "Deleted {} logs that metadata offset {} no longer assigns to this broker",
+          deletedCount,
+          image.getEndOffset());
+    }
+  }
+
+  private void applyTopic(@Nullable TopicImage topic, ClusterImage image) {
+    for (int index = 0; topic != null && index < topic.getPartitionCount(); index++) {
+      PartitionId partitionId = new PartitionId(topic.getId(), index);
+      if (context.replicas.containsKey(partitionId)) {
+        applyPartition(partitionId, image);
+      }
+    }
+  }
+
+  private void applyPartitions(List<PartitionId> partitionIds, ClusterImage image) {
+    int gainedCount = 0;
+    int lostCount = 0;
+    for (PartitionId partitionId : partitionIds) {
+      boolean wasLeader = isAppointedLeader(partitionId);
+      applyPartition(partitionId, image);
+      if (isAppointedLeader(partitionId) != wasLeader) {
+        gainedCount += wasLeader ? 0 : 1;
+        lostCount += wasLeader ? 1 : 0;
+      }
+    }
+    if (gainedCount + lostCount > 0) {
+      LOG.info(
+          "Gained {} and lost {} leaderships at metadata offset {}",
+          gainedCount,
+          lostCount,
+          image.getEndOffset());
+    }
+  }
+
+  private void applyPartition(PartitionId partitionId, ClusterImage image) {
+    TopicImage topic = image.getTopic(partitionId.topicId());
+    PartitionState state = image.getPartition(partitionId);
+    PartitionReplica replica = context.replicas.get(partitionId);
+    if (topic == null || state == null || !isAssigned(state)) {
+      if (replica != null) {
+        context.replicas.remove(partitionId);
+        replica.close();
+        deleteLog(partitionId);
+      }
+      return;
+    }
+    int minIsr = topic.getConfig().getEffectiveMinIsr(state);
+    if (replica != null) {
+      replica.applyState(state, minIsr);
+      return;
+    }
+    replica = new PartitionReplica(context, partitionId, state);
+    context.replicas.put(partitionId, replica);
+    replica.applyState(state, minIsr);
+    context.peers.resumeParkedOpens(replica);
+  }
+
+  private boolean isAssigned(PartitionState state) {
+    return state.getReplicaBit(context.brokerId) != 0;
+  }
+
+  private boolean isAppointedLeader(PartitionId partitionId) {
+    PartitionReplica replica = context.replicas.get(partitionId);
+    return replica != null && replica.getState().leaderId() == context.brokerId;
+  }
+
+  private void deleteLog(PartitionId partitionId) {
+    context.store.deleteLog(partitionId);
+    context.scheduler.requestSync();
+    context.runtime.countEvent("replication.log_deleted");
+  }
+
+  private void handleSync() {
+    context.peers.handleSync();
+    context.scheduler.handleSync();
+    context.localSyncs.handleSync();
+    context.confirmations.completeRequests();
+  }
+
+  private void handleDamage(PartitionId partitionId) {
+    PartitionReplica replica = context.replicas.get(partitionId);
+    if (replica != null) {
+      replica.handleDamage();
+    }
+  }
+
+  private void runMonitor() {
+    context.loop.schedule(context.config.getMonitorIntervalNanos(), this::runMonitor);
+    context.clock.advanceTo(context.loop.getNanos());
+    context.scheduler.adaptInterval();
+    context.peers.checkPeers();
+    context.proposer.reviewLeaders();
+    context.confirmations.checkTimeouts();
+  }
+}

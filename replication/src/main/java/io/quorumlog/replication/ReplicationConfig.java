@@ -1,0 +1,39 @@
+package io.quorumlog.replication;
+
+import io.quorumlog.common.config.Settings;
+
+/** The parsed {@link ReplicationSettings}, and the intervals that derive from the stall timeout. */
+record ReplicationConfig(
+    long stallTimeoutNanos,
+    long maxLagNanos,
+    long maxTickNanos,
+    int windowBytes,
+    int chunkBytes,
+    int maxWaitingAppends) {
+  static ReplicationConfig parseSettings(Settings settings) {
+    return new ReplicationConfig(
+        settings.get(ReplicationSettings.STALL_TIMEOUT).toNanos(),
+        settings.get(ReplicationSettings.MAX_LAG_TIME).toNanos(),
+        settings.get(ReplicationSettings.MAX_TICK_INTERVAL).toNanos(),
+        settings.get(ReplicationSettings.WINDOW_BYTES),
+        settings.get(ReplicationSettings.CHUNK_BYTES),
+        settings.get(ReplicationSettings.MAX_WAITING_APPENDS));
+  }
+
+  /** Returns the period of the module's only recurring timer. */
+  long getMonitorIntervalNanos() {
+    return stallTimeoutNanos / 7;
+  }
+
+  /** Returns how long a link may carry no frame before an empty one is sent. */
+  long getKeepAliveIntervalNanos() {
+    return 2 * getMonitorIntervalNanos();
+  }
+
+  /**
+   * Returns the timeout for a step that also depends on a peer's metadata or on a new connection.
+   */
+  long getSetupTimeoutNanos() {
+    return 3 * stallTimeoutNanos;
+  }
+}

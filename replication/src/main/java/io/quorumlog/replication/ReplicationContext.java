@@ -1,0 +1,58 @@
+package io.quorumlog.replication;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.controllerclient.ControllerSession;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.storage.LogStore;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The environment and the broker-wide components that all replicas and peer links share. */
+final class ReplicationContext {
+  final NodeRuntime runtime;
+  final EventLoop loop;
+  final ReplicationConfig config;
+  final LogStore store;
+  final MetadataView metadata;
+  final ControllerSession controllerSession;
+  final int brokerId;
+  final Map<PartitionId, PartitionReplica> replicas = new LinkedHashMap<>();
+  final LivenessClock clock;
+  final FlushScheduler scheduler;
+  final LocalSyncQueue localSyncs;
+  final Peers peers;
+  final IsrProposer proposer;
+  final LeadershipConfirmations confirmations;
+  private long lastSessionId;
+
+  ReplicationContext(
+      NodeRuntime runtime,
+      EventLoop loop,
+      Settings settings,
+      LogStore store,
+      MetadataView metadata,
+      ControllerSession controllerSession) {
+    this.runtime = runtime;
+    this.loop = loop;
+    this.config = ReplicationConfig.parseSettings(settings);
+    this.store = store;
+    this.metadata = metadata;
+    this.controllerSession = controllerSession;
+    this.brokerId = settings.get(NodeSettings.NODE_ID);
+    this.clock = new LivenessClock(loop.getNanos(), config.getMonitorIntervalNanos());
+    this.scheduler = new FlushScheduler(loop, store, config.maxTickNanos());
+    this.localSyncs = new LocalSyncQueue(store, scheduler);
+    this.peers = new Peers(this);
+    this.proposer = new IsrProposer(this);
+    this.confirmations = new LeadershipConfirmations(this);
+  }
+
+  /** Returns an id that this process never reuses, so that a late message names no live session. */
+  long allocateSessionId() {
+    return ++lastSessionId;
+  }
+}

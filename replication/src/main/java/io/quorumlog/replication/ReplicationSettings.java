@@ -1,0 +1,59 @@
+package io.quorumlog.replication;
+
+import io.quorumlog.common.config.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The configuration keys of replication. */
+public final class ReplicationSettings {
+  public static final Setting<Duration> STALL_TIMEOUT =
+      Setting.ofMillis(
+          "replica.stall.timeout.ms",
+          350,
+          70,
+          "How long a follower may be silent, or sync nothing that it was sent, before its leader proposes to remove it from the ISR.");
+  public static final Setting<Duration> MAX_LAG_TIME =
+      Setting.ofMillis(
+          "replica.lag.time.max.ms",
+          10_000,
+          100,
+          "How long a follower that makes progress may stay a full window behind before its leader proposes to remove it from the ISR.");
+  public static final Setting<Duration> MAX_TICK_INTERVAL =
+      Setting.ofMillis(
+          "replica.tick.max.ms",
+          3,
+          0,
+          "The interval at which a busy broker syncs, sends and acknowledges. A longer one saves CPU and adds up to twice its length to produce latency. A lightly loaded broker does not wait.");
+  public static final Setting<Integer> WINDOW_BYTES =
+      Setting.ofInt(
+          "replica.window.bytes",
+          8 << 20,
+          1,
+          1 << 30,
+          "The unacknowledged bytes at which a leader stops sending to one peer. Catch-up traffic has its own window of a quarter of this size.");
+  public static final Setting<Integer> CHUNK_BYTES =
+      Setting.ofInt(
+          "replica.chunk.bytes",
+          1 << 20,
+          1,
+          16 << 20,
+          "The size at which a replication message is full. A larger batch is still sent whole.");
+  public static final Setting<Integer> MAX_WAITING_APPENDS =
+      Setting.ofInt(
+          "replica.max.waiting.appends",
+          16_384,
+          1,
+          1 << 24,
+          "The uncommitted batches of one partition at which its leader refuses more with a retriable error.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          STALL_TIMEOUT,
+          MAX_LAG_TIME,
+          MAX_TICK_INTERVAL,
+          WINDOW_BYTES,
+          CHUNK_BYTES,
+          MAX_WAITING_APPENDS);
+
+  private ReplicationSettings() {}
+}
