@@ -11,7 +11,6 @@ import io.quorumlog.metadata.MetadataRecord.AddPartitions;
 import io.quorumlog.metadata.MetadataRecord.CreateTopic;
 import io.quorumlog.metadata.MetadataRecord.DeleteTopic;
 import io.quorumlog.metadata.MetadataRecord.NewPartition;
-import io.quorumlog.metadata.TopicConfigCatalog;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.KafkaUuids;
 import io.quorumlog.protocol.admin.AdminRequest;
@@ -40,8 +39,6 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides topic requests. Each topic of a request succeeds or fails by itself, and those that
@@ -49,19 +46,14 @@ import org.slf4j.LoggerFactory;
  * code.
  */
 public final class TopicAdministration implements AdminOperations {
-  private static final Logger LOGGER = LoggerFactory.getLogger(TopicAdministration.class);
   private static final UUID NO_TOPIC_ID = new UUID(0, 0);
-  private static final int OFFSETS_PARTITIONS_PER_BROKER = 4;
-  private static final int MIN_OFFSETS_PARTITION_COUNT = 120;
 
   private final RandomGenerator random;
   private final ReplicaPlacer placer;
   private final PartitionAllocator.Limits limits;
   private final int defaultPartitionCount;
   private final int defaultReplicationFactor;
-  private final int offsetsPartitionCount;
-  private final int offsetsReplicationFactor;
-  private final int initialBrokerCount;
+  private final OffsetsTopic offsetsTopic;
 
   public TopicAdministration(Settings settings, RandomGenerator random) {
     this.random = random;
@@ -72,10 +64,7 @@ public final class TopicAdministration implements AdminOperations {
             settings.get(TopicSettings.MAX_CLUSTER_PARTITION_COUNT));
     defaultPartitionCount = settings.get(TopicSettings.PARTITION_COUNT);
     defaultReplicationFactor = settings.get(TopicSettings.REPLICATION_FACTOR);
-    offsetsPartitionCount = settings.get(TopicSettings.OFFSETS_PARTITION_COUNT);
-    offsetsReplicationFactor = settings.get(TopicSettings.OFFSETS_REPLICATION_FACTOR);
-    initialBrokerCount =
-        Math.max(offsetsReplicationFactor, settings.get(TopicSettings.INITIAL_BROKER_COUNT));
+    offsetsTopic = new OffsetsTopic(settings);
   }
 
   @Override
@@ -127,35 +116,7 @@ public final class TopicAdministration implements AdminOperations {
 
   @Override
   public List<MetadataRecord> planInternalTopics(ClusterImage image) {
-    if (image.getTopic(TopicImage.OFFSETS_TOPIC_NAME) != null) {
-      return List.of();
-    }
-    // Groups need this topic, so the limits on user topics do not apply.
-    var allocator =
-        new PartitionAllocator(
-            image, placer, new PartitionAllocator.Limits(Integer.MAX_VALUE, Integer.MAX_VALUE));
-    int brokerCount = placer.getActiveBrokerCount();
-    if (brokerCount < initialBrokerCount) {
-      return List.of();
-    }
-    int partitionCount =
-        offsetsPartitionCount > 0
-            ? offsetsPartitionCount
-            : Math.max(MIN_OFFSETS_PARTITION_COUNT, OFFSETS_PARTITIONS_PER_BROKER * brokerCount);
-    LOGGER.info(
-        "Creating {} with {} partitions and {} replicas on {} active brokers",
-        TopicImage.OFFSETS_TOPIC_NAME,
-        partitionCount,
-        offsetsReplicationFactor,
-        brokerCount);
-    UUID topicId = Uuids.createRandomUuid(random);
-    return List.of(
-        new CreateTopic(
-            topicId,
-            TopicImage.OFFSETS_TOPIC_NAME,
-            Map.of(TopicConfigCatalog.CLEANUP_POLICY.getName(), "compact")),
-        new AddPartitions(
-            topicId, allocator.placePartitions(partitionCount, offsetsReplicationFactor)));
+    return offsetsTopic.planCreation(image, placer, random);
   }
 
   private static <T> Decision<List<TopicResult>> decideEach(
@@ -257,7 +218,8 @@ public final class TopicAdministration implements AdminOperations {
 
   private static Decision<TopicResult> growTopic(
       TopicImage topic, TopicGrowth growth, PartitionAllocator allocator) {
-    checkNotOffsetsTopic(topic, "its partition count determines the coordinator of each group");
+    OffsetsTopic.checkUnprotected(
+        topic, "its partition count determines the coordinator of each group");
     if (isGrowthApplied(topic, growth)) {
       return new Decision<>(List.of(), TopicResult.SUCCESS);
     }
@@ -293,7 +255,7 @@ public final class TopicAdministration implements AdminOperations {
     if (topic == null) {
       return new Decision<>(List.of(), TopicResult.SUCCESS);
     }
-    checkNotOffsetsTopic(topic, "it holds the committed offsets of all groups");
+    OffsetsTopic.checkUnprotected(topic, "it holds the committed offsets of all groups");
     placer.discountTopic(topic);
     return new Decision<>(List.of(new DeleteTopic(topic.getId())), TopicResult.SUCCESS);
   }
@@ -305,12 +267,5 @@ public final class TopicAdministration implements AdminOperations {
           "The topic with id %s has been deleted.".formatted(KafkaUuids.convertToKafka(topicId)));
     }
     return topic;
-  }
-
-  private static void checkNotOffsetsTopic(TopicImage topic, String reason) {
-    if (topic.getName().equals(TopicImage.OFFSETS_TOPIC_NAME)) {
-      throw Errors.INVALID_REQUEST.exception(
-          "Topic %s is protected: %s.".formatted(topic.getName(), reason));
-    }
   }
 }

@@ -33,14 +33,9 @@ final class TopicConfigChanges {
         TopicConfigCatalog.createConfig(
             applyChanges(
                 request.replacesAll() ? Map.of() : previous.overrides(), request.changes()));
-    if (topic.getName().equals(TopicImage.OFFSETS_TOPIC_NAME)
-        && (next.deletionEnabled() || !next.compactionEnabled())) {
-      throw Errors.INVALID_CONFIG.exception(
-          "cleanup.policy of %s must stay compact, or committed offsets would expire."
-              .formatted(topic.getName()));
-    }
     List<MetadataRecord> records = new ArrayList<>();
     if (!next.equals(previous)) {
+      OffsetsTopic.checkUnprotected(topic, "another configuration could lose committed offsets");
       records.add(new SetTopicConfig(topic.getId(), next.overrides()));
       List<PartitionChange> changes = clearEligibleReplicas(topic, next);
       if (!changes.isEmpty()) {
@@ -110,10 +105,10 @@ final class TopicConfigChanges {
   }
 
   /**
-   * An ELR member holds all committed records only while the high watermark is stopped by the
-   * minimum under which it was dropped (KIP-966). Unverified replicas rely on the same, and are
-   * dropped where the new minimum releases the high watermark. A partition without a leader commits
-   * nothing and keeps its candidates, or it could never elect one.
+   * An ELR member holds all committed records only while the high watermark is stopped (KIP-966).
+   * Where the new minimum releases it, the member is from now on like any replica that has just
+   * left the ISR. Elsewhere nothing can commit, and the ELR stays: a partition without a leader
+   * needs it to elect one.
    */
   private static List<PartitionChange> clearEligibleReplicas(TopicImage topic, TopicConfig next) {
     List<PartitionChange> changes = new ArrayList<>();
@@ -122,17 +117,16 @@ final class TopicConfigChanges {
     }
     for (int index = 0; index < topic.getPartitionCount(); index++) {
       PartitionState partition = topic.getPartition(index);
-      int previousMinIsr = topic.getConfig().getEffectiveMinIsr(partition);
-      int nextMinIsr = next.getEffectiveMinIsr(partition);
-      int isrSize = Integer.bitCount(partition.isrMask());
-      int unverifiedMask =
-          isrSize < previousMinIsr && isrSize >= nextMinIsr ? 0 : partition.unverifiedMask();
-      if (nextMinIsr != previousMinIsr
-          && partition.leaderId() != PartitionState.NO_LEADER
-          && (partition.elrMask() != 0 || unverifiedMask != partition.unverifiedMask())) {
+      if (partition.elrMask() != 0
+          && Integer.bitCount(partition.isrMask()) >= next.getEffectiveMinIsr(partition)) {
         changes.add(
             new PartitionChange(
-                index, partition.leaderId(), false, partition.isrMask(), 0, unverifiedMask));
+                index,
+                partition.leaderId(),
+                false,
+                partition.isrMask(),
+                0,
+                partition.unverifiedMask() | partition.elrMask()));
       }
     }
     return changes;

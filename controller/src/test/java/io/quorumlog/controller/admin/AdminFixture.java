@@ -1,0 +1,119 @@
+package io.quorumlog.controller.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.controller.Decision;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.BrokerRegistration.State;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.ClusterImages;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.admin.AdminRequest;
+import io.quorumlog.protocol.admin.AdminRequest.CreateTopics;
+import io.quorumlog.protocol.admin.AdminRequest.TopicCreation;
+import io.quorumlog.protocol.admin.AdminResponse;
+import io.quorumlog.protocol.admin.TopicResult;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.protocol.Errors;
+
+/** A {@link TopicAdministration} whose decisions are applied to an image at once. */
+final class AdminFixture {
+  ClusterImage image = ClusterImages.createEmpty();
+  private final Random random = new Random(7);
+  private final Settings settings;
+  private TopicAdministration administration;
+
+  AdminFixture(Map<String, String> settingValues) {
+    settings = new Settings(settingValues);
+    administration = new TopicAdministration(settings, random);
+  }
+
+  /** Adds an active broker on its own host for each element, which is the broker's rack. */
+  AdminFixture addBrokers(String... racks) {
+    for (String rack : racks) {
+      addBroker(rack, "host" + image.getBrokers().size());
+    }
+    return this;
+  }
+
+  void addBroker(String rack, String host) {
+    int brokerId = image.getBrokers().size();
+    var endpoint = new Endpoint(host, 1 + brokerId);
+    applyRecords(
+        List.of(
+            new MetadataRecord.RegisterBroker(
+                new BrokerRegistration(
+                    brokerId,
+                    brokerId + 1L,
+                    new UUID(1, brokerId),
+                    new UUID(2, brokerId),
+                    endpoint,
+                    endpoint,
+                    rack,
+                    State.ACTIVE,
+                    0,
+                    false))));
+  }
+
+  void fenceBroker(int brokerId) {
+    applyRecords(List.of(new MetadataRecord.ChangeBroker(brokerId, State.FENCED, 0, false)));
+  }
+
+  /** Replaces the administration with one that knows only the image. */
+  void failOverController() {
+    administration = new TopicAdministration(settings, random);
+  }
+
+  void applyRecords(List<MetadataRecord> records) {
+    if (!records.isEmpty()) {
+      image = image.applyRecords(image.getEndOffset() + 1, records).image();
+    }
+  }
+
+  void createInternalTopics() {
+    applyRecords(administration.planInternalTopics(image));
+  }
+
+  List<TopicResult> sendRequest(AdminRequest request) {
+    Decision<byte[]> decision =
+        administration.decideRequest(image, AdminRequest.CODEC.encodeToBytes(request));
+    applyRecords(decision.records());
+    return AdminResponse.CODEC.decodeFromBytes(decision.response()).results();
+  }
+
+  List<Errors> sendForErrors(AdminRequest request) {
+    return sendRequest(request).stream().map(result -> Errors.forCode(result.errorCode())).toList();
+  }
+
+  TopicCreation describeTopic(
+      String name, int partitionCount, int replicationFactor, int[]... assignments) {
+    return new TopicCreation(
+        random.nextLong(),
+        name,
+        partitionCount,
+        replicationFactor,
+        List.of(assignments),
+        List.of());
+  }
+
+  TopicImage createTopic(String name, int partitionCount, int replicationFactor) {
+    assertThat(
+            sendForErrors(
+                new CreateTopics(
+                    List.of(describeTopic(name, partitionCount, replicationFactor)), false)))
+        .containsExactly(Errors.NONE);
+    return image.getTopic(name);
+  }
+
+  static List<PartitionState> listPartitions(TopicImage topic) {
+    return IntStream.range(0, topic.getPartitionCount()).mapToObj(topic::getPartition).toList();
+  }
+}
