@@ -49,8 +49,18 @@ public interface LogStore {
   /** Returns how long the running sync has taken so far, or 0. */
   long getSyncStallNanos();
 
-  /** Returns whether recovery found damage to synced data, as opposed to a torn tail. */
+  /**
+   * Returns whether, at start-up, any log was damaged or a loss was unacknowledged. A torn tail is
+   * not a loss.
+   */
   boolean hasLostSyncedData();
+
+  /**
+   * Declares that every partition assigned to this broker has been opened. Lost WAL entries may
+   * have created logs, so from a loss until this call, across restarts, an absent log opens with
+   * {@link PartitionLog.Damage#LOST_TAIL}. Does nothing if there was no loss.
+   */
+  void acknowledgeLostSyncedData();
 
   /** Calls {@code listener} when a running broker finds that a log is damaged. */
   void addDamageListener(Consumer<PartitionId> listener);

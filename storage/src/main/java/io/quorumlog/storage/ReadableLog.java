@@ -33,7 +33,7 @@ public interface ReadableLog {
    */
   EpochEnd findEpochEnd(int leaderEpoch);
 
-  /** Returns the size of the retained batches. */
+  /** Returns the size of the retained batches, which is an estimate once some were discarded. */
   long getSizeBytes();
 
   /**

@@ -1,0 +1,127 @@
+package io.quorumlog.storage;
+
+import io.quorumlog.common.PartitionId;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies batches from the WAL into a segment through a window of memory. The batches of one window
+ * are read in WAL order, so that neighbours share a read.
+ */
+final class BatchMover {
+  /** The gap up to which one larger read is cheaper than two system calls. */
+  private static final int MAX_READ_GAP_BYTES = 8 * 1024;
+
+  /** A batch and its index in the window. */
+  private static final class Copy {
+    final PartitionId partitionId;
+    final LogState log;
+    final int tailIndex;
+    final long position;
+    final int sizeBytes;
+    final int windowIndex;
+    boolean isDamaged;
+
+    Copy(PartitionId partitionId, LogState log, int tailIndex, int windowIndex) {
+      this.partitionId = partitionId;
+      this.log = log;
+      this.tailIndex = tailIndex;
+      this.position = log.tail.getPosition(tailIndex);
+      this.sizeBytes = log.tail.getSizeBytes(tailIndex);
+      this.windowIndex = windowIndex;
+    }
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(BatchMover.class);
+
+  private final List<WalFrame> frames;
+  private final FrameReader reader;
+  private final SegmentWriter writer;
+  private final ByteBuffer window;
+  private final List<Copy> copies = new ArrayList<>();
+  private int windowBytes;
+
+  BatchMover(List<WalFrame> frames, FrameReader reader, SegmentWriter writer, ByteBuffer window) {
+    this.frames = frames;
+    this.reader = reader;
+    this.writer = writer;
+    this.window = window;
+  }
+
+  /**
+   * Queues the batch at {@code tailIndex}. The log's tail must not change before {@link
+   * #flushWindow}.
+   */
+  void addBatch(PartitionId partitionId, LogState log, int tailIndex) throws IOException {
+    if ((long) windowBytes + log.tail.getSizeBytes(tailIndex) > window.capacity()) {
+      flushWindow();
+    }
+    copies.add(new Copy(partitionId, log, tailIndex, windowBytes));
+    windowBytes += log.tail.getSizeBytes(tailIndex);
+  }
+
+  void flushWindow() throws IOException {
+    ByteBuffer target =
+        windowBytes <= window.capacity() ? window : ByteBuffer.allocate(windowBytes);
+    readBatches(target);
+    ByteBuffer view = target.duplicate();
+    for (Copy copy : copies) {
+      view.limit(copy.windowIndex + copy.sizeBytes).position(copy.windowIndex);
+      writer.indexBatch(
+          copy.partitionId,
+          copy.log.tail.getEndOffset(copy.tailIndex),
+          copy.log.tail.getMaxTimestamp(copy.tailIndex),
+          view,
+          copy.isDamaged);
+    }
+    writer.writeBytes(target.slice(0, windowBytes));
+    copies.clear();
+    windowBytes = 0;
+  }
+
+  private void readBatches(ByteBuffer target) throws IOException {
+    List<Copy> sorted = new ArrayList<>(copies);
+    sorted.sort(Comparator.comparingLong(copy -> copy.position));
+    WalFrame frame = null;
+    long readAheadPosition = 0;
+    for (int index = 0; index < sorted.size(); index++) {
+      Copy copy = sorted.get(index);
+      if (frame == null || copy.position >= readAheadPosition) {
+        frame = WalFrame.findFrame(frames, copy.position);
+        readAheadPosition = frame == null ? 0 : findReadAheadPosition(sorted, index, frame);
+      }
+      try {
+        reader.readRange(
+            frame, copy.position, copy.sizeBytes, readAheadPosition, target, copy.windowIndex);
+      } catch (DamagedDataException e) {
+        copy.isDamaged = true;
+        markUnreadable(copy.partitionId, copy.log, e);
+      }
+    }
+  }
+
+  static void markUnreadable(PartitionId partitionId, LogState log, DamagedDataException cause) {
+    if (log.damage != PartitionLog.Damage.UNREADABLE_RANGE) {
+      LOG.error("Partition {} has unreadable batches: {}", partitionId, cause.getMessage());
+      log.applyEntry(WalEntry.Type.UNREADABLE_RANGE, 0);
+    }
+  }
+
+  private static long findReadAheadPosition(List<Copy> sorted, int firstIndex, WalFrame frame) {
+    long endPosition = sorted.get(firstIndex).position;
+    for (int index = firstIndex; index < sorted.size(); index++) {
+      Copy next = sorted.get(index);
+      if (next.position >= frame.getEndPosition()
+          || next.position - endPosition > MAX_READ_GAP_BYTES) {
+        break;
+      }
+      endPosition = next.position + next.sizeBytes;
+    }
+    return endPosition;
+  }
+}

@@ -1,0 +1,93 @@
+package io.quorumlog.storage;
+
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.VersionedFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The state of the store at {@code walStart}, where replay begins.
+ *
+ * @param number counts the checkpoints; the segment and the tail file that one writes carry it
+ * @param segments sorted by checkpoint range
+ * @param tailFrames the copies of the batches that were uncommitted, sorted by position
+ * @param logs sorted by partition
+ */
+record Checkpoint(
+    int number,
+    WalCursor walStart,
+    boolean hasUnacknowledgedLoss,
+    List<Segment> segments,
+    List<WalFrame> tailFrames,
+    List<LogState.Stored> logs) {
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpoint.class);
+
+  /** Covers the WAL, tail and segment files too, which are read only through a checkpoint. */
+  private static final int FORMAT_VERSION = 1;
+
+  private static final WireCodec<Checkpoint> CODEC = WireCodec.forType(Checkpoint.class);
+
+  /** Two copies, because the loss of the only one would discard every log. */
+  static final List<String> FILE_NAMES = List.of("checkpoint-a", "checkpoint-b");
+
+  /** Returns a checkpoint without logs. */
+  static Checkpoint createEmpty(WalCursor walStart, boolean hasUnacknowledgedLoss) {
+    return new Checkpoint(0, walStart, hasUnacknowledgedLoss, List.of(), List.of(), List.of());
+  }
+
+  /** Returns the newest readable copy, or null, after rewriting a copy that is older or damaged. */
+  static @Nullable Checkpoint loadAndRepair(Disk disk) throws IOException {
+    List<Checkpoint> copies = new ArrayList<>();
+    for (String name : FILE_NAMES) {
+      try {
+        Checkpoint copy = getFile(name).read(disk);
+        if (copy != null) {
+          copies.add(copy);
+        }
+      } catch (MalformedMessageException e) {
+        LOG.warn("Ignoring a damaged checkpoint copy: {}", e.getMessage());
+      }
+    }
+    Checkpoint newest =
+        copies.stream().max(Comparator.comparingInt(Checkpoint::number)).orElse(null);
+    if (newest != null
+        && copies.stream().filter(copy -> copy.number == newest.number).count()
+            < FILE_NAMES.size()) {
+      newest.writeCopies(disk);
+    }
+    return newest;
+  }
+
+  /**
+   * Replaces both copies durably. Files that only the previous checkpoint needs may be deleted
+   * afterwards.
+   */
+  void writeCopies(Disk disk) throws IOException {
+    for (String name : FILE_NAMES) {
+      getFile(name).write(disk, this);
+    }
+  }
+
+  /** Returns the segment and tail files that this checkpoint refers to. */
+  Set<String> listDataFileNames() {
+    Set<String> names = new HashSet<>();
+    segments.forEach(segment -> names.add(segment.getFileName()));
+    if (!tailFrames.isEmpty()) {
+      names.add(FileNames.getFrameFileName(-number));
+    }
+    return names;
+  }
+
+  private static VersionedFile<Checkpoint> getFile(String name) {
+    return new VersionedFile<>(name, FORMAT_VERSION, CODEC);
+  }
+}

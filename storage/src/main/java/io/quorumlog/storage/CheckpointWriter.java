@@ -1,0 +1,254 @@
+package io.quorumlog.storage;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Writes checkpoints. It keeps its own copy of the store's state, which it advances by replaying
+ * the WAL as recovery does, so the event loop neither captures a snapshot nor shares mutable state
+ * with it. It belongs to the checkpoint worker.
+ */
+final class CheckpointWriter {
+  /**
+   * A durable checkpoint and its consequences.
+   *
+   * @param partitionsWithExpiredProducers the logs from which the event loop should expire
+   *     producers too
+   * @param obsoleteFileNames the segment and tail files that only the previous checkpoint needed
+   * @param obsoleteGenerations the WAL files that only the previous checkpoint needed
+   */
+  record Result(
+      Checkpoint checkpoint,
+      Set<PartitionId> partitionsWithExpiredProducers,
+      long producerCutoffMillis,
+      List<String> obsoleteFileNames,
+      List<Integer> obsoleteGenerations) {}
+
+  private record TailBatch(PartitionId partitionId, LogState log, long position, int sizeBytes) {}
+
+  private static final int WINDOW_BUFFER_COUNT = 16;
+
+  private final Disk disk;
+  private final int indexIntervalBytes;
+  private final int maxExtentCount;
+  private final long producerExpirationMillis;
+  private final ByteBuffer readBuffer;
+  private final ByteBuffer window;
+  private final StoreState state;
+
+  /** The last checkpoint, without its logs, which {@link #state} holds. */
+  private Checkpoint previous;
+
+  /**
+   * Continues from {@code previous}, whose state, possibly advanced by replay, is {@code state}.
+   */
+  CheckpointWriter(Disk disk, Settings settings, Checkpoint previous, StoreState state) {
+    this.disk = disk;
+    this.indexIntervalBytes = settings.get(StorageSettings.INDEX_INTERVAL_BYTES);
+    this.maxExtentCount = settings.get(StorageSettings.MAX_EXTENTS);
+    this.producerExpirationMillis = settings.get(StorageSettings.PRODUCER_EXPIRATION).toMillis();
+    this.readBuffer = ByteBuffer.allocateDirect(StorageSettings.getIoBufferBytes(settings));
+    this.window = ByteBuffer.allocateDirect(WINDOW_BUFFER_COUNT * readBuffer.capacity());
+    this.previous = previous;
+    this.state = state;
+  }
+
+  /**
+   * Replays the synced WAL up to {@code end} and writes the checkpoint there.
+   *
+   * @throws DamagedDataException if the WAL cannot be replayed
+   */
+  Result advanceTo(WalCursor end, long nowMillis) throws IOException {
+    List<WalFrame> frames = new ArrayList<>(previous.tailFrames());
+    try (OpenFiles files = new OpenFiles(disk)) {
+      WalScanner scanner = new WalScanner(disk, files, readBuffer, previous.walStart());
+      scanner.replayFrames(state, frames, end.position(), nowMillis);
+      if (scanner.getCursor().position() != end.position()) {
+        throw new DamagedDataException(
+            "the WAL ends at %s, before the synced position=%d"
+                .formatted(scanner.getCursor(), end.position()));
+      }
+    }
+    return writeCheckpoint(frames, end, nowMillis);
+  }
+
+  /**
+   * Writes the current state, whose batches are in {@code frames}, as the checkpoint at {@code
+   * walStart}.
+   */
+  Result writeCheckpoint(List<WalFrame> frames, WalCursor walStart, long nowMillis)
+      throws IOException {
+    int number = previous.number() + 1;
+    SortedMap<PartitionId, LogState> logs = new TreeMap<>(state.logs);
+    List<Segment> segments = new ArrayList<>(previous.segments());
+    List<WalFrame> tailFrames;
+    try (OpenFiles files = new OpenFiles(disk)) {
+      FrameReader reader = new FrameReader(files, readBuffer);
+      if (logs.values().stream().anyMatch(log -> countCommittedBatches(log) > 0)) {
+        segments.add(writeSegment(number, logs, frames, reader));
+      }
+      logs.values().forEach(log -> updateExtents(number, log));
+      tailFrames = writeTailFile(number, logs, frames, reader);
+    }
+    disk.syncDirectory();
+
+    long cutoffMillis = nowMillis - producerExpirationMillis;
+    Set<PartitionId> partitionsWithExpiredProducers = new HashSet<>();
+    List<LogState.Stored> storedLogs = new ArrayList<>(logs.size());
+    logs.forEach(
+        (partitionId, log) -> {
+          if (log.producers.expireProducers(cutoffMillis, log.highWatermark)) {
+            partitionsWithExpiredProducers.add(partitionId);
+          }
+          storedLogs.add(log.toStored(partitionId));
+        });
+    Checkpoint checkpoint =
+        new Checkpoint(
+            number,
+            walStart,
+            state.hasUnacknowledgedLoss,
+            selectLiveSegments(segments),
+            tailFrames,
+            storedLogs);
+    checkpoint.writeCopies(disk);
+
+    Set<String> obsoleteFileNames = previous.listDataFileNames();
+    obsoleteFileNames.removeAll(checkpoint.listDataFileNames());
+    List<Integer> obsoleteGenerations =
+        IntStream.range(previous.walStart().generation(), walStart.generation()).boxed().toList();
+    previous =
+        new Checkpoint(
+            number,
+            walStart,
+            state.hasUnacknowledgedLoss,
+            checkpoint.segments(),
+            tailFrames,
+            List.of());
+    return new Result(
+        checkpoint,
+        partitionsWithExpiredProducers,
+        cutoffMillis,
+        obsoleteFileNames.stream().sorted().toList(),
+        obsoleteGenerations);
+  }
+
+  private static int countCommittedBatches(LogState log) {
+    return log.tail.findBatch(log.highWatermark);
+  }
+
+  private Segment writeSegment(
+      int number, SortedMap<PartitionId, LogState> logs, List<WalFrame> frames, FrameReader reader)
+      throws IOException {
+    try (SegmentWriter writer = new SegmentWriter(disk, number, indexIntervalBytes)) {
+      BatchMover mover = new BatchMover(frames, reader, writer, window);
+      for (Map.Entry<PartitionId, LogState> entry : logs.entrySet()) {
+        int committedCount = countCommittedBatches(entry.getValue());
+        for (int index = 0; index < committedCount; index++) {
+          mover.addBatch(entry.getKey(), entry.getValue(), index);
+        }
+      }
+      mover.flushWindow();
+      return writer.finishSegment();
+    }
+  }
+
+  /**
+   * Drops the extents below the start offset, and replaces the committed part of the tail with an
+   * extent.
+   */
+  private void updateExtents(int number, LogState log) {
+    if (!log.extents.isEmpty() && log.extents.getFirst().endOffset() <= log.startOffset) {
+      log.extents =
+          log.extents.stream().filter(extent -> extent.endOffset() > log.startOffset).toList();
+    }
+    TailIndex tail = log.tail;
+    int committedCount = countCommittedBatches(log);
+    if (committedCount > 0) {
+      long maxTimestampMillis =
+          IntStream.range(0, committedCount).mapToLong(tail::getMaxTimestamp).max().orElseThrow();
+      Extent extent =
+          new Extent(
+              tail.getStartOffset(),
+              tail.getEndOffset(committedCount - 1),
+              number,
+              number,
+              tail.sumSizeBytes(0, committedCount),
+              maxTimestampMillis);
+      log.extents = Extent.appendExtent(log.extents, extent, maxExtentCount);
+      tail.removeFirst(committedCount);
+    }
+  }
+
+  /**
+   * Copies the uncommitted batches, so that a partition that cannot commit does not pin the WAL.
+   */
+  private List<WalFrame> writeTailFile(
+      int number, SortedMap<PartitionId, LogState> logs, List<WalFrame> frames, FrameReader reader)
+      throws IOException {
+    List<TailBatch> batches = new ArrayList<>();
+    logs.forEach(
+        (partitionId, log) -> {
+          for (int index = 0; index < log.tail.getBatchCount(); index++) {
+            batches.add(
+                new TailBatch(
+                    partitionId, log, log.tail.getPosition(index), log.tail.getSizeBytes(index)));
+          }
+        });
+    if (batches.isEmpty()) {
+      return List.of();
+    }
+    batches.sort(Comparator.comparingLong(TailBatch::position));
+    List<WalFrame> tailFrames = new ArrayList<>();
+    int halfBytes = window.capacity() / 2;
+    try (DiskFile file = disk.openFile(FileNames.getFrameFileName(-number))) {
+      file.truncate(0);
+      FrameWriter writer = new FrameWriter(window.slice(0, halfBytes), file, -number, 0);
+      for (TailBatch batch : batches) {
+        ByteBuffer bytes =
+            batch.sizeBytes() <= halfBytes
+                ? window.slice(halfBytes, batch.sizeBytes())
+                : ByteBuffer.allocate(batch.sizeBytes());
+        try {
+          reader.readRange(
+              WalFrame.findFrame(frames, batch.position()),
+              batch.position(),
+              batch.sizeBytes(),
+              0,
+              bytes,
+              0);
+          tailFrames.add(writer.addFrame(batch.position(), List.of(bytes)));
+        } catch (DamagedDataException e) {
+          BatchMover.markUnreadable(batch.partitionId(), batch.log(), e);
+        }
+      }
+      writer.syncFile();
+    }
+    return tailFrames;
+  }
+
+  private List<Segment> selectLiveSegments(List<Segment> segments) {
+    BitSet liveIndexes = new BitSet(segments.size());
+    for (LogState log : state.logs.values()) {
+      for (Extent extent : log.extents) {
+        liveIndexes.set(
+            Segment.findFirstIndex(segments, extent.firstCheckpoint()),
+            Segment.findEndIndex(segments, extent));
+      }
+    }
+    return liveIndexes.stream().mapToObj(segments::get).toList();
+  }
+}

@@ -1,0 +1,216 @@
+package io.quorumlog.storage;
+
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.Timer;
+import io.quorumlog.runtime.Worker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when to write a checkpoint, runs it on a worker and retires the files that it makes
+ * obsolete.
+ */
+final class Checkpointer {
+  /** The store's part in a checkpoint. */
+  interface Listener {
+    /** Appends the high watermarks that no WAL entry records yet. */
+    void appendHighWatermarks();
+
+    /** Stops referring to the files that {@code result} makes obsolete. */
+    void applyCheckpoint(CheckpointWriter.Result result);
+  }
+
+  /**
+   * Under heavy load a checkpoint waits this long for more data, which amortizes its fixed cost.
+   */
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final int URGENT_SIZE_FACTOR = 4;
+  private static final int BACKPRESSURE_SIZE_FACTOR = 16;
+
+  /** Each restart starts a WAL file, so restarts alone can accumulate files. */
+  private static final int MAX_GENERATION_COUNT = 64;
+
+  private enum Phase {
+    IDLE,
+    AWAITING_SYNC,
+    WRITING,
+    CLOSED
+  }
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final Settings settings;
+  private final Disk disk;
+  private final WriteAheadLog wal;
+  private final ColdReader coldReader;
+  private final Listener listener;
+  private final Worker worker;
+  private final long checkpointBytes;
+  private final long intervalNanos;
+
+  private Phase phase = Phase.IDLE;
+  private long awaitedPosition;
+  private long lastStartNanos;
+  private WalCursor lastWalStart;
+  private boolean isDue;
+  private @Nullable Timer timer;
+
+  /**
+   * Confined to the worker: the recovered checkpoint until the first use creates the writer from
+   * it.
+   */
+  private @Nullable Checkpoint recoveredCheckpoint;
+
+  private @Nullable CheckpointWriter writer;
+
+  Checkpointer(
+      NodeRuntime runtime,
+      EventLoop loop,
+      Settings settings,
+      Recovery.Result recovered,
+      WriteAheadLog wal,
+      ColdReader coldReader,
+      Listener listener) {
+    this.runtime = runtime;
+    this.loop = loop;
+    this.settings = settings;
+    this.disk = recovered.disk();
+    this.wal = wal;
+    this.coldReader = coldReader;
+    this.listener = listener;
+    this.worker = loop.createWorker("checkpoint");
+    this.checkpointBytes = settings.get(StorageSettings.CHECKPOINT_BYTES);
+    this.intervalNanos = settings.get(StorageSettings.CHECKPOINT_INTERVAL).toNanos();
+    this.recoveredCheckpoint = recovered.checkpoint();
+    this.lastWalStart = recovered.checkpoint().walStart();
+    this.lastStartNanos = loop.getNanos();
+  }
+
+  /**
+   * Returns whether checkpoints lag so far that appends must wait, which bounds the WAL and its
+   * in-memory index.
+   */
+  boolean isOverloaded() {
+    return wal.getDiskBytesSinceCheckpoint() >= BACKPRESSURE_SIZE_FACTOR * checkpointBytes;
+  }
+
+  /** Ensures that a checkpoint starts within the configured interval. */
+  void scheduleCheckpoint() {
+    if (timer == null && phase != Phase.CLOSED) {
+      timer = loop.schedule(intervalNanos, this::requestCheckpoint);
+    }
+  }
+
+  /** Starts a checkpoint now, or when the running one ends. */
+  void requestCheckpoint() {
+    isDue = true;
+    startIfDue();
+  }
+
+  /** Advances after a sync or a checkpoint. */
+  void startIfDue() {
+    if (phase == Phase.IDLE && (isDue || hasEnoughData())) {
+      isDue = false;
+      cancelTimer();
+      phase = Phase.AWAITING_SYNC;
+      listener.appendHighWatermarks();
+      awaitedPosition = wal.getAppendedPosition();
+      wal.requestSync();
+    }
+    WalCursor end = wal.getSyncedCursor();
+    if (phase == Phase.AWAITING_SYNC && end.position() >= awaitedPosition) {
+      phase = end.equals(lastWalStart) ? Phase.IDLE : Phase.WRITING;
+      if (phase == Phase.WRITING) {
+        lastStartNanos = loop.getNanos();
+        lastWalStart = end;
+        long nowMillis = loop.getWallClockMillis();
+        worker.submit(
+            () -> getWriter().advanceTo(end, nowMillis), this::completeCheckpoint, runtime::halt);
+      }
+    }
+    if (end.position() > lastWalStart.position()) {
+      scheduleCheckpoint();
+    }
+  }
+
+  /** Starts no further checkpoint, and calls {@code onClosed} when the running one has ended. */
+  void close(Runnable onClosed) {
+    phase = Phase.CLOSED;
+    cancelTimer();
+    worker.submit(() -> true, _ -> onClosed.run(), runtime::halt);
+  }
+
+  private boolean hasEnoughData() {
+    long walBytes = wal.getDiskBytesSinceCheckpoint();
+    return walBytes >= URGENT_SIZE_FACTOR * checkpointBytes
+        || (walBytes >= checkpointBytes && loop.getNanos() - lastStartNanos >= MIN_INTERVAL_NANOS)
+        || wal.getSyncedCursor().generation() - lastWalStart.generation() >= MAX_GENERATION_COUNT;
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+
+  private CheckpointWriter getWriter() {
+    if (writer == null) {
+      Checkpoint checkpoint = Objects.requireNonNull(recoveredCheckpoint);
+      writer = new CheckpointWriter(disk, settings, checkpoint, new StoreState(checkpoint));
+      recoveredCheckpoint = null;
+    }
+    return writer;
+  }
+
+  private void completeCheckpoint(CheckpointWriter.Result result) {
+    if (phase == Phase.CLOSED) {
+      return;
+    }
+    runtime.countEvent("storage.checkpoint_written");
+    wal.applyCheckpoint(result.checkpoint());
+    coldReader.setSegments(result.checkpoint().segments());
+    listener.applyCheckpoint(result);
+    List<String> closedNames = new ArrayList<>(result.obsoleteFileNames());
+    result
+        .obsoleteGenerations()
+        .forEach(generation -> closedNames.add(FileNames.getFrameFileName(generation)));
+    // Reads that were planned before this checkpoint must end before their files go away.
+    coldReader.closeFiles(
+        closedNames,
+        () ->
+            wal.recycleFiles(
+                result.obsoleteGenerations(),
+                surplusNames ->
+                    deleteFiles(
+                        Stream.concat(surplusNames.stream(), result.obsoleteFileNames().stream())
+                            .toList())));
+    if (phase == Phase.WRITING) {
+      phase = Phase.IDLE;
+      startIfDue();
+    }
+  }
+
+  private void deleteFiles(List<String> names) {
+    if (phase == Phase.CLOSED) {
+      return;
+    }
+    worker.submit(
+        () -> {
+          for (String name : names) {
+            disk.deleteFile(name);
+          }
+          return true;
+        },
+        _ -> {},
+        runtime::halt);
+  }
+}

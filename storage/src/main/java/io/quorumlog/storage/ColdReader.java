@@ -1,0 +1,212 @@
+package io.quorumlog.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.Worker;
+import io.quorumlog.storage.ReadableLog.TimestampSearch;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads batches from files on a worker. Each read is planned on the event loop from immutable
+ * values, so it needs no lock; the caller discards the result if the log has changed meanwhile.
+ */
+final class ColdReader {
+  /** Bounds the time for which one read of a sparse partition occupies the worker. */
+  private static final int MAX_BLOCKS_PER_READ = 256;
+
+  /** A batch that is not in a segment, in a form that the worker may read. */
+  private interface TailBatch {
+    ByteBuf readBatch() throws IOException;
+  }
+
+  private final WriteAheadLog wal;
+  private final Worker worker;
+  private final int ioBufferBytes;
+  private List<Segment> segments;
+
+  // Confined to the worker.
+  private final OpenFiles files;
+  private final SegmentReader segmentReader;
+  private @Nullable FrameReader frameReader;
+
+  ColdReader(
+      Worker worker, Settings settings, Disk disk, WriteAheadLog wal, List<Segment> segments) {
+    this.wal = wal;
+    this.worker = worker;
+    this.ioBufferBytes = StorageSettings.getIoBufferBytes(settings);
+    this.segments = segments;
+    this.files = new OpenFiles(disk);
+    this.segmentReader = new SegmentReader(files);
+  }
+
+  void setSegments(List<Segment> segments) {
+    this.segments = segments;
+  }
+
+  /** Implements {@link ReadableLog#readFromDisk}. */
+  void readBatches(
+      PartitionId partitionId,
+      LogState log,
+      long fromOffset,
+      long toOffset,
+      int maxBytes,
+      Consumer<LogSlice> onRead,
+      Consumer<IOException> onFailure) {
+    if (fromOffset < log.getCheckpointedOffset()) {
+      List<Extent> extents = log.extents;
+      List<Segment> plannedSegments = segments;
+      worker.submit(
+          () -> readSegments(partitionId, extents, plannedSegments, fromOffset, toOffset, maxBytes),
+          onRead,
+          onFailure);
+      return;
+    }
+    int fromIndex = log.tail.findBatch(fromOffset);
+    int toIndex = log.tail.findReadEnd(fromIndex, toOffset, maxBytes);
+    List<TailBatch> batches = new ArrayList<>(toIndex - fromIndex);
+    for (int index = fromIndex; index < toIndex; index++) {
+      batches.add(planBatch(log.tail, index));
+    }
+    worker.submit(
+        () -> {
+          CopiedSlice slice = new CopiedSlice(fromOffset);
+          for (TailBatch batch : batches) {
+            slice.addBatches(batch.readBatch(), toOffset, maxBytes);
+          }
+          return slice;
+        },
+        onRead,
+        onFailure);
+  }
+
+  /** Runs {@code scan} over the committed batches of {@code log} that can satisfy it. */
+  void searchTimestamp(
+      PartitionId partitionId,
+      LogState log,
+      TimestampScan scan,
+      Consumer<TimestampSearch> onFound,
+      Consumer<IOException> onFailure) {
+    long startOffset = log.startOffset;
+    List<Extent> extents = log.extents;
+    List<Segment> plannedSegments = segments;
+    // The first match of the tail may lie below the start offset, in which case the second decides.
+    List<TailBatch> batches = new ArrayList<>();
+    int committedCount = log.tail.findBatch(log.highWatermark);
+    for (int index = log.tail.findBatch(log.getCheckpointedOffset());
+        index < committedCount && batches.size() < 2;
+        index++) {
+      if (scan.canMatch(log.tail.getMaxTimestamp(index))) {
+        batches.add(planBatch(log.tail, index));
+      }
+    }
+    worker.submit(
+        () -> {
+          for (Extent extent : extents) {
+            if (extent.endOffset() > startOffset && scan.canMatch(extent.maxTimestampMillis())) {
+              segmentReader.visitBlocks(
+                  Segment.selectSegments(plannedSegments, extent),
+                  partitionId,
+                  startOffset,
+                  (segment, block) -> {
+                    if (scan.canMatch(block.maxTimestampMillis())) {
+                      scan.scanBatches(segmentReader.readBlock(segment, block));
+                    }
+                    return scan.canMatch(extent.maxTimestampMillis());
+                  });
+            }
+          }
+          for (TailBatch batch : batches) {
+            scan.scanBatches(batch.readBatch());
+          }
+          return scan.getResult();
+        },
+        onFound,
+        onFailure);
+  }
+
+  /** Closes the named files and calls {@code onClosed}, both after all reads submitted so far. */
+  void closeFiles(List<String> names, Runnable onClosed) {
+    runAfterReads(
+        () -> {
+          for (String name : names) {
+            files.closeFile(name);
+          }
+        },
+        onClosed);
+  }
+
+  void close(Runnable onClosed) {
+    runAfterReads(files, onClosed);
+  }
+
+  private void runAfterReads(Closeable closeable, Runnable onClosed) {
+    worker.submit(
+        () -> {
+          closeable.close();
+          return true;
+        },
+        _ -> onClosed.run(),
+        error -> {
+          throw new UncheckedIOException(error);
+        });
+  }
+
+  private TailBatch planBatch(TailIndex tail, int index) {
+    long position = tail.getPosition(index);
+    int sizeBytes = tail.getSizeBytes(index);
+    if (position >= wal.getBuffer().getStartPosition()) {
+      ByteBuf copy = Unpooled.wrappedBuffer(new byte[sizeBytes]).clear();
+      wal.getBuffer().copyBytes(position, sizeBytes, copy);
+      return () -> copy;
+    }
+    WalFrame frame = wal.findFrame(position);
+    return () -> {
+      if (frameReader == null) {
+        frameReader = new FrameReader(files, ByteBuffer.allocateDirect(ioBufferBytes));
+      }
+      byte[] bytes = new byte[sizeBytes];
+      frameReader.readRange(frame, position, sizeBytes, 0, ByteBuffer.wrap(bytes), 0);
+      return Unpooled.wrappedBuffer(bytes);
+    };
+  }
+
+  private LogSlice readSegments(
+      PartitionId partitionId,
+      List<Extent> extents,
+      List<Segment> plannedSegments,
+      long fromOffset,
+      long toOffset,
+      int maxBytes)
+      throws IOException {
+    CopiedSlice slice = new CopiedSlice(fromOffset);
+    var visitor =
+        new SegmentReader.BlockVisitor() {
+          int blockCount;
+
+          @Override
+          public boolean visitBlock(Segment segment, SegmentBlock block) throws IOException {
+            return slice.addBatches(segmentReader.readBlock(segment, block), toOffset, maxBytes)
+                && block.endOffset() < extents.getLast().endOffset()
+                && ++blockCount < MAX_BLOCKS_PER_READ;
+          }
+        };
+    for (Extent extent : extents) {
+      if (extent.endOffset() > fromOffset
+          && !segmentReader.visitBlocks(
+              Segment.selectSegments(plannedSegments, extent), partitionId, fromOffset, visitor)) {
+        break;
+      }
+    }
+    return slice;
+  }
+}

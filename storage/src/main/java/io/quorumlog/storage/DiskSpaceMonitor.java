@@ -1,0 +1,106 @@
+package io.quorumlog.storage;
+
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.Worker;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tracks whether the disk is nearly full. It polls only while the WAL is written or space is short.
+ */
+final class DiskSpaceMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskSpaceMonitor.class);
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final Disk disk;
+  private final Worker worker;
+  private final long minFreeBytes;
+  private final Runnable onPolled;
+
+  private boolean isNearlyFull;
+  private boolean isPolling;
+  private boolean isClosed;
+  private long lastPollNanos;
+  private long lastPollPosition;
+
+  /** Blocks for the first measurement. {@code onPolled} runs after each later one. */
+  DiskSpaceMonitor(
+      NodeRuntime runtime,
+      EventLoop loop,
+      Settings settings,
+      Disk disk,
+      Worker worker,
+      Runnable onPolled)
+      throws IOException {
+    this.runtime = runtime;
+    this.loop = loop;
+    this.disk = disk;
+    this.worker = worker;
+    this.minFreeBytes = settings.get(StorageSettings.MIN_FREE_BYTES);
+    this.onPolled = onPolled;
+    recordUsableBytes(disk.getUsableBytes());
+  }
+
+  boolean isNearlyFull() {
+    return isNearlyFull;
+  }
+
+  /**
+   * Measures again if time has passed, or if the WAL has grown by a notable part of the reserve.
+   */
+  void pollIfDue(long syncedPosition) {
+    if (!isPolling
+        && (loop.getNanos() - lastPollNanos >= POLL_INTERVAL_NANOS
+            || syncedPosition - lastPollPosition
+                > Math.max(minFreeBytes / 16, WalSector.PAGE_BYTES))) {
+      lastPollPosition = syncedPosition;
+      pollUsableBytes();
+    }
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  private void pollUsableBytes() {
+    if (isClosed) {
+      return;
+    }
+    isPolling = true;
+    worker.submit(
+        disk::getUsableBytes,
+        usableBytes -> {
+          recordUsableBytes(usableBytes);
+          onPolled.run();
+        },
+        runtime::halt);
+  }
+
+  private void recordUsableBytes(long usableBytes) {
+    boolean wasNearlyFull = isNearlyFull;
+    isNearlyFull = usableBytes < minFreeBytes;
+    isPolling = isNearlyFull;
+    lastPollNanos = loop.getNanos();
+    if (isNearlyFull) {
+      loop.schedule(POLL_INTERVAL_NANOS, this::pollUsableBytes);
+    }
+    if (isNearlyFull && !wasNearlyFull) {
+      runtime.countEvent("storage.disk_nearly_full");
+      LOG.warn(
+          "Refusing appends: {} has usableBytes={}, below {}={}",
+          disk.getPath(),
+          usableBytes,
+          StorageSettings.MIN_FREE_BYTES.key(),
+          minFreeBytes);
+    } else if (wasNearlyFull && !isNearlyFull) {
+      LOG.info("Accepting appends again: {} has usableBytes={}", disk.getPath(), usableBytes);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.quorumlog.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.storage.PartitionLog.Damage;
+import java.util.List;
+
+/**
+ * What is known about one partition's log, apart from the bytes of its batches. Live mutations,
+ * recovery and checkpoints all change it through {@link #applyBatch} and {@link #applyEntry}.
+ */
+final class LogState {
+  /** The stored form. {@code tailFields} are those of {@link TailIndex}. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared; the array is the stored form.
+  record Stored(
+      PartitionId partitionId,
+      long startOffset,
+      long endOffset,
+      long highWatermark,
+      int caughtUpEpoch,
+      Damage damage,
+      List<EpochHistory.EpochStart> epochs,
+      long maxForgottenProducerId,
+      List<ProducerTable.StoredProducer> producers,
+      List<Extent> extents,
+      long tailStartOffset,
+      long[] tailFields) {}
+
+  long startOffset;
+  long endOffset;
+  long highWatermark;
+  int caughtUpEpoch = ReadableLog.NO_EPOCH;
+  Damage damage = Damage.NONE;
+  EpochHistory epochs = new EpochHistory(List.of());
+  ProducerTable producers = new ProducerTable(-1, List.of());
+
+  /** The committed batches that are in segments. The list is immutable, so workers may read it. */
+  List<Extent> extents = List.of();
+
+  /** All later batches, and those in segments that are still cached. */
+  TailIndex tail = new TailIndex(0);
+
+  static LogState fromStored(Stored stored) {
+    LogState state = new LogState();
+    state.startOffset = stored.startOffset();
+    state.endOffset = stored.endOffset();
+    state.highWatermark = stored.highWatermark();
+    state.caughtUpEpoch = stored.caughtUpEpoch();
+    state.damage = stored.damage();
+    state.epochs = new EpochHistory(stored.epochs());
+    state.producers = new ProducerTable(stored.maxForgottenProducerId(), stored.producers());
+    state.extents = stored.extents();
+    state.tail = new TailIndex(stored.tailStartOffset(), stored.tailFields());
+    return state;
+  }
+
+  Stored toStored(PartitionId partitionId) {
+    return new Stored(
+        partitionId,
+        startOffset,
+        endOffset,
+        highWatermark,
+        caughtUpEpoch,
+        damage,
+        epochs.copyEpochs(),
+        producers.getMaxForgottenProducerId(),
+        producers.copyProducers(highWatermark),
+        extents,
+        tail.getStartOffset(),
+        tail.copyFields());
+  }
+
+  /** Returns the offset below which batches are in segments or have been discarded. */
+  long getCheckpointedOffset() {
+    return extents.isEmpty() ? startOffset : Math.max(startOffset, extents.getLast().endOffset());
+  }
+
+  /**
+   * Adds the batch whose header is at {@code batchIndex} and whose bytes are at the WAL position
+   * {@code position}.
+   */
+  void applyBatch(ByteBuf batches, int batchIndex, long position, long nowMillis) {
+    if (batches.getLong(batchIndex + BatchHeader.BASE_OFFSET) > endOffset) {
+      producers.markIncomplete();
+    }
+    epochs.addBatch(batches.getInt(batchIndex + BatchHeader.LEADER_EPOCH), endOffset);
+    producers.addBatch(batches, batchIndex, highWatermark, nowMillis);
+    endOffset = BatchHeader.getEndOffset(batches, batchIndex);
+    tail.addBatch(
+        endOffset,
+        position,
+        BatchHeader.getBatchSizeBytes(batches, batchIndex),
+        batches.getLong(batchIndex + BatchHeader.MAX_TIMESTAMP));
+  }
+
+  /** Applies the type and value of a WAL entry. */
+  void applyEntry(WalEntry.Type type, long value) {
+    switch (type) {
+      case BATCH, HIGH_WATERMARK -> highWatermark = Math.max(highWatermark, value);
+      case TRUNCATE -> {
+        endOffset = value;
+        tail.truncateToCount(tail.findBatch(value));
+        epochs.truncateTo(value);
+        producers.truncateTo(value);
+      }
+      case RESET -> resetTo(value);
+      case START_OFFSET -> {
+        startOffset = value;
+        highWatermark = Math.max(highWatermark, value);
+        epochs.removeBefore(value);
+        tail.removeFirst(tail.findBatch(value));
+      }
+      case CAUGHT_UP_EPOCH -> {
+        caughtUpEpoch = (int) value;
+        damage = damage == Damage.LOST_TAIL ? Damage.NONE : damage;
+      }
+      case LOST_TAIL -> damage = damage == Damage.NONE ? Damage.LOST_TAIL : damage;
+      case UNREADABLE_RANGE -> damage = Damage.UNREADABLE_RANGE;
+      case DELETE, LOSS_ACKNOWLEDGED ->
+          throw new InvariantViolationException(
+              "entry type=%s applies to the store, not to a log".formatted(type));
+    }
+  }
+
+  long getSizeBytes() {
+    long sizeBytes =
+        tail.sumSizeBytes(tail.findBatch(getCheckpointedOffset()), tail.getBatchCount());
+    for (Extent extent : extents) {
+      sizeBytes += extent.estimateBytesFrom(startOffset);
+    }
+    return sizeBytes;
+  }
+
+  private void resetTo(long offset) {
+    startOffset = offset;
+    endOffset = offset;
+    highWatermark = offset;
+    caughtUpEpoch = ReadableLog.NO_EPOCH;
+    damage = Damage.NONE;
+    epochs = new EpochHistory(List.of());
+    producers = new ProducerTable(offset == 0 ? -1 : Long.MAX_VALUE, List.of());
+    extents = List.of();
+    tail = new TailIndex(offset);
+  }
+}

@@ -1,0 +1,109 @@
+package io.quorumlog.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.storage.PartitionLog.SequenceCheck;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The idempotent producers of one partition. */
+final class ProducerTable {
+  private static final long[] NO_BATCHES = {};
+
+  /** The stored form of one {@link ProducerHistory}. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared; the array is the stored form.
+  record StoredProducer(long producerId, long lastAppendMillis, long[] batchFields) {}
+
+  private final Long2ObjectOpenHashMap<ProducerHistory> producers = new Long2ObjectOpenHashMap<>(0);
+
+  /**
+   * The largest producer id whose history may have been dropped. An unknown producer with a larger
+   * id has never written here, so its first batch must have sequence 0. Otherwise a pipelined
+   * second batch could overtake a refused first one (KAFKA-15591).
+   */
+  private long maxForgottenProducerId;
+
+  ProducerTable(long maxForgottenProducerId, List<StoredProducer> storedProducers) {
+    this.maxForgottenProducerId = maxForgottenProducerId;
+    for (StoredProducer stored : storedProducers) {
+      producers.put(
+          stored.producerId(),
+          new ProducerHistory(stored.batchFields(), stored.lastAppendMillis()));
+    }
+  }
+
+  long getMaxForgottenProducerId() {
+    return maxForgottenProducerId;
+  }
+
+  List<StoredProducer> copyProducers(long highWatermark) {
+    List<StoredProducer> stored = new ArrayList<>(producers.size());
+    for (var entry : producers.long2ObjectEntrySet()) {
+      ProducerHistory history = entry.getValue();
+      history.removeObsoleteBatches(highWatermark);
+      stored.add(
+          new StoredProducer(
+              entry.getLongKey(), history.getLastAppendMillis(), history.copyFields()));
+    }
+    return stored;
+  }
+
+  /** Records that the log lacks batches, whose producers are unknown. */
+  void markIncomplete() {
+    maxForgottenProducerId = Long.MAX_VALUE;
+  }
+
+  void addBatch(ByteBuf batches, int batchIndex, long highWatermark, long nowMillis) {
+    long producerId = batches.getLong(batchIndex + BatchHeader.PRODUCER_ID);
+    if (producerId < 0) {
+      return;
+    }
+    ProducerHistory history = producers.get(producerId);
+    if (history == null) {
+      history = new ProducerHistory(NO_BATCHES, nowMillis);
+      producers.put(producerId, history);
+      if (batches.getInt(batchIndex + BatchHeader.BASE_SEQUENCE) != 0) {
+        maxForgottenProducerId = Math.max(maxForgottenProducerId, producerId);
+      }
+    }
+    history.addBatch(batches, batchIndex, highWatermark, nowMillis);
+  }
+
+  void truncateTo(long endOffset) {
+    for (var histories = producers.values().iterator(); histories.hasNext(); ) {
+      ProducerHistory history = histories.next();
+      history.truncateTo(endOffset);
+      if (history.isEmpty()) {
+        histories.remove();
+      }
+    }
+  }
+
+  /**
+   * Removes the producers whose batches are all committed and older than {@code cutoffMillis}, and
+   * returns whether there were any.
+   */
+  boolean expireProducers(long cutoffMillis, long highWatermark) {
+    int previousCount = producers.size();
+    for (var entries = producers.long2ObjectEntrySet().fastIterator(); entries.hasNext(); ) {
+      var entry = entries.next();
+      if (entry.getValue().getLastAppendMillis() < cutoffMillis
+          && entry.getValue().getLastEndOffset() <= highWatermark) {
+        maxForgottenProducerId = Math.max(maxForgottenProducerId, entry.getLongKey());
+        entries.remove();
+      }
+    }
+    return producers.size() < previousCount;
+  }
+
+  SequenceCheck checkSequence(
+      long producerId, short producerEpoch, int baseSequence, int lastSequence) {
+    ProducerHistory history = producers.get(producerId);
+    if (history != null) {
+      return history.checkSequence(producerEpoch, baseSequence, lastSequence);
+    }
+    return baseSequence == 0 || producerId <= maxForgottenProducerId
+        ? ProducerHistory.ACCEPTED
+        : new SequenceCheck.OutOfOrder();
+  }
+}

@@ -1,0 +1,54 @@
+package io.quorumlog.storage;
+
+import java.util.List;
+
+/**
+ * An immutable file of committed batches: blocks sorted by partition and offset, then one index
+ * entry per block.
+ *
+ * <p>Extents refer to checkpoint ranges, not to files. A segment can therefore be rewritten under a
+ * new {@code fileNumber}, and adjacent segments merged into one with the union of their ranges,
+ * without a change to any partition's index.
+ */
+record Segment(
+    int fileNumber, int firstCheckpoint, int lastCheckpoint, long indexFileOffset, int blockCount) {
+  String getFileName() {
+    return FileNames.getSegmentFileName(fileNumber);
+  }
+
+  long getFileBytes() {
+    return indexFileOffset + (long) blockCount * SegmentBlock.ENCODED_BYTES;
+  }
+
+  /**
+   * Returns the index of the first of the sorted {@code segments} that reaches {@code
+   * checkpointNumber}.
+   */
+  static int findFirstIndex(List<Segment> segments, int checkpointNumber) {
+    int low = 0;
+    int high = segments.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (segments.get(middle).lastCheckpoint < checkpointNumber) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /**
+   * Returns the index after the last of the sorted {@code segments} that may hold batches of {@code
+   * extent}.
+   */
+  static int findEndIndex(List<Segment> segments, Extent extent) {
+    return Math.min(segments.size(), findFirstIndex(segments, extent.lastCheckpoint()) + 1);
+  }
+
+  /** Returns those of the sorted {@code segments} that may hold batches of {@code extent}. */
+  static List<Segment> selectSegments(List<Segment> segments, Extent extent) {
+    return segments.subList(
+        findFirstIndex(segments, extent.firstCheckpoint()), findEndIndex(segments, extent));
+  }
+}

@@ -1,0 +1,155 @@
+package io.quorumlog.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.PartitionId;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds and reads the blocks of segments by binary search in their on-disk indexes. It belongs to
+ * one worker.
+ */
+final class SegmentReader {
+  /** Receives blocks in offset order. */
+  interface BlockVisitor {
+    /** Returns whether to continue with the next block. */
+    boolean visitBlock(Segment segment, SegmentBlock block) throws IOException;
+  }
+
+  /** How an element of a sorted sequence relates to the search target. */
+  private enum Order {
+    BEFORE,
+    NOT_BEFORE,
+    UNKNOWN
+  }
+
+  private interface Comparison {
+    Order compareElement(int index) throws IOException;
+  }
+
+  private final OpenFiles files;
+  private final ByteBuffer entryBuffer = ByteBuffer.allocate(SegmentBlock.ENCODED_BYTES);
+
+  SegmentReader(OpenFiles files) {
+    this.files = files;
+  }
+
+  /**
+   * Visits the blocks of {@code partitionId} in {@code segments} that end above {@code fromOffset}.
+   *
+   * @return false if the visitor stopped
+   * @throws DamagedDataException on reaching an index entry or a file that may have held the next
+   *     block
+   */
+  boolean visitBlocks(
+      List<Segment> segments, PartitionId partitionId, long fromOffset, BlockVisitor visitor)
+      throws IOException {
+    int firstIndex =
+        segments.size() == 1
+            ? 0
+            : findFirstNotBefore(
+                segments.size(),
+                index -> compareSegment(segments.get(index), partitionId, fromOffset));
+    for (Segment segment : segments.subList(firstIndex, segments.size())) {
+      for (int index = findBlock(segment, partitionId, fromOffset);
+          index < segment.blockCount();
+          index++) {
+        SegmentBlock block = readEntry(segment, index);
+        if (!block.partitionId().equals(partitionId)) {
+          break;
+        }
+        if (!visitor.visitBlock(segment, block)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Returns the verified batches of {@code block}. */
+  ByteBuf readBlock(Segment segment, SegmentBlock block) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(block.sizeBytes());
+    files.read(segment.getFileName(), block.fileOffset(), bytes);
+    if (SegmentBlock.computeChecksum(bytes.flip()) != block.checksum()) {
+      throw new DamagedDataException(
+          "checksum mismatch in %s at fileOffset=%d"
+              .formatted(segment.getFileName(), block.fileOffset()));
+    }
+    return Unpooled.wrappedBuffer(bytes.array());
+  }
+
+  private Order compareSegment(Segment segment, PartitionId partitionId, long offset)
+      throws IOException {
+    try {
+      int index = findBlock(segment, partitionId, offset);
+      if (index < segment.blockCount()
+          && readEntry(segment, index).partitionId().equals(partitionId)) {
+        return Order.NOT_BEFORE;
+      }
+      return index > 0 && readEntry(segment, index - 1).partitionId().equals(partitionId)
+          ? Order.BEFORE
+          : Order.UNKNOWN;
+    } catch (DamagedDataException e) {
+      return Order.UNKNOWN;
+    }
+  }
+
+  /**
+   * Returns the index of the first block that is not known to precede {@code offset} of {@code
+   * partitionId}.
+   */
+  private int findBlock(Segment segment, PartitionId partitionId, long offset) throws IOException {
+    return findFirstNotBefore(
+        segment.blockCount(),
+        index -> {
+          SegmentBlock block = readEntryIfIntact(segment, index);
+          if (block == null) {
+            return Order.UNKNOWN;
+          }
+          int order = block.partitionId().compareTo(partitionId);
+          return order < 0 || (order == 0 && block.endOffset() <= offset)
+              ? Order.BEFORE
+              : Order.NOT_BEFORE;
+        });
+  }
+
+  private SegmentBlock readEntry(Segment segment, int index) throws IOException {
+    SegmentBlock block = readEntryIfIntact(segment, index);
+    if (block == null) {
+      throw new DamagedDataException(
+          "checksum mismatch in index entry %d of %s".formatted(index, segment.getFileName()));
+    }
+    return block;
+  }
+
+  private @Nullable SegmentBlock readEntryIfIntact(Segment segment, int index) throws IOException {
+    files.read(
+        segment.getFileName(),
+        segment.indexFileOffset() + (long) index * SegmentBlock.ENCODED_BYTES,
+        entryBuffer.clear());
+    return SegmentBlock.decode(entryBuffer.flip());
+  }
+
+  /** Returns the index after the last element that is known to be before the target. */
+  private static int findFirstNotBefore(int count, Comparison comparison) throws IOException {
+    int low = 0;
+    int high = count;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int probe = middle;
+      Order order = comparison.compareElement(probe);
+      while (order == Order.UNKNOWN && probe + 1 < high) {
+        order = comparison.compareElement(++probe);
+      }
+      if (order == Order.BEFORE) {
+        low = probe + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

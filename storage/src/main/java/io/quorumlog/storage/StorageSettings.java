@@ -1,0 +1,93 @@
+package io.quorumlog.storage;
+
+import io.quorumlog.common.config.Setting;
+import io.quorumlog.common.config.Settings;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of a broker's record storage. */
+public final class StorageSettings {
+  private static final int KIB = 1024;
+  private static final int MIB = 1024 * KIB;
+
+  public static final Setting<Integer> WAL_FILE_BYTES =
+      Setting.ofInt(
+          "log.wal.file.bytes",
+          8 * MIB,
+          4 * KIB,
+          1024 * MIB,
+          "The size at which the write-ahead log continues in another file.");
+  public static final Setting<Integer> CACHE_BYTES =
+      Setting.ofInt(
+          "log.cache.bytes",
+          64 * MIB,
+          KIB,
+          Integer.MAX_VALUE,
+          "The most off-heap memory that holds recent batches. It is allocated as traffic requires. Appends pause while half of it is unsynced.");
+  public static final Setting<Duration> CACHE_RETENTION =
+      Setting.ofMillis(
+          "log.cache.retention.ms",
+          5_000,
+          0,
+          "The age at which cached batches are replaced instead of growing the cache.");
+  public static final Setting<Integer> CHECKPOINT_BYTES =
+      Setting.ofInt(
+          "log.checkpoint.bytes",
+          32 * MIB,
+          4 * KIB,
+          1024 * MIB,
+          "How much write-ahead log accumulates before a checkpoint moves it to a segment. Under heavy load a checkpoint covers up to four times as much.");
+  public static final Setting<Duration> CHECKPOINT_INTERVAL =
+      Setting.ofMillis(
+          "log.checkpoint.interval.ms",
+          60_000,
+          1,
+          "The longest time from a change to the next checkpoint, which also frees the disk space of deleted records.");
+  public static final Setting<Integer> INDEX_INTERVAL_BYTES =
+      Setting.ofInt(
+          "log.index.interval.bytes",
+          32 * KIB,
+          1,
+          16 * MIB,
+          "How much of a partition's data in a segment shares one index entry and one checksum.");
+  public static final Setting<Integer> MAX_EXTENTS =
+      Setting.ofInt(
+          "log.index.max.extents",
+          64,
+          2,
+          65_536,
+          "The most in-memory index entries per partition. Beyond it, adjacent entries are merged.");
+  public static final Setting<Long> MIN_FREE_BYTES =
+      Setting.ofLong(
+          "log.disk.min.free.bytes",
+          512L * MIB,
+          0,
+          Long.MAX_VALUE,
+          "The free disk space below which appends are refused, so that checkpoints can still complete and free space.");
+  public static final Setting<Duration> PRODUCER_EXPIRATION =
+      Setting.ofMillis(
+          "producer.id.expiration.ms",
+          86_400_000,
+          1,
+          "How long a partition remembers an idempotent producer after its last batch.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          WAL_FILE_BYTES,
+          CACHE_BYTES,
+          CACHE_RETENTION,
+          CHECKPOINT_BYTES,
+          CHECKPOINT_INTERVAL,
+          INDEX_INTERVAL_BYTES,
+          MAX_EXTENTS,
+          MIN_FREE_BYTES,
+          PRODUCER_EXPIRATION);
+
+  private StorageSettings() {}
+
+  /** Returns the size of the buffers through which workers read and write, in whole WAL pages. */
+  static int getIoBufferBytes(Settings settings) {
+    return Math.min(
+        256 * KIB, settings.get(WAL_FILE_BYTES) / WalSector.PAGE_BYTES * WalSector.PAGE_BYTES);
+  }
+}

@@ -1,0 +1,45 @@
+package io.quorumlog.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.PartitionId;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The state of all logs at one WAL position, as replay builds it. It belongs to one thread. */
+final class StoreState {
+  final Map<PartitionId, LogState> logs = new LinkedHashMap<>();
+
+  /** Whether lost WAL entries may have created logs that are now absent. */
+  boolean hasUnacknowledgedLoss;
+
+  StoreState(Checkpoint checkpoint) {
+    hasUnacknowledgedLoss = checkpoint.hasUnacknowledgedLoss();
+    for (LogState.Stored stored : checkpoint.logs()) {
+      logs.put(stored.partitionId(), LogState.fromStored(stored));
+    }
+  }
+
+  /**
+   * Applies the entry at the WAL position {@code position}. Of a batch, only the header needs to be
+   * present.
+   */
+  void applyEntry(ByteBuf entries, int entryIndex, long position, long nowMillis) {
+    WalEntry.Type type = WalEntry.Type.fromCode(entries.getByte(entryIndex + WalEntry.TYPE));
+    PartitionId partitionId = WalEntry.getPartitionId(entries, entryIndex);
+    if (type == WalEntry.Type.DELETE) {
+      logs.remove(partitionId);
+    } else if (type == WalEntry.Type.LOSS_ACKNOWLEDGED) {
+      hasUnacknowledgedLoss = false;
+    } else {
+      LogState log = logs.computeIfAbsent(partitionId, _ -> new LogState());
+      log.applyEntry(type, entries.getLong(entryIndex + WalEntry.VALUE));
+      if (type == WalEntry.Type.BATCH) {
+        log.applyBatch(
+            entries,
+            entryIndex + WalEntry.HEADER_BYTES,
+            position + WalEntry.HEADER_BYTES,
+            nowMillis);
+      }
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package io.quorumlog.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.Worker;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The event loop's side of the WAL: appends to memory and runs one group commit at a time on a
+ * worker.
+ */
+final class WriteAheadLog {
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final Worker syncWorker;
+  private final WalFileWriter fileWriter;
+  private final WalBuffer buffer;
+  private final long maxUnsyncedBytes;
+  private final Runnable onSynced;
+  private final ByteBuf entryHeader =
+      Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(WalEntry.HEADER_BYTES));
+
+  /** The last checkpoint's tail frames and the frames synced since, sorted by position. */
+  private final List<WalFrame> frames;
+
+  private WalCursor syncedCursor;
+  private long diskBytesSinceCheckpoint;
+  private long requestedPosition;
+
+  /** When the running sync started, or 0. It stays set after an error, so no other sync starts. */
+  private long syncStartNanos;
+
+  private boolean isClosed;
+
+  WriteAheadLog(
+      NodeRuntime runtime,
+      EventLoop loop,
+      Settings settings,
+      Recovery.Result recovered,
+      Runnable onSynced) {
+    this.runtime = runtime;
+    this.loop = loop;
+    this.syncWorker = loop.createWorker("wal-sync");
+    this.fileWriter = recovered.fileWriter();
+    this.syncedCursor = recovered.end();
+    this.buffer = new WalBuffer(loop, settings, syncedCursor.position());
+    this.maxUnsyncedBytes = settings.get(StorageSettings.CACHE_BYTES) / 2;
+    this.onSynced = onSynced;
+    this.frames = new ArrayList<>(recovered.frames());
+    applyCheckpoint(recovered.checkpoint());
+  }
+
+  /** Appends an entry without a payload. */
+  void appendEntry(WalEntry.Type type, PartitionId partitionId, long value) {
+    appendHeader(type, partitionId, value, 0);
+  }
+
+  /** Appends the batch at {@code batchIndex} and returns the position of its first byte. */
+  long appendBatch(
+      PartitionId partitionId, long highWatermark, ByteBuf batches, int batchIndex, int sizeBytes) {
+    appendHeader(WalEntry.Type.BATCH, partitionId, highWatermark, sizeBytes);
+    long position = buffer.getEndPosition();
+    buffer.appendBytes(batches, batchIndex, sizeBytes);
+    return position;
+  }
+
+  WalBuffer getBuffer() {
+    return buffer;
+  }
+
+  long getAppendedPosition() {
+    return buffer.getEndPosition();
+  }
+
+  WalCursor getSyncedCursor() {
+    return syncedCursor;
+  }
+
+  long getDiskBytesSinceCheckpoint() {
+    return diskBytesSinceCheckpoint;
+  }
+
+  boolean isBufferFull() {
+    return getAppendedPosition() - syncedCursor.position() >= maxUnsyncedBytes;
+  }
+
+  long getSyncStallNanos() {
+    return syncStartNanos == 0 ? 0 : loop.getNanos() - syncStartNanos;
+  }
+
+  @Nullable WalFrame findFrame(long position) {
+    return WalFrame.findFrame(frames, position);
+  }
+
+  /** Syncs all entries so far. Call it between mutations only: recovery applies whole frames. */
+  void requestSync() {
+    requestedPosition = getAppendedPosition();
+    startSyncIfRequested();
+  }
+
+  /** Replaces the frames that {@code checkpoint} covers with its tail frames. */
+  void applyCheckpoint(Checkpoint checkpoint) {
+    frames.removeIf(frame -> frame.position() < checkpoint.walStart().position());
+    diskBytesSinceCheckpoint = 0;
+    for (WalFrame frame : frames) {
+      diskBytesSinceCheckpoint += frame.getDiskBytes();
+    }
+    frames.addAll(0, checkpoint.tailFrames());
+  }
+
+  /**
+   * Offers files that nothing reads any more for reuse, and passes the names of the surplus ones to
+   * {@code callback}.
+   */
+  void recycleFiles(List<Integer> generations, Consumer<List<String>> callback) {
+    syncWorker.submit(() -> fileWriter.recycleFiles(generations), callback, runtime::halt);
+  }
+
+  /** Syncs all entries so far and closes the file. Later entries are never written. */
+  void close(Runnable onClosed) {
+    requestSync();
+    if (syncStartNanos != 0) {
+      // Callbacks keep submission order, so this one runs after the sync has completed.
+      syncWorker.submit(() -> true, _ -> close(onClosed), runtime::halt);
+      return;
+    }
+    isClosed = true;
+    syncWorker.submit(
+        () -> {
+          fileWriter.close();
+          return true;
+        },
+        _ -> onClosed.run(),
+        runtime::halt);
+  }
+
+  private void appendHeader(
+      WalEntry.Type type, PartitionId partitionId, long value, int payloadBytes) {
+    WalEntry.writeHeader(entryHeader.clear(), type, partitionId, value, payloadBytes);
+    buffer.appendBytes(entryHeader, 0, WalEntry.HEADER_BYTES);
+  }
+
+  private void startSyncIfRequested() {
+    if (syncStartNanos != 0 || isClosed || requestedPosition <= syncedCursor.position()) {
+      return;
+    }
+    syncStartNanos = loop.getNanos();
+    List<ByteBuffer> sources = buffer.sliceUnsyncedBytes();
+    long sizeBytes = getAppendedPosition() - syncedCursor.position();
+    syncWorker.submit(
+        () -> fileWriter.writeFrame(sources, sizeBytes), this::completeSync, runtime::halt);
+  }
+
+  private void completeSync(WalFrame frame) {
+    syncStartNanos = 0;
+    syncedCursor = frame.getEndCursor();
+    diskBytesSinceCheckpoint += frame.getDiskBytes();
+    frames.add(frame);
+    buffer.markSynced(frame.getEndPosition());
+    startSyncIfRequested();
+    onSynced.run();
+  }
+}
