@@ -5,7 +5,7 @@ import java.util.List;
 
 /** The leader epochs of one log's batches (KIP-101). */
 final class EpochHistory {
-  /** An epoch and the base offset of its first batch. */
+  /** An epoch and the offset at which its batches start. */
   record EpochStart(int leaderEpoch, long startOffset) {}
 
   private final List<EpochStart> epochs;

@@ -137,7 +137,7 @@ final class LogState {
     endOffset = offset;
     highWatermark = offset;
     caughtUpEpoch = ReadableLog.NO_EPOCH;
-    damage = Damage.NONE;
+    damage = damage == Damage.NONE ? Damage.NONE : Damage.LOST_TAIL;
     epochs = new EpochHistory(List.of());
     producers = new ProducerTable(offset == 0 ? -1 : Long.MAX_VALUE, List.of());
     extents = List.of();

@@ -20,8 +20,8 @@ public interface PartitionLog extends ReadableLog {
   void truncateTo(long endOffset);
 
   /**
-   * Discards everything, including the damage mark and the caught-up epoch, and restarts the log at
-   * {@code startOffset}.
+   * Discards everything, including the caught-up epoch, and restarts the log at {@code
+   * startOffset}. A damaged log keeps {@link Damage#LOST_TAIL} until it has caught up.
    */
   void resetTo(long startOffset);
 

@@ -45,7 +45,7 @@ final class WalFileWriter implements Closeable {
   WalFileWriter(Disk disk, Settings settings, WalCursor end, ByteBuffer buffer) throws IOException {
     this.disk = disk;
     this.maxFileBytes = settings.get(StorageSettings.WAL_FILE_BYTES);
-    this.maxSpareCount = 2 + 6L * settings.get(StorageSettings.CHECKPOINT_BYTES) / maxFileBytes;
+    this.maxSpareCount = 2 + 8L * settings.get(StorageSettings.CHECKPOINT_BYTES) / maxFileBytes;
     this.buffer = buffer;
     this.cursor = end;
     this.file = disk.openFile(FileNames.getFrameFileName(end.generation()));

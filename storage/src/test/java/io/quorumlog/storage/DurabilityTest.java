@@ -1,0 +1,195 @@
+package io.quorumlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.common.StartupException;
+import io.quorumlog.simulated.SimulatedDisk;
+import io.quorumlog.simulated.UnsyncedSurvival;
+import io.quorumlog.storage.PartitionLog.Damage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DurabilityTest {
+  private final StoreHarness harness = new StoreHarness(1);
+
+  @Test
+  void opensAbsentLogWithoutIo() {
+    harness.startStore();
+    List<String> paths = harness.disk.listPaths();
+    long syncCount = harness.disk.getSyncCount();
+
+    IntStream.range(0, 1_000).forEach(harness::openLog);
+    harness.waitForCheckpoint();
+
+    assertThat(harness.store.listPartitions()).isEmpty();
+    assertThat(harness.store.getAppendedPosition()).isZero();
+    assertThat(harness.disk.listPaths()).isEqualTo(paths);
+    assertThat(harness.disk.getSyncCount()).isEqualTo(syncCount);
+  }
+
+  @Test
+  void commitsManyPartitionsWithOneSync() {
+    harness.startStore();
+    harness.appendSynced(0, 1, 10);
+    long syncCount = harness.disk.getSyncCount();
+
+    for (int partitionIndex = 1; partitionIndex <= 50; partitionIndex++) {
+      harness.openLog(partitionIndex).appendBatches(TestBatch.createPlain(0, 0, 10).encode());
+    }
+    harness.syncStore();
+
+    assertThat(harness.disk.getSyncCount()).isEqualTo(syncCount + 1);
+  }
+
+  /**
+   * Every synced batch survives a power loss that drops all unsynced data and directory entries,
+   * also the first batch of a new file.
+   */
+  @Test
+  void keepsSyncedBatchesInNewFilesAfterPowerLoss() {
+    harness.startStore();
+    List<TestBatch> batches = new ArrayList<>();
+    for (int count = 1; count <= 10; count++) {
+      batches.addAll(harness.appendSynced(0, count, 100));
+      long syncedPosition = harness.store.getSyncedPosition();
+      harness.openLog(0).appendBatches(TestBatch.createPlain(batches.size(), 0, 100).encode());
+
+      harness.machine.losePower(UnsyncedSurvival.NONE);
+      harness.startStore();
+
+      assertThat(harness.store.getSyncedPosition()).isEqualTo(syncedPosition);
+      harness.assertContents(0, batches);
+    }
+  }
+
+  @Test
+  void ignoresSurvivingSectorsOfTornWriteAfterLaterAppends() {
+    int tornCount = 0;
+    for (int seed = 0; seed < 20; seed++) {
+      StoreHarness torn = new StoreHarness(seed);
+      torn.startStore();
+      List<TestBatch> batches = torn.appendSynced(0, 1, 100);
+      torn.openLog(0).appendBatches(TestBatch.createPlain(1, 0, 1_000).encode());
+      torn.disk.interruptOperation(1, () -> torn.machine.losePower(UnsyncedSurvival.RANDOM));
+      torn.store.requestSync();
+      torn.simulator.waitUntil("the power is lost", () -> !torn.machine.isRunning());
+      torn.startStore();
+      if (torn.openLog(0).getEndOffset() == 1) {
+        tornCount++;
+        batches.addAll(torn.appendSynced(0, 1, 100));
+        torn.restartAfterPowerLoss();
+        torn.assertContents(0, batches);
+        assertThat(torn.store.hasLostSyncedData()).isFalse();
+      }
+    }
+    assertThat(tornCount).isPositive();
+  }
+
+  /**
+   * The first failed sync stops the node before the position advances, so nothing after it is
+   * acknowledged.
+   */
+  @Test
+  void haltsOnFirstSyncError() {
+    harness.simulator.allowHalts(_ -> true);
+    harness.startStore();
+    harness.appendSynced(0, 1, 100);
+    long syncedPosition = harness.store.getSyncedPosition();
+
+    harness.disk.failNext(SimulatedDisk.Operation.SYNC, 1);
+    harness.openLog(0).appendBatches(TestBatch.createPlain(1, 0, 100).encode());
+    harness.store.requestSync();
+    harness.simulator.waitUntil("the node halts", () -> !harness.machine.isRunning());
+
+    assertThat(harness.store.getSyncedPosition()).isEqualTo(syncedPosition);
+    assertThat(harness.simulator.getHalts().getFirst().cause()).isInstanceOf(IOException.class);
+  }
+
+  /** A start-up that fails on a full disk changes nothing, so the next one recovers everything. */
+  @Test
+  void recoversFullyAfterFailedStartOnFullDisk() {
+    harness.startStore();
+    List<TestBatch> batches = harness.appendSynced(0, 5, 100);
+    harness.machine.losePower();
+    harness.deleteFile(harness.listPaths("checkpoint-a").getFirst());
+
+    harness.disk.setFull(true);
+    assertThatThrownBy(harness::startStore)
+        .isInstanceOf(StartupException.class)
+        .hasMessageContaining("No space left");
+    harness.disk.setFull(false);
+    harness.startStore();
+
+    harness.assertContents(0, batches);
+    assertThat(harness.openLog(0).getDamage()).isEqualTo(Damage.NONE);
+  }
+
+  /** An append whose second batch is invalid leaves no trace of its first. */
+  @Test
+  void rejectsInvalidAppendAsWhole() {
+    harness.startStore();
+    PartitionLog log = harness.openLog(0);
+    ByteBuf batches =
+        TestBatch.encodeAll(
+            List.of(TestBatch.createPlain(0, 3, 10), TestBatch.createPlain(1, 2, 10)));
+
+    assertThatThrownBy(() -> log.appendBatches(batches))
+        .isInstanceOf(InvariantViolationException.class)
+        .hasMessageContaining("leaderEpoch=2");
+
+    assertThat(log.getEndOffset()).isZero();
+    assertThat(harness.store.getAppendedPosition()).isZero();
+  }
+
+  @Test
+  void refusesTruncationBelowHighWatermark() {
+    harness.startStore();
+    harness.appendSynced(0, 3, 10);
+    harness.openLog(0).advanceHighWatermark(2);
+
+    assertThatThrownBy(() -> harness.openLog(0).truncateTo(1))
+        .isInstanceOf(InvariantViolationException.class)
+        .hasMessageContaining("endOffset=1");
+  }
+
+  @Test
+  void recordsHighWatermarkWithNextBatchOrOnClose() {
+    harness.startStore();
+    harness.appendSynced(0, 2, 10);
+    long position = harness.store.getAppendedPosition();
+    harness.openLog(0).advanceHighWatermark(2);
+    assertThat(harness.store.getAppendedPosition()).isEqualTo(position);
+    harness.appendSynced(0, 1, 10);
+
+    harness.restartAfterPowerLoss();
+    assertThat(harness.openLog(0).getHighWatermark()).isEqualTo(2);
+
+    harness.openLog(0).advanceHighWatermark(3);
+    harness.closeStore();
+    harness.restartAfterPowerLoss();
+    assertThat(harness.openLog(0).getHighWatermark()).isEqualTo(3);
+  }
+
+  @Test
+  void reportsStalledSyncAndPausesAppends() {
+    harness.startStore();
+    harness.appendSynced(0, 1, 10);
+    harness.disk.setStalled(true);
+
+    harness.openLog(0).appendBatches(TestBatch.createPlain(1, 0, 10_000).encode());
+    harness.simulator.runFor(Duration.ofSeconds(2));
+    assertThat(harness.store.isAcceptingAppends()).isFalse();
+    assertThat(harness.store.getSyncStallNanos()).isGreaterThan(1_000_000_000L);
+
+    harness.disk.setStalled(false);
+    harness.simulator.waitUntil("appends resume", harness.store::isAcceptingAppends);
+    assertThat(harness.store.getSyncStallNanos()).isZero();
+  }
+}
