@@ -1,0 +1,105 @@
+package io.quorumlog.coordinator;
+
+import io.quorumlog.common.config.Setting;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.coordinator.group.GroupLimits;
+import io.quorumlog.coordinator.log.LogLimits;
+import java.time.Duration;
+import java.util.List;
+
+/** The group coordinator's configuration keys. */
+public final class CoordinatorSettings {
+  public static final Setting<Duration> MIN_SESSION_TIMEOUT =
+      Setting.ofMillis(
+          "group.min.session.timeout.ms",
+          6_000,
+          1,
+          "The shortest session timeout that a member of a classic group may request.");
+  public static final Setting<Duration> MAX_SESSION_TIMEOUT =
+      Setting.ofMillis(
+          "group.max.session.timeout.ms",
+          1_800_000,
+          1,
+          "The longest session timeout that a member of a classic group may request.");
+  public static final Setting<Duration> INITIAL_REBALANCE_DELAY =
+      Setting.ofMillis(
+          "group.initial.rebalance.delay.ms",
+          250,
+          0,
+          "How long the first rebalance of an empty classic group waits for a further member.");
+  public static final Setting<Integer> MAX_GROUP_SIZE =
+      Setting.ofInt(
+          "group.max.size",
+          2_000,
+          1,
+          10_000,
+          "The most members of one group. It also limits the member ids that are issued but not yet used.");
+  public static final Setting<Integer> MAX_GROUP_METADATA_BYTES =
+      Setting.ofInt(
+          "group.max.metadata.bytes",
+          3 << 20,
+          1,
+          3 << 20,
+          "The limit on the total size of a group's member metadata, and separately on the total size of its assignments.");
+  public static final Setting<Integer> MAX_OFFSET_METADATA_BYTES =
+      Setting.ofInt(
+          "offset.metadata.max.bytes",
+          4096,
+          0,
+          Short.MAX_VALUE,
+          "The longest metadata string that may accompany a committed offset.");
+  public static final Setting<Duration> WRITE_TIMEOUT =
+      Setting.ofMillis(
+          "offsets.commit.timeout.ms",
+          5_000,
+          1,
+          "How long an offset commit or a membership change waits for replication before it fails with a retriable error.");
+  public static final Setting<Integer> OFFSETS_RETENTION_MINUTES =
+      Setting.ofInt(
+          "offsets.retention.minutes",
+          10_080,
+          1,
+          Integer.MAX_VALUE,
+          "How long a group keeps its offsets after its last member left and its last commit.");
+  public static final Setting<Duration> RETENTION_CHECK_INTERVAL =
+      Setting.ofMillis(
+          "offsets.retention.check.interval.ms",
+          600_000,
+          1,
+          "How often expired groups are removed.");
+  public static final Setting<Integer> CHECKPOINT_INTERVAL_BYTES =
+      Setting.ofInt(
+          "offsets.checkpoint.interval.bytes",
+          1 << 20,
+          1,
+          Integer.MAX_VALUE,
+          "The least growth of an offsets partition between two checkpoints. Each checkpoint allows the log before it to be deleted.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          MIN_SESSION_TIMEOUT,
+          MAX_SESSION_TIMEOUT,
+          INITIAL_REBALANCE_DELAY,
+          MAX_GROUP_SIZE,
+          MAX_GROUP_METADATA_BYTES,
+          MAX_OFFSET_METADATA_BYTES,
+          WRITE_TIMEOUT,
+          OFFSETS_RETENTION_MINUTES,
+          RETENTION_CHECK_INTERVAL,
+          CHECKPOINT_INTERVAL_BYTES);
+
+  private CoordinatorSettings() {}
+
+  static GroupLimits readGroupLimits(Settings settings) {
+    return new GroupLimits(
+        settings.get(MIN_SESSION_TIMEOUT),
+        settings.get(MAX_SESSION_TIMEOUT),
+        settings.get(INITIAL_REBALANCE_DELAY),
+        settings.get(MAX_GROUP_SIZE),
+        settings.get(MAX_GROUP_METADATA_BYTES));
+  }
+
+  static LogLimits readLogLimits(Settings settings) {
+    return new LogLimits(settings.get(WRITE_TIMEOUT), settings.get(CHECKPOINT_INTERVAL_BYTES));
+  }
+}

@@ -1,0 +1,110 @@
+package io.quorumlog.coordinator;
+
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.coordinator.api.ClassicGroupApis;
+import io.quorumlog.coordinator.api.FindCoordinatorApi;
+import io.quorumlog.coordinator.api.GroupDeletionApis;
+import io.quorumlog.coordinator.api.GroupDescriptionApis;
+import io.quorumlog.coordinator.api.OffsetCommitApi;
+import io.quorumlog.coordinator.api.OffsetFetchApi;
+import io.quorumlog.coordinator.partition.CoordinatorEnvironment;
+import io.quorumlog.coordinator.partition.GroupRouter;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.replication.Replicas;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** Coordinates the groups that hash to the offsets partitions that this broker leads. */
+public final class GroupCoordinator {
+  private final List<ApiBinding<?>> apiBindings;
+
+  public GroupCoordinator(
+      NodeRuntime runtime,
+      EventLoop loop,
+      Settings settings,
+      MetadataView metadata,
+      Replicas replicas) {
+    var environment =
+        new CoordinatorEnvironment(
+            runtime,
+            loop,
+            metadata,
+            CoordinatorSettings.readGroupLimits(settings),
+            CoordinatorSettings.readLogLimits(settings),
+            Duration.ofMinutes(settings.get(CoordinatorSettings.OFFSETS_RETENTION_MINUTES)),
+            settings.get(CoordinatorSettings.RETENTION_CHECK_INTERVAL));
+    var router = new GroupRouter(environment, replicas, settings.get(NodeSettings.NODE_ID));
+    var discovery = new FindCoordinatorApi(metadata, replicas);
+    var classic = new ClassicGroupApis(router, environment.groupLimits());
+    var commits =
+        new OffsetCommitApi(
+            router, metadata, settings.get(CoordinatorSettings.MAX_OFFSET_METADATA_BYTES));
+    var fetches = new OffsetFetchApi(router, metadata);
+    var descriptions = new GroupDescriptionApis(router);
+    var deletions = new GroupDeletionApis(router, metadata);
+    apiBindings =
+        List.of(
+            new ApiBinding<>(
+                ApiKeys.FIND_COORDINATOR,
+                0,
+                6,
+                FindCoordinatorRequestData.class,
+                discovery::findCoordinator),
+            new ApiBinding<>(
+                ApiKeys.JOIN_GROUP, 0, 9, JoinGroupRequestData.class, classic::joinGroup),
+            new ApiBinding<>(
+                ApiKeys.SYNC_GROUP, 0, 5, SyncGroupRequestData.class, classic::syncGroup),
+            new ApiBinding<>(
+                ApiKeys.HEARTBEAT, 0, 4, HeartbeatRequestData.class, classic::handleHeartbeat),
+            new ApiBinding<>(
+                ApiKeys.LEAVE_GROUP, 0, 5, LeaveGroupRequestData.class, classic::leaveGroup),
+            new ApiBinding<>(
+                ApiKeys.OFFSET_COMMIT,
+                2,
+                10,
+                OffsetCommitRequestData.class,
+                commits::commitOffsets),
+            new ApiBinding<>(
+                ApiKeys.OFFSET_FETCH, 1, 10, OffsetFetchRequestData.class, fetches::fetchOffsets),
+            new ApiBinding<>(
+                ApiKeys.DESCRIBE_GROUPS,
+                0,
+                6,
+                DescribeGroupsRequestData.class,
+                descriptions::describeGroups),
+            new ApiBinding<>(
+                ApiKeys.LIST_GROUPS, 0, 5, ListGroupsRequestData.class, descriptions::listGroups),
+            new ApiBinding<>(
+                ApiKeys.DELETE_GROUPS,
+                0,
+                2,
+                DeleteGroupsRequestData.class,
+                deletions::deleteGroups),
+            new ApiBinding<>(
+                ApiKeys.OFFSET_DELETE,
+                0,
+                0,
+                OffsetDeleteRequestData.class,
+                deletions::deleteOffsets));
+  }
+
+  public List<ApiBinding<?>> getApiBindings() {
+    return apiBindings;
+  }
+}

@@ -1,0 +1,169 @@
+package io.quorumlog.coordinator.api;
+
+import io.quorumlog.coordinator.classic.ClassicGroup;
+import io.quorumlog.coordinator.classic.ClassicResponses;
+import io.quorumlog.coordinator.group.GroupLimits;
+import io.quorumlog.coordinator.partition.CoordinatorShard;
+import io.quorumlog.coordinator.partition.GroupRouter;
+import io.quorumlog.coordinator.state.ClassicMembership;
+import io.quorumlog.protocol.RequestContext;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** JoinGroup, SyncGroup, Heartbeat and LeaveGroup. */
+public final class ClassicGroupApis {
+  private static final int FIRST_BATCHED_LEAVE_VERSION = 3;
+
+  private final GroupRouter router;
+  private final GroupLimits limits;
+
+  public ClassicGroupApis(GroupRouter router, GroupLimits limits) {
+    this.router = router;
+    this.limits = limits;
+  }
+
+  public void joinGroup(JoinGroupRequestData request, RequestContext context) {
+    Errors error = validateJoin(request);
+    if (error == Errors.NONE) {
+      CoordinatorShard shard = router.findShard(request.groupId());
+      ClassicGroup group = shard == null ? null : shard.openClassicGroup(request.groupId());
+      if (group != null) {
+        group.joinGroup(
+            request.memberId(), request.protocolType(), createProfile(request, context), context);
+        return;
+      }
+      error =
+          shard == null
+              ? router.getRoutingError(request.groupId())
+              : Errors.INCONSISTENT_GROUP_PROTOCOL;
+    }
+    context.sendResponse(ClassicResponses.createJoinError(error, request.memberId()));
+  }
+
+  public void syncGroup(SyncGroupRequestData request, RequestContext context) {
+    ClassicGroup group = findGroup(request.groupId());
+    if (group == null) {
+      context.sendResponse(ClassicResponses.createSyncError(getLookupError(request.groupId())));
+    } else {
+      group.syncGroup(request, context);
+    }
+  }
+
+  public void handleHeartbeat(HeartbeatRequestData request, RequestContext context) {
+    ClassicGroup group = findGroup(request.groupId());
+    Errors error =
+        group == null
+            ? getLookupError(request.groupId())
+            : group.handleHeartbeat(
+                request.memberId(), request.groupInstanceId(), request.generationId());
+    context.sendResponse(new HeartbeatResponseData().setErrorCode(error.code()));
+  }
+
+  public void leaveGroup(LeaveGroupRequestData request, RequestContext context) {
+    List<MemberIdentity> identities =
+        context.getApiVersion() >= FIRST_BATCHED_LEAVE_VERSION
+            ? request.members()
+            : List.of(new MemberIdentity().setMemberId(request.memberId()));
+    ClassicGroup group = findGroup(request.groupId());
+    if (group != null) {
+      group.leaveGroup(
+          identities,
+          (error, memberErrors) -> sendLeaveResponse(context, identities, error, memberErrors));
+      return;
+    }
+    Errors error = getLookupError(request.groupId());
+    sendLeaveResponse(
+        context,
+        identities,
+        error == Errors.UNKNOWN_MEMBER_ID ? Errors.NONE : error,
+        Collections.nCopies(identities.size(), error));
+  }
+
+  private static void sendLeaveResponse(
+      RequestContext context,
+      List<MemberIdentity> identities,
+      Errors error,
+      List<Errors> memberErrors) {
+    var response = new LeaveGroupResponseData().setErrorCode(error.code());
+    if (error == Errors.NONE && context.getApiVersion() < FIRST_BATCHED_LEAVE_VERSION) {
+      response.setErrorCode(memberErrors.getFirst().code());
+    } else if (error == Errors.NONE) {
+      for (int index = 0; index < identities.size(); index++) {
+        MemberIdentity identity = identities.get(index);
+        response
+            .members()
+            .add(
+                new MemberResponse()
+                    .setMemberId(identity.memberId())
+                    .setGroupInstanceId(identity.groupInstanceId())
+                    .setErrorCode(memberErrors.get(index).code()));
+      }
+    }
+    context.sendResponse(response);
+  }
+
+  private Errors validateJoin(JoinGroupRequestData request) {
+    if (request.groupId().isEmpty()) {
+      return Errors.INVALID_GROUP_ID;
+    }
+    if (request.sessionTimeoutMs() < limits.minSessionTimeout().toMillis()
+        || request.sessionTimeoutMs() > limits.maxSessionTimeout().toMillis()) {
+      return Errors.INVALID_SESSION_TIMEOUT;
+    }
+    return request.protocolType().isEmpty() || request.protocols().isEmpty()
+        ? Errors.INCONSISTENT_GROUP_PROTOCOL
+        : Errors.NONE;
+  }
+
+  private static ClassicMembership.Profile createProfile(
+      JoinGroupRequestData request, RequestContext context) {
+    // A protocol that is listed twice must count once in the vote.
+    Map<String, ClassicMembership.Protocol> protocolsByName = new LinkedHashMap<>();
+    request
+        .protocols()
+        .forEach(
+            protocol ->
+                protocolsByName.putIfAbsent(
+                    protocol.name(),
+                    new ClassicMembership.Protocol(protocol.name(), protocol.metadata())));
+    // Version 0 has no rebalance timeout.
+    int rebalanceTimeoutMillis =
+        request.rebalanceTimeoutMs() > 0
+            ? request.rebalanceTimeoutMs()
+            : request.sessionTimeoutMs();
+    return new ClassicMembership.Profile(
+        request.groupInstanceId(),
+        context.getClientId(),
+        context.getClientHost(),
+        request.sessionTimeoutMs(),
+        rebalanceTimeoutMillis,
+        List.copyOf(protocolsByName.values()));
+  }
+
+  private @Nullable ClassicGroup findGroup(String groupId) {
+    CoordinatorShard shard = router.findShard(groupId);
+    return shard != null && shard.getGroup(groupId) instanceof ClassicGroup group ? group : null;
+  }
+
+  /** Returns why {@link #findGroup} found nothing. */
+  private Errors getLookupError(String groupId) {
+    if (groupId.isEmpty()) {
+      return Errors.INVALID_GROUP_ID;
+    }
+    return router.findShard(groupId) == null
+        ? router.getRoutingError(groupId)
+        : Errors.UNKNOWN_MEMBER_ID;
+  }
+}

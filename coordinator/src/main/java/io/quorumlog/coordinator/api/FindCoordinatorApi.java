@@ -1,0 +1,100 @@
+package io.quorumlog.coordinator.api;
+
+import io.quorumlog.coordinator.partition.GroupRouter;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.replication.Replicas;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+
+/** Answers FindCoordinator from the metadata image, on any broker. */
+public final class FindCoordinatorApi {
+  private static final int FIRST_BATCHED_VERSION = 4;
+  private static final int LAST_LIBRDKAFKA_VERSION = 2;
+
+  private final MetadataView metadata;
+  private final Replicas replicas;
+
+  public FindCoordinatorApi(MetadataView metadata, Replicas replicas) {
+    this.metadata = metadata;
+    this.replicas = replicas;
+  }
+
+  public void findCoordinator(FindCoordinatorRequestData request, RequestContext context) {
+    if (replicas.isIsolated() && metadata.getImage().getBrokers().size() > 1) {
+      // Clients keep asking a broker that they are connected to, however stale its answers are.
+      context.closeConnection(
+          "this broker is isolated, so its view of the coordinators may be stale");
+      return;
+    }
+    short version = context.getApiVersion();
+    var response = new FindCoordinatorResponseData();
+    if (version >= FIRST_BATCHED_VERSION) {
+      request
+          .coordinatorKeys()
+          .forEach(
+              key ->
+                  response.coordinators().add(locateCoordinator(request.keyType(), key, version)));
+    } else {
+      Coordinator found = locateCoordinator(request.keyType(), request.key(), version);
+      response
+          .setErrorCode(found.errorCode())
+          .setErrorMessage(found.errorMessage())
+          .setNodeId(found.nodeId())
+          .setHost(found.host())
+          .setPort(found.port());
+    }
+    context.sendResponse(response);
+  }
+
+  private Coordinator locateCoordinator(byte keyType, String key, short version) {
+    if (keyType == CoordinatorType.TRANSACTION.id()) {
+      // The Java client fails at once on any non-retriable error, but hides the message of an
+      // authorization error. librdkafka shows the message, but retries all other errors.
+      Errors error =
+          version > LAST_LIBRDKAFKA_VERSION
+              ? Errors.UNSUPPORTED_VERSION
+              : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+      return createError(
+          key, error, "Quorumlog does not support transactions; unset transactional.id");
+    }
+    if (keyType != CoordinatorType.GROUP.id()) {
+      return createError(key, Errors.INVALID_REQUEST, "unsupported coordinator keyType=" + keyType);
+    }
+    ClusterImage image = metadata.getImage();
+    TopicImage topic = image.getTopic(TopicImage.OFFSETS_TOPIC_NAME);
+    if (topic == null) {
+      return createError(
+          key, Errors.COORDINATOR_NOT_AVAILABLE, "the offsets topic does not exist yet");
+    }
+    int partitionIndex = GroupRouter.computePartitionIndex(key, topic.getPartitionCount());
+    BrokerRegistration leader = image.getBroker(topic.getLeaderId(partitionIndex));
+    if (leader == null) {
+      return createError(
+          key,
+          Errors.COORDINATOR_NOT_AVAILABLE,
+          "offsets partition %d has no leader".formatted(partitionIndex));
+    }
+    return new Coordinator()
+        .setKey(key)
+        .setErrorMessage(null)
+        .setNodeId(leader.brokerId())
+        .setHost(leader.clientEndpoint().host())
+        .setPort(leader.clientEndpoint().port());
+  }
+
+  private static Coordinator createError(String key, Errors error, String message) {
+    return new Coordinator()
+        .setKey(key)
+        .setErrorCode(error.code())
+        .setErrorMessage(message)
+        .setNodeId(-1)
+        .setPort(-1);
+  }
+}

@@ -1,0 +1,135 @@
+package io.quorumlog.coordinator.api;
+
+import io.netty.buffer.ByteBufUtil;
+import io.quorumlog.coordinator.group.Group;
+import io.quorumlog.coordinator.partition.CoordinatorShard;
+import io.quorumlog.coordinator.partition.GroupRouter;
+import io.quorumlog.coordinator.state.GroupRecord;
+import io.quorumlog.coordinator.state.TopicOffsets;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.RequestContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * OffsetCommit. The valid partitions of a request become one record, so they are stored atomically.
+ */
+public final class OffsetCommitApi {
+  private final GroupRouter router;
+  private final MetadataView metadata;
+  private final int maxMetadataBytes;
+
+  public OffsetCommitApi(GroupRouter router, MetadataView metadata, int maxMetadataBytes) {
+    this.router = router;
+    this.metadata = metadata;
+    this.maxMetadataBytes = maxMetadataBytes;
+  }
+
+  public void commitOffsets(OffsetCommitRequestData request, RequestContext context) {
+    var response = new OffsetCommitResponseData();
+    List<TopicOffsets> topics = new ArrayList<>(request.topics().size());
+    for (OffsetCommitRequestTopic requested : request.topics()) {
+      response.topics().add(collectOffsets(requested, context.getApiVersion(), topics));
+    }
+    CoordinatorShard shard = router.findShard(request.groupId());
+    Errors error =
+        shard == null ? router.getRoutingError(request.groupId()) : validateMember(shard, request);
+    if (shard == null || error != Errors.NONE || topics.isEmpty()) {
+      sendResponse(context, response, error);
+    } else {
+      // The record precedes that of any later generation, whose members therefore read it.
+      shard.writeRecord(
+          new GroupRecord.CommitOffsets(request.groupId(), topics),
+          writeError -> sendResponse(context, response, writeError));
+    }
+  }
+
+  private static Errors validateMember(CoordinatorShard shard, OffsetCommitRequestData request) {
+    Group group = shard.getGroup(request.groupId());
+    if (group != null && group.hasMembers()) {
+      return group.validateCommit(
+          request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
+    }
+    // Administrators and consumers that assign their own partitions commit with generation -1.
+    return request.generationIdOrMemberEpoch() < 0 ? Errors.NONE : Errors.UNKNOWN_MEMBER_ID;
+  }
+
+  /**
+   * Adds the valid partitions of {@code requested} to {@code output}, and returns a response with
+   * the errors of the others.
+   */
+  private OffsetCommitResponseTopic collectOffsets(
+      OffsetCommitRequestTopic requested, short version, List<TopicOffsets> output) {
+    TopicImage topic =
+        TopicReferences.findTopic(
+            metadata.getImage(), version, requested.name(), requested.topicId());
+    var offsets =
+        topic == null
+            ? null
+            : new TopicOffsets.Builder(topic.getId(), requested.partitions().size());
+    List<OffsetCommitResponsePartition> results = new ArrayList<>(requested.partitions().size());
+    for (OffsetCommitRequestPartition partition : requested.partitions()) {
+      String offsetMetadata = Objects.requireNonNullElse(partition.committedMetadata(), "");
+      Errors error = validatePartition(topic, partition.partitionIndex(), offsetMetadata, version);
+      if (offsets != null && error == Errors.NONE) {
+        offsets.addOffset(
+            partition.partitionIndex(),
+            partition.committedOffset(),
+            partition.committedLeaderEpoch(),
+            offsetMetadata);
+      }
+      results.add(
+          new OffsetCommitResponsePartition()
+              .setPartitionIndex(partition.partitionIndex())
+              .setErrorCode(error.code()));
+    }
+    if (offsets != null && !offsets.isEmpty()) {
+      output.add(offsets.build());
+    }
+    return new OffsetCommitResponseTopic()
+        .setName(requested.name())
+        .setTopicId(requested.topicId())
+        .setPartitions(results);
+  }
+
+  private Errors validatePartition(
+      @Nullable TopicImage topic, int partitionIndex, String offsetMetadata, short version) {
+    if (topic == null && TopicReferences.usesTopicIds(version)) {
+      return Errors.UNKNOWN_TOPIC_ID;
+    }
+    if (topic == null || partitionIndex < 0 || partitionIndex >= topic.getPartitionCount()) {
+      return Errors.UNKNOWN_TOPIC_OR_PARTITION;
+    }
+    return ByteBufUtil.utf8Bytes(offsetMetadata) > maxMetadataBytes
+        ? Errors.OFFSET_METADATA_TOO_LARGE
+        : Errors.NONE;
+  }
+
+  /**
+   * Sends {@code response}. A {@code groupError} other than NONE replaces the result of every
+   * partition.
+   */
+  private static void sendResponse(
+      RequestContext context, OffsetCommitResponseData response, Errors groupError) {
+    if (groupError != Errors.NONE) {
+      response
+          .topics()
+          .forEach(
+              topic ->
+                  topic
+                      .partitions()
+                      .forEach(partition -> partition.setErrorCode(groupError.code())));
+    }
+    context.sendResponse(response);
+  }
+}

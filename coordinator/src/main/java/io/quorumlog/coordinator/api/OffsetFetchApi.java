@@ -1,0 +1,174 @@
+package io.quorumlog.coordinator.api;
+
+import io.quorumlog.coordinator.partition.CoordinatorShard;
+import io.quorumlog.coordinator.partition.GroupRouter;
+import io.quorumlog.coordinator.state.CommittedOffset;
+import io.quorumlog.coordinator.state.StoredGroup;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.KafkaUuids;
+import io.quorumlog.protocol.RequestContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * OffsetFetch. The followers confirm each read, so a deposed leader never returns an offset that
+ * has been overwritten.
+ */
+public final class OffsetFetchApi {
+  private static final int FIRST_VERSION_WITH_GROUP_ERROR = 2;
+  private static final int FIRST_BATCHED_VERSION = 8;
+
+  private final GroupRouter router;
+  private final MetadataView metadata;
+
+  public OffsetFetchApi(GroupRouter router, MetadataView metadata) {
+    this.router = router;
+    this.metadata = metadata;
+  }
+
+  public void fetchOffsets(OffsetFetchRequestData request, RequestContext context) {
+    short version = context.getApiVersion();
+    if (version >= FIRST_BATCHED_VERSION) {
+      ResultCollector.<OffsetFetchRequestGroup, OffsetFetchResponseGroup>collectResults(
+          request.groups(),
+          (group, callback) -> fetchGroup(group, version, callback),
+          groups -> context.sendResponse(new OffsetFetchResponseData().setGroups(groups)));
+    } else {
+      OffsetFetchRequestGroup group = convertToBatchedRequest(request);
+      fetchGroup(
+          group,
+          version,
+          result -> context.sendResponse(convertFromBatchedResponse(group, result, version)));
+    }
+  }
+
+  private void fetchGroup(
+      OffsetFetchRequestGroup request, short version, Consumer<OffsetFetchResponseGroup> callback) {
+    var response = new OffsetFetchResponseGroup().setGroupId(request.groupId());
+    CoordinatorShard shard = router.findShard(request.groupId());
+    if (shard == null) {
+      callback.accept(response.setErrorCode(router.getRoutingError(request.groupId()).code()));
+      return;
+    }
+    shard.confirmLeadership(
+        error -> {
+          if (error == Errors.NONE) {
+            StoredGroup group = shard.getStore().getGroup(request.groupId());
+            List<OffsetFetchRequestTopics> topics =
+                request.topics() == null ? listCommittedTopics(group) : request.topics();
+            topics.forEach(topic -> response.topics().add(readTopic(group, topic, version)));
+          }
+          callback.accept(response.setErrorCode(error.code()));
+        });
+  }
+
+  private List<OffsetFetchRequestTopics> listCommittedTopics(@Nullable StoredGroup group) {
+    if (group == null) {
+      return List.of();
+    }
+    List<OffsetFetchRequestTopics> topics = new ArrayList<>();
+    for (UUID topicId : group.getTopicIds()) {
+      TopicImage topic = metadata.getImage().getTopic(topicId);
+      if (topic != null) {
+        topics.add(
+            new OffsetFetchRequestTopics()
+                .setName(topic.getName())
+                .setTopicId(KafkaUuids.convertToKafka(topicId))
+                .setPartitionIndexes(
+                    IntStream.of(group.listPartitionIndexes(topicId)).boxed().toList()));
+      }
+    }
+    return topics;
+  }
+
+  private OffsetFetchResponseTopics readTopic(
+      @Nullable StoredGroup group, OffsetFetchRequestTopics requested, short version) {
+    TopicImage topic =
+        TopicReferences.findTopic(
+            metadata.getImage(), version, requested.name(), requested.topicId());
+    Errors error =
+        topic == null && TopicReferences.usesTopicIds(version)
+            ? Errors.UNKNOWN_TOPIC_ID
+            : Errors.NONE;
+    var response =
+        new OffsetFetchResponseTopics().setName(requested.name()).setTopicId(requested.topicId());
+    for (int partitionIndex : requested.partitionIndexes()) {
+      CommittedOffset committed =
+          group == null || topic == null
+              ? CommittedOffset.NONE
+              : group.getOffset(topic.getId(), partitionIndex);
+      response
+          .partitions()
+          .add(
+              new OffsetFetchResponsePartitions()
+                  .setPartitionIndex(partitionIndex)
+                  .setCommittedOffset(committed.offset())
+                  .setCommittedLeaderEpoch(committed.leaderEpoch())
+                  .setMetadata(committed.metadata())
+                  .setErrorCode(error.code()));
+    }
+    return response;
+  }
+
+  private static OffsetFetchRequestGroup convertToBatchedRequest(OffsetFetchRequestData request) {
+    return new OffsetFetchRequestGroup()
+        .setGroupId(request.groupId())
+        .setTopics(
+            request.topics() == null
+                ? null
+                : request.topics().stream()
+                    .map(
+                        topic ->
+                            new OffsetFetchRequestTopics()
+                                .setName(topic.name())
+                                .setPartitionIndexes(topic.partitionIndexes()))
+                    .toList());
+  }
+
+  private OffsetFetchResponseData convertFromBatchedResponse(
+      OffsetFetchRequestGroup request, OffsetFetchResponseGroup result, short version) {
+    List<OffsetFetchResponseTopics> topics = result.topics();
+    if (version < FIRST_VERSION_WITH_GROUP_ERROR && result.errorCode() != Errors.NONE.code()) {
+      topics = request.topics().stream().map(topic -> readTopic(null, topic, version)).toList();
+      topics.forEach(
+          topic ->
+              topic.partitions().forEach(partition -> partition.setErrorCode(result.errorCode())));
+    }
+    var response = new OffsetFetchResponseData().setErrorCode(result.errorCode());
+    for (OffsetFetchResponseTopics topic : topics) {
+      response
+          .topics()
+          .add(
+              new OffsetFetchResponseTopic()
+                  .setName(topic.name())
+                  .setPartitions(
+                      topic.partitions().stream().map(OffsetFetchApi::convertPartition).toList()));
+    }
+    return response;
+  }
+
+  private static OffsetFetchResponsePartition convertPartition(
+      OffsetFetchResponsePartitions partition) {
+    return new OffsetFetchResponsePartition()
+        .setPartitionIndex(partition.partitionIndex())
+        .setCommittedOffset(partition.committedOffset())
+        .setCommittedLeaderEpoch(partition.committedLeaderEpoch())
+        .setMetadata(partition.metadata())
+        .setErrorCode(partition.errorCode());
+  }
+}

@@ -1,0 +1,134 @@
+package io.quorumlog.coordinator.classic;
+
+import io.quorumlog.common.Uuids;
+import io.quorumlog.coordinator.group.GroupHost;
+import io.quorumlog.coordinator.state.ClassicMembership.Phase;
+import io.quorumlog.coordinator.state.ClassicMembership.Profile;
+import io.quorumlog.protocol.RequestContext;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether one JoinGroup request is refused, adds a member, replaces a static one or starts
+ * a rebalance.
+ */
+record ClassicJoin(
+    ClassicGroup group,
+    ClassicRoster roster,
+    PendingMemberIds pendingMemberIds,
+    GroupHost host,
+    RequestContext context) {
+  private static final int FIRST_VERSION_WITH_REQUIRED_MEMBER_ID = 4;
+  private static final int FIRST_VERSION_WITH_SKIP_ASSIGNMENT = 9;
+  private static final int MAX_MEMBER_ID_PREFIX_LENGTH = 64;
+
+  void admitMember(String memberId, String protocolType, Profile profile) {
+    boolean isPending = profile.instanceId() == null && pendingMemberIds.containsId(memberId);
+    ClassicMember member =
+        memberId.isEmpty()
+            ? roster.getStaticMember(profile.instanceId())
+            : roster.getMember(memberId);
+    Errors error =
+        memberId.isEmpty() || isPending
+            ? Errors.NONE
+            : roster.validateMember(memberId, profile.instanceId());
+    if (error == Errors.NONE) {
+      error = validateProfile(protocolType, profile, member);
+    }
+    if (error != Errors.NONE) {
+      context.sendResponse(ClassicResponses.createJoinError(error, memberId));
+    } else if (isPending) {
+      pendingMemberIds.removeId(memberId);
+      group.addMember(memberId, protocolType, profile, context);
+    } else if (member == null) {
+      admitNewMember(protocolType, profile);
+    } else if (memberId.isEmpty()) {
+      replaceStaticMember(member, profile);
+    } else {
+      rejoinMember(member, profile);
+    }
+  }
+
+  private Errors validateProfile(
+      String protocolType, Profile profile, @Nullable ClassicMember member) {
+    if (member != null && !Objects.equals(member.profile.instanceId(), profile.instanceId())) {
+      return Errors.UNKNOWN_MEMBER_ID;
+    }
+    if (!roster.isEmpty() && !protocolType.equals(group.getProtocolType())) {
+      return Errors.INCONSISTENT_GROUP_PROTOCOL;
+    }
+    return roster.validateAdmission(profile, member, host.getLimits());
+  }
+
+  private void admitNewMember(String protocolType, Profile profile) {
+    String memberId = createMemberId(profile);
+    if (profile.instanceId() != null
+        || context.getApiVersion() < FIRST_VERSION_WITH_REQUIRED_MEMBER_ID) {
+      group.addMember(memberId, protocolType, profile, context);
+      return;
+    }
+    // A client that retries a timed-out request would otherwise leave a member behind each time.
+    long deadlineNanos =
+        host.getLoop().getNanos() + TimeUnit.MILLISECONDS.toNanos(profile.sessionTimeoutMillis());
+    pendingMemberIds.addId(memberId, deadlineNanos, host.getLimits().maxMemberCount());
+    context.sendResponse(ClassicResponses.createJoinError(Errors.MEMBER_ID_REQUIRED, memberId));
+  }
+
+  private void rejoinMember(ClassicMember member, Profile profile) {
+    // The leader rejoins a stable group when it sees a reason to reassign, such as new partitions.
+    // Any other unchanged request is a retry after a lost response.
+    boolean isRetry =
+        member.hasSameProtocols(profile)
+            && (group.getPhase() == Phase.COMPLETING_REBALANCE
+                || (group.getPhase() == Phase.STABLE
+                    && !group.getCurrentGeneration().isLeader(member)));
+    member.parkJoin(context);
+    if (isRetry) {
+      group.repeatJoinResponse(member);
+    } else {
+      roster.updateProfile(member, profile);
+      group.requestRebalance("member " + member.memberId + " rejoined");
+    }
+  }
+
+  /** A restarted static member takes over its predecessor's assignment, and fences it (KIP-345). */
+  private void replaceStaticMember(ClassicMember oldMember, Profile profile) {
+    roster.removeMember(oldMember);
+    oldMember.failParkedRequests(Errors.FENCED_INSTANCE_ID);
+    ClassicMember member = roster.addMember(createMemberId(profile), profile);
+    member.assignment = oldMember.assignment;
+    member.parkJoin(context);
+    if (group.getPhase() == Phase.STABLE && isAssignmentValid(oldMember, member)) {
+      group.commitReplacement(
+          oldMember, member, context.getApiVersion() >= FIRST_VERSION_WITH_SKIP_ASSIGNMENT);
+    } else {
+      group.requestRebalance("static member " + profile.instanceId() + " restarted");
+    }
+  }
+
+  /**
+   * Compares topics and not whole metadata, which differs after every restart in the owned
+   * partitions.
+   */
+  private boolean isAssignmentValid(ClassicMember oldMember, ClassicMember member) {
+    String protocolName = group.getCurrentGeneration().protocolName();
+    return roster.selectProtocol().equals(protocolName)
+        && Objects.equals(
+            ConsumerSubscriptions.parseTopics(
+                group.getProtocolType(), oldMember.findMetadata(protocolName)),
+            ConsumerSubscriptions.parseTopics(
+                group.getProtocolType(), member.findMetadata(protocolName)));
+  }
+
+  private String createMemberId(Profile profile) {
+    String name = Objects.requireNonNullElse(profile.instanceId(), profile.clientId());
+    int prefixLength =
+        name.offsetByCodePoints(
+            0, Math.min(MAX_MEMBER_ID_PREFIX_LENGTH, name.codePointCount(0, name.length())));
+    return name.substring(0, prefixLength)
+        + "-"
+        + Uuids.createRandomUuid(host.getLoop().getRandom());
+  }
+}

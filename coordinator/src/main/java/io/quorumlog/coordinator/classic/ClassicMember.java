@@ -1,0 +1,120 @@
+package io.quorumlog.coordinator.classic;
+
+import io.quorumlog.coordinator.state.ClassicMembership.Profile;
+import io.quorumlog.coordinator.state.ClassicMembership.Protocol;
+import io.quorumlog.protocol.RequestContext;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** One member of a classic group, with its session and its parked requests. */
+final class ClassicMember {
+  final String memberId;
+  Profile profile;
+  byte[] assignment = new byte[0];
+
+  /** Whether the member has yet to send SyncGroup in the current generation. */
+  boolean syncExpected;
+
+  private long sessionDeadlineNanos;
+  private @Nullable RequestContext parkedJoin;
+  private @Nullable RequestContext parkedSync;
+
+  ClassicMember(String memberId, Profile profile) {
+    this.memberId = memberId;
+    this.profile = profile;
+  }
+
+  boolean isStatic() {
+    return profile.instanceId() != null;
+  }
+
+  boolean hasParkedJoin() {
+    return parkedJoin != null;
+  }
+
+  /** A member with a parked request cannot send heartbeats, so its session does not expire. */
+  boolean hasParkedRequest() {
+    return parkedJoin != null || parkedSync != null;
+  }
+
+  long getSessionDeadlineNanos() {
+    return sessionDeadlineNanos;
+  }
+
+  void renewSession(long nowNanos) {
+    sessionDeadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(profile.sessionTimeoutMillis());
+  }
+
+  /** Returns the member's metadata for {@code protocolName}, or null if it does not support it. */
+  byte @Nullable [] findMetadata(String protocolName) {
+    for (Protocol protocol : profile.protocols()) {
+      if (protocol.name().equals(protocolName)) {
+        return protocol.metadata();
+      }
+    }
+    return null;
+  }
+
+  boolean hasSameProtocols(Profile other) {
+    List<Protocol> protocols = profile.protocols();
+    return protocols.size() == other.protocols().size()
+        && IntStream.range(0, protocols.size())
+            .allMatch(
+                index ->
+                    protocols.get(index).name().equals(other.protocols().get(index).name())
+                        && Arrays.equals(
+                            protocols.get(index).metadata(),
+                            other.protocols().get(index).metadata()));
+  }
+
+  /**
+   * Parks a JoinGroup request. One that it supersedes came from a connection that the client gave
+   * up.
+   */
+  void parkJoin(RequestContext context) {
+    failJoin(Errors.REBALANCE_IN_PROGRESS);
+    parkedJoin = context;
+  }
+
+  void parkSync(RequestContext context) {
+    failSync(Errors.REBALANCE_IN_PROGRESS);
+    parkedSync = context;
+  }
+
+  /** Answers the parked JoinGroup request, if there is one. */
+  void completeJoin(JoinGroupResponseData response) {
+    RequestContext context = parkedJoin;
+    parkedJoin = null;
+    if (context != null) {
+      context.sendResponse(response);
+    }
+  }
+
+  /** Answers the parked SyncGroup request, if there is one. */
+  void completeSync(SyncGroupResponseData response) {
+    RequestContext context = parkedSync;
+    parkedSync = null;
+    if (context != null) {
+      context.sendResponse(response);
+    }
+  }
+
+  void failSync(Errors error) {
+    completeSync(ClassicResponses.createSyncError(error));
+  }
+
+  void failParkedRequests(Errors error) {
+    failJoin(error);
+    failSync(error);
+  }
+
+  private void failJoin(Errors error) {
+    completeJoin(ClassicResponses.createJoinError(error, memberId));
+  }
+}

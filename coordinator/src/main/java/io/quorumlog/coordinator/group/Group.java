@@ -1,0 +1,117 @@
+package io.quorumlog.coordinator.group;
+
+import io.quorumlog.coordinator.state.GroupRecord;
+import io.quorumlog.runtime.Timer;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's state of a group that has members. It runs ahead of the committed state, but a
+ * member learns a generation or an assignment only after its record is committed.
+ *
+ * <p>A group has one timer, set to its earliest deadline. A heartbeat only moves a deadline later,
+ * and the timer finds that out when it fires.
+ */
+public abstract class Group {
+  protected static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  protected final String groupId;
+  protected final GroupHost host;
+
+  private @Nullable Timer timer;
+  private long timerDeadlineNanos = NO_DEADLINE;
+  private int pendingWriteCount;
+
+  protected Group(String groupId, GroupHost host) {
+    this.groupId = groupId;
+    this.host = host;
+  }
+
+  public final String getGroupId() {
+    return groupId;
+  }
+
+  public abstract GroupSummary getSummary();
+
+  /** Returns the generation or group epoch. */
+  public abstract int getGeneration();
+
+  public abstract boolean hasMembers();
+
+  /** Returns the error for an OffsetCommit request with these fields, or NONE. */
+  public abstract Errors validateCommit(
+      String memberId, @Nullable String instanceId, int generation);
+
+  /** Returns the topics that members subscribe to, or null if the group's protocol is opaque. */
+  public abstract @Nullable Set<String> findSubscribedTopics();
+
+  /**
+   * Acts on the deadlines at or before {@code nowNanos}, and passes the others to {@link
+   * #scheduleDeadline}.
+   */
+  protected abstract void expireDeadlines(long nowNanos);
+
+  /** Completes every request that waits for other members. */
+  protected abstract void failParkedRequests(Errors error);
+
+  /** Returns whether the group holds anything that its records do not. */
+  protected boolean isInUse() {
+    return hasMembers();
+  }
+
+  /** Stops the timer and completes parked requests with {@code error}. */
+  public final void close(Errors error) {
+    cancelTimer();
+    failParkedRequests(error);
+  }
+
+  /** Returns the group to its host if it has no members and no uncommitted change. */
+  public final void releaseIfUnused() {
+    if (pendingWriteCount == 0 && !isInUse()) {
+      cancelTimer();
+      host.releaseGroup(this);
+    }
+  }
+
+  protected final long getNanos() {
+    return host.getLoop().getNanos();
+  }
+
+  /** Ensures that {@link #expireDeadlines} runs no later than {@code deadlineNanos}. */
+  protected final void scheduleDeadline(long deadlineNanos) {
+    if (deadlineNanos < timerDeadlineNanos) {
+      cancelTimer();
+      timerDeadlineNanos = deadlineNanos;
+      timer = host.getLoop().schedule(Math.max(0, deadlineNanos - getNanos()), this::handleTimer);
+    }
+  }
+
+  /** Writes a change as {@link GroupHost#writeMembership} describes. */
+  protected final void writeRecord(GroupRecord record, Consumer<Errors> callback) {
+    pendingWriteCount++;
+    host.writeMembership(
+        record,
+        error -> {
+          pendingWriteCount--;
+          callback.accept(error);
+          releaseIfUnused();
+        });
+  }
+
+  private void handleTimer() {
+    timer = null;
+    timerDeadlineNanos = NO_DEADLINE;
+    expireDeadlines(getNanos());
+    releaseIfUnused();
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+    }
+    timer = null;
+    timerDeadlineNanos = NO_DEADLINE;
+  }
+}

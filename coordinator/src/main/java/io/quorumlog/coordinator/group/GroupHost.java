@@ -1,0 +1,26 @@
+package io.quorumlog.coordinator.group;
+
+import io.quorumlog.coordinator.state.GroupRecord;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.runtime.EventLoop;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+
+/** What the leader of an offsets partition provides to its groups. */
+public interface GroupHost {
+  EventLoop getLoop();
+
+  GroupLimits getLimits();
+
+  ClusterImage getImage();
+
+  /**
+   * Writes a membership change, and calls {@code callback} in a later task. Before it reports an
+   * error, the host closes all its groups. They are then restored from the committed records, as
+   * after a failover, so no group has to undo a change.
+   */
+  void writeMembership(GroupRecord record, Consumer<Errors> callback);
+
+  /** Forgets a group whose whole state is in its committed records. */
+  void releaseGroup(Group group);
+}

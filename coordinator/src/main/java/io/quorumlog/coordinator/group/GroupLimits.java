@@ -1,0 +1,16 @@
+package io.quorumlog.coordinator.group;
+
+import java.time.Duration;
+
+/**
+ * The configured limits of every group.
+ *
+ * @param maxMetadataBytes limits the total size of the members' metadata, and separately that of
+ *     their assignments
+ */
+public record GroupLimits(
+    Duration minSessionTimeout,
+    Duration maxSessionTimeout,
+    Duration initialRebalanceDelay,
+    int maxMemberCount,
+    int maxMetadataBytes) {}

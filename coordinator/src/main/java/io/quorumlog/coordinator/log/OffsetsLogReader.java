@@ -1,0 +1,125 @@
+package io.quorumlog.coordinator.log;
+
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.coordinator.state.GroupStore;
+import io.quorumlog.replication.Replica;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.ReadableLog;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies the records below a replica's high watermark, on leaders and followers alike. */
+public final class OffsetsLogReader {
+  private static final Logger LOG = LoggerFactory.getLogger(OffsetsLogReader.class);
+  private static final int MAX_READ_BYTES = 1 << 20;
+  private static final long READ_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final Replica replica;
+  private final Runnable progressListener;
+  private LogReplay replay;
+  private long appliedOffset;
+  private boolean diskReadPending;
+  private boolean stopped;
+
+  /**
+   * Creates a reader that calls {@code progressListener} whenever a read from disk has advanced it.
+   */
+  public OffsetsLogReader(
+      NodeRuntime runtime, EventLoop loop, Replica replica, Runnable progressListener) {
+    this.runtime = runtime;
+    this.loop = loop;
+    this.replica = replica;
+    this.progressListener = progressListener;
+    appliedOffset = replica.getLog().getStartOffset();
+    replay = new LogReplay(appliedOffset);
+  }
+
+  /**
+   * Returns the state at the applied offset, or null if it is not known. A rebuild replaces the
+   * object.
+   */
+  public @Nullable GroupStore getStore() {
+    return stopped ? null : replay.getStore();
+  }
+
+  /** Returns the offset after the last applied record. */
+  public long getAppliedOffset() {
+    return appliedOffset;
+  }
+
+  LogReplay getReplay() {
+    return replay;
+  }
+
+  /** Applies the committed records that are in memory, and starts a read of any others. */
+  public void applyCommittedRecords() {
+    ReadableLog log = replica.getLog();
+    if (!stopped && (appliedOffset < log.getStartOffset() || appliedOffset > log.getEndOffset())) {
+      runtime.countEvent("coordinator.state_rebuilt");
+      appliedOffset = log.getStartOffset();
+      replay = new LogReplay(appliedOffset);
+    }
+    while (!stopped && !diskReadPending && appliedOffset < log.getHighWatermark()) {
+      LogSlice slice = log.readFromMemory(appliedOffset, log.getHighWatermark(), MAX_READ_BYTES);
+      if (slice == null || slice.getEndOffset() <= appliedOffset) {
+        readFromDisk(log);
+      } else {
+        applySlice(slice);
+      }
+    }
+  }
+
+  public void stop() {
+    stopped = true;
+  }
+
+  private void readFromDisk(ReadableLog log) {
+    diskReadPending = true;
+    LogReplay requester = replay;
+    log.readFromDisk(
+        appliedOffset,
+        log.getHighWatermark(),
+        MAX_READ_BYTES,
+        slice -> {
+          if (stopped) {
+            return;
+          }
+          if (slice != null && requester.equals(replay) && slice.getEndOffset() > appliedOffset) {
+            applySlice(slice);
+            resumeReading();
+          } else {
+            runtime.countEvent("coordinator.read_retried");
+            loop.schedule(READ_RETRY_NANOS, this::resumeReading);
+          }
+        });
+  }
+
+  private void resumeReading() {
+    diskReadPending = false;
+    if (!stopped) {
+      progressListener.run();
+    }
+  }
+
+  private void applySlice(LogSlice slice) {
+    try {
+      LogEntry.decodeEntries(slice).forEach(replay::applyEntry);
+      appliedOffset = slice.getEndOffset();
+    } catch (MalformedMessageException e) {
+      // Skipping the record would serve wrong offsets. Halting would stop every replica's broker.
+      LOG.error(
+          "Cannot decode offsets partition {} after offset={}; this broker will not coordinate its groups",
+          replica.getPartitionId(),
+          appliedOffset,
+          e);
+      runtime.countEvent("coordinator.record_undecodable");
+      stop();
+    }
+  }
+}

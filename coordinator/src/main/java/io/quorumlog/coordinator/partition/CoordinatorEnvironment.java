@@ -1,0 +1,18 @@
+package io.quorumlog.coordinator.partition;
+
+import io.quorumlog.coordinator.group.GroupLimits;
+import io.quorumlog.coordinator.log.LogLimits;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import java.time.Duration;
+
+/** The services and configuration that all offsets partitions of a broker share. */
+public record CoordinatorEnvironment(
+    NodeRuntime runtime,
+    EventLoop loop,
+    MetadataView metadata,
+    GroupLimits groupLimits,
+    LogLimits logLimits,
+    Duration offsetsRetention,
+    Duration retentionCheckInterval) {}

@@ -1,0 +1,199 @@
+package io.quorumlog.coordinator.partition;
+
+import io.quorumlog.coordinator.classic.ClassicGroup;
+import io.quorumlog.coordinator.group.Group;
+import io.quorumlog.coordinator.group.GroupHost;
+import io.quorumlog.coordinator.group.GroupLimits;
+import io.quorumlog.coordinator.group.GroupSummary;
+import io.quorumlog.coordinator.log.Checkpointer;
+import io.quorumlog.coordinator.log.OffsetsLogReader;
+import io.quorumlog.coordinator.log.OffsetsLogWriter;
+import io.quorumlog.coordinator.state.ClassicMembership;
+import io.quorumlog.coordinator.state.GroupRecord;
+import io.quorumlog.coordinator.state.GroupStore;
+import io.quorumlog.coordinator.state.StoredGroup;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.replication.Replica;
+import io.quorumlog.runtime.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** The coordinator of one offsets partition's groups, within one leader epoch. */
+public final class CoordinatorShard implements GroupHost {
+  private final CoordinatorEnvironment environment;
+  private final Replica replica;
+  private final int leaderEpoch;
+  private final OffsetsLogReader reader;
+  private final OffsetsLogWriter writer;
+  private final Checkpointer checkpointer;
+  private final GroupStore store;
+  private final Consumer<Errors> failureHandler;
+
+  /** The groups that have members or uncommitted changes. All others are only in {@link #store}. */
+  private final Map<String, Group> groupsById = new LinkedHashMap<>();
+
+  private boolean closed;
+
+  private CoordinatorShard(
+      CoordinatorEnvironment environment,
+      Replica replica,
+      OffsetsLogReader reader,
+      GroupStore store,
+      Consumer<Errors> failureHandler) {
+    this.environment = environment;
+    this.replica = replica;
+    this.reader = reader;
+    this.store = store;
+    this.failureHandler = failureHandler;
+    leaderEpoch = replica.getLeaderEpoch();
+    writer = new OffsetsLogWriter(environment.loop(), replica, reader, environment.logLimits());
+    checkpointer =
+        new Checkpointer(environment.runtime(), replica, reader, writer, environment.logLimits());
+  }
+
+  /**
+   * Continues the groups in {@code store}, which must reflect the whole log.
+   *
+   * @param failureHandler must close this shard. It is called when a membership write fails.
+   */
+  static CoordinatorShard openShard(
+      CoordinatorEnvironment environment,
+      Replica replica,
+      OffsetsLogReader reader,
+      GroupStore store,
+      Consumer<Errors> failureHandler) {
+    CoordinatorShard shard =
+        new CoordinatorShard(environment, replica, reader, store, failureHandler);
+    for (StoredGroup stored : store.getGroups()) {
+      if (stored.getMembership().hasMembers()) {
+        shard.groupsById.put(
+            stored.getGroupId(),
+            switch (stored.getMembership()) {
+              case ClassicMembership classic ->
+                  ClassicGroup.restoreGroup(stored.getGroupId(), shard, classic);
+            });
+      }
+    }
+    return shard;
+  }
+
+  /** Returns the committed state, which includes every acknowledged write. */
+  public GroupStore getStore() {
+    return store;
+  }
+
+  /** Returns null if the group has neither members nor uncommitted changes. */
+  public @Nullable Group getGroup(String groupId) {
+    return groupsById.get(groupId);
+  }
+
+  /** Returns the group for a JoinGroup request, or null if its members use another protocol. */
+  public @Nullable ClassicGroup openClassicGroup(String groupId) {
+    return groupsById.computeIfAbsent(
+                groupId, _ -> ClassicGroup.createEmpty(groupId, this, getStoredGeneration(groupId)))
+            instanceof ClassicGroup classic
+        ? classic
+        : null;
+  }
+
+  /** Returns null if the group does not exist. */
+  public @Nullable GroupSummary summarizeGroup(String groupId) {
+    Group group = groupsById.get(groupId);
+    StoredGroup stored = store.getGroup(groupId);
+    if (group != null && group.hasMembers()) {
+      return group.getSummary();
+    }
+    return stored == null ? null : GroupSummary.summarizeEmptyGroup(stored);
+  }
+
+  public List<GroupSummary> listGroups() {
+    Set<String> groupIds = new TreeSet<>(groupsById.keySet());
+    store.getGroups().forEach(stored -> groupIds.add(stored.getGroupId()));
+    return groupIds.stream().map(this::summarizeGroup).filter(Objects::nonNull).toList();
+  }
+
+  /**
+   * Writes a record that no group's memory depends on, as {@link OffsetsLogWriter#writeRecord}
+   * describes.
+   */
+  public void writeRecord(GroupRecord record, Consumer<Errors> callback) {
+    writer.writeRecord(record, callback);
+  }
+
+  /**
+   * Reports NONE if no other leader had acknowledged a write when this method was called, so that
+   * {@link #getStore} is up to date.
+   */
+  public void confirmLeadership(Consumer<Errors> callback) {
+    replica.confirmLeadership(
+        confirmed -> callback.accept(confirmed && !closed ? Errors.NONE : Errors.NOT_COORDINATOR));
+  }
+
+  @Override
+  public EventLoop getLoop() {
+    return environment.loop();
+  }
+
+  @Override
+  public GroupLimits getLimits() {
+    return environment.groupLimits();
+  }
+
+  @Override
+  public ClusterImage getImage() {
+    return environment.metadata().getImage();
+  }
+
+  @Override
+  public void writeMembership(GroupRecord record, Consumer<Errors> callback) {
+    writer.writeRecord(
+        record,
+        error -> {
+          if (error != Errors.NONE && !closed) {
+            failureHandler.accept(error);
+          }
+          callback.accept(error);
+        });
+  }
+
+  @Override
+  public void releaseGroup(Group group) {
+    groupsById.remove(group.getGroupId(), group);
+  }
+
+  /**
+   * Returns whether the replica still leads in this shard's epoch, with the state that it began
+   * with.
+   */
+  boolean isCurrent() {
+    return replica.isLeader()
+        && replica.getLeaderEpoch() == leaderEpoch
+        && store.equals(reader.getStore());
+  }
+
+  void handleAppliedRecords() {
+    writer.completeWrites();
+    if (!closed) {
+      checkpointer.trimLog();
+    }
+  }
+
+  /** Completes every parked request and pending write. */
+  void close(Errors error) {
+    closed = true;
+    groupsById.values().forEach(group -> group.close(error));
+    writer.close();
+  }
+
+  private int getStoredGeneration(String groupId) {
+    StoredGroup stored = store.getGroup(groupId);
+    return stored == null ? 0 : stored.getMembership().generation();
+  }
+}

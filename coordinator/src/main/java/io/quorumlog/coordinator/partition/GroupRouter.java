@@ -1,0 +1,157 @@
+package io.quorumlog.coordinator.partition;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.replication.Replica;
+import io.quorumlog.replication.Replicas;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks this broker's replicas of the offsets topic, and finds the one that coordinates a group.
+ */
+public final class GroupRouter {
+  private static final long ATTACH_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final CoordinatorEnvironment environment;
+  private final Replicas replicas;
+  private final int brokerId;
+  private final Map<Integer, OffsetsPartition> partitionsByIndex = new TreeMap<>();
+  private @Nullable TopicImage offsetsTopic;
+  private boolean attachRetryScheduled;
+
+  public GroupRouter(CoordinatorEnvironment environment, Replicas replicas, int brokerId) {
+    this.environment = environment;
+    this.replicas = replicas;
+    this.brokerId = brokerId;
+    environment.metadata().addListener(this::handleMetadataDelta);
+    environment.loop().execute(this::attachReplicas);
+    scheduleRetentionCheck();
+  }
+
+  /** Returns the offsets partition of {@code groupId}, by Kafka's formula. It must never change. */
+  public static int computePartitionIndex(String groupId, int partitionCount) {
+    int hash = groupId.hashCode();
+    return (hash == Integer.MIN_VALUE ? 0 : Math.abs(hash)) % partitionCount;
+  }
+
+  /**
+   * Returns null if this broker cannot answer for {@code groupId} now. {@link #getRoutingError}
+   * then says why.
+   */
+  public @Nullable CoordinatorShard findShard(String groupId) {
+    return offsetsTopic == null
+        ? null
+        : getShard(computePartitionIndex(groupId, offsetsTopic.getPartitionCount()));
+  }
+
+  /**
+   * Never returns COORDINATOR_LOAD_IN_PROGRESS, which the Java client treats as fatal in a
+   * Heartbeat response.
+   */
+  public Errors getRoutingError(String groupId) {
+    boolean isLedElsewhere =
+        offsetsTopic != null
+            && offsetsTopic.getLeaderId(
+                    computePartitionIndex(groupId, offsetsTopic.getPartitionCount()))
+                != brokerId;
+    return isLedElsewhere ? Errors.NOT_COORDINATOR : Errors.COORDINATOR_NOT_AVAILABLE;
+  }
+
+  /**
+   * Returns the shards of all partitions that this broker leads, or null if one of them cannot
+   * answer yet.
+   */
+  public @Nullable List<CoordinatorShard> listShards() {
+    List<CoordinatorShard> shards = new ArrayList<>();
+    for (int index = 0; offsetsTopic != null && index < offsetsTopic.getPartitionCount(); index++) {
+      if (offsetsTopic.getLeaderId(index) == brokerId) {
+        CoordinatorShard shard = getShard(index);
+        if (shard == null) {
+          return null;
+        }
+        shards.add(shard);
+      }
+    }
+    return shards;
+  }
+
+  private @Nullable CoordinatorShard getShard(int partitionIndex) {
+    OffsetsPartition partition = partitionsByIndex.get(partitionIndex);
+    return partition == null ? null : partition.getShard();
+  }
+
+  private void handleMetadataDelta(MetadataDelta delta) {
+    // An unchanged topic is the same object.
+    if (!Objects.equals(delta.image().getTopic(TopicImage.OFFSETS_TOPIC_NAME), offsetsTopic)
+        || delta.changedBrokerIds().contains(brokerId)) {
+      attachReplicas();
+    }
+    if (!delta.deletedTopicIds().isEmpty()) {
+      removeObsoleteOffsets();
+    }
+  }
+
+  private void attachReplicas() {
+    TopicImage topic = environment.metadata().getImage().getTopic(TopicImage.OFFSETS_TOPIC_NAME);
+    offsetsTopic = topic;
+    for (int index = 0; topic != null && index < topic.getPartitionCount(); index++) {
+      Replica replica = replicas.getReplica(new PartitionId(topic.getId(), index));
+      OffsetsPartition attached = partitionsByIndex.get(index);
+      if (attached != null && !attached.getReplica().equals(replica)) {
+        attached.close();
+        partitionsByIndex.remove(index);
+      }
+      if (replica != null) {
+        partitionsByIndex.computeIfAbsent(
+            index, _ -> OffsetsPartition.attachReplica(environment, replica));
+      } else if (topic.getPartition(index).getReplicaBit(brokerId) != 0) {
+        scheduleAttachRetry();
+      }
+    }
+  }
+
+  /**
+   * Assigned replicas appear only once the broker is registered, which no delta has to announce.
+   */
+  private void scheduleAttachRetry() {
+    if (!attachRetryScheduled) {
+      attachRetryScheduled = true;
+      environment
+          .loop()
+          .schedule(
+              ATTACH_RETRY_NANOS,
+              () -> {
+                attachRetryScheduled = false;
+                attachReplicas();
+              });
+    }
+  }
+
+  private void scheduleRetentionCheck() {
+    environment
+        .loop()
+        .schedule(
+            environment.retentionCheckInterval().toNanos(),
+            () -> {
+              removeObsoleteOffsets();
+              scheduleRetentionCheck();
+            });
+  }
+
+  private void removeObsoleteOffsets() {
+    for (OffsetsPartition partition : partitionsByIndex.values()) {
+      CoordinatorShard shard = partition.getShard();
+      if (shard != null) {
+        OffsetRetention.removeObsoleteOffsets(shard, environment);
+      }
+    }
+  }
+}

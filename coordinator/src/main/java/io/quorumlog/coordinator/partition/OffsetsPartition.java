@@ -1,0 +1,132 @@
+package io.quorumlog.coordinator.partition;
+
+import io.quorumlog.coordinator.log.OffsetsLogReader;
+import io.quorumlog.coordinator.state.GroupStore;
+import io.quorumlog.replication.Replica;
+import io.quorumlog.storage.ReadableLog;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One local replica of the offsets topic. It always follows the log, and has a {@link
+ * CoordinatorShard} while it may answer as the leader.
+ */
+final class OffsetsPartition implements Replica.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(OffsetsPartition.class);
+
+  private final CoordinatorEnvironment environment;
+  private final Replica replica;
+  private final OffsetsLogReader reader;
+  private Replica.@Nullable Subscription subscription;
+  private @Nullable CoordinatorShard shard;
+  private int lastReportedEpoch = ReadableLog.NO_EPOCH;
+
+  private OffsetsPartition(CoordinatorEnvironment environment, Replica replica) {
+    this.environment = environment;
+    this.replica = replica;
+    reader =
+        new OffsetsLogReader(
+            environment.runtime(), environment.loop(), replica, this::followReplica);
+  }
+
+  static OffsetsPartition attachReplica(CoordinatorEnvironment environment, Replica replica) {
+    OffsetsPartition partition = new OffsetsPartition(environment, replica);
+    partition.subscription = replica.addListener(partition);
+    partition.followReplica();
+    return partition;
+  }
+
+  Replica getReplica() {
+    return replica;
+  }
+
+  @Nullable CoordinatorShard getShard() {
+    return shard;
+  }
+
+  @Override
+  public void handleHighWatermarkAdvance(Replica changedReplica) {
+    followReplica();
+  }
+
+  @Override
+  public void handleRoleChange(Replica changedReplica) {
+    if (shard != null && !shard.isCurrent()) {
+      closeShard(Errors.NOT_COORDINATOR);
+    }
+    // If the replica is being removed, its log must not be read any more. The router closes this
+    // object before the task runs.
+    environment.loop().execute(this::followReplica);
+  }
+
+  void close() {
+    if (subscription != null) {
+      subscription.cancel();
+      subscription = null;
+    }
+    reader.stop();
+    closeShard(Errors.NOT_COORDINATOR);
+  }
+
+  private void followReplica() {
+    if (subscription == null) {
+      return;
+    }
+    reader.applyCommittedRecords();
+    if (shard != null && !shard.isCurrent()) {
+      closeShard(Errors.NOT_COORDINATOR);
+    }
+    // With the whole log applied, no record of an earlier shard can still take effect (KAFKA-5600).
+    if (shard == null
+        && replica.isLeader()
+        && replica.isHighWatermarkCurrent()
+        && reader.getAppliedOffset() == replica.getLog().getEndOffset()) {
+      openShard();
+    }
+    if (shard != null) {
+      shard.handleAppliedRecords();
+    }
+  }
+
+  private void openShard() {
+    GroupStore store = reader.getStore();
+    if (store != null) {
+      shard =
+          CoordinatorShard.openShard(
+              environment, replica, reader, store, this::handleMembershipWriteFailure);
+    } else if (lastReportedEpoch != replica.getLeaderEpoch()) {
+      lastReportedEpoch = replica.getLeaderEpoch();
+      environment.runtime().countEvent("coordinator.checkpoint_missing");
+      LOG.error(
+          "Offsets partition {} has no checkpoint that covers startOffset={}; its groups are unavailable",
+          replica.getPartitionId(),
+          replica.getLog().getStartOffset());
+    }
+  }
+
+  /**
+   * The groups are ahead of a log that may or may not catch up, so they restart from what it
+   * commits.
+   */
+  private void handleMembershipWriteFailure(Errors error) {
+    environment.runtime().countEvent("coordinator.membership_write_failed");
+    LOG.warn(
+        "Offsets partition {} reverts its groups to their committed state after a failed write: error={}, appliedOffset={}, endOffset={}",
+        replica.getPartitionId(),
+        error,
+        reader.getAppliedOffset(),
+        replica.getLog().getEndOffset());
+    closeShard(error);
+    followReplica();
+  }
+
+  private void closeShard(Errors error) {
+    CoordinatorShard closingShard = shard;
+    shard = null;
+    if (closingShard != null) {
+      closingShard.close(error);
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.quorumlog.coordinator.state;
+
+import io.quorumlog.common.wire.WireTag;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A generation of a classic group.
+ *
+ * @param protocolName the selected protocol, or an empty string
+ * @param leaderId the member that computes the assignment, or an empty string
+ */
+@WireTag(1)
+public record ClassicMembership(
+    int generation,
+    Phase phase,
+    String protocolType,
+    String protocolName,
+    String leaderId,
+    List<Member> members)
+    implements Membership {
+  /** The membership of a group that has only ever stored offsets. */
+  public static final ClassicMembership NONE =
+      new ClassicMembership(0, Phase.EMPTY, "", "", "", List.of());
+
+  /** The steps of a rebalance. */
+  public enum Phase {
+    EMPTY("Empty"),
+    /** The coordinator collects JoinGroup requests. The previous generation is still valid. */
+    PREPARING_REBALANCE("PreparingRebalance"),
+    /** The generation is fixed and awaits the leader's assignment. */
+    COMPLETING_REBALANCE("CompletingRebalance"),
+    STABLE("Stable");
+
+    private final String stateName;
+
+    Phase(String stateName) {
+      this.stateName = stateName;
+    }
+
+    /** Returns the name in DescribeGroups and ListGroups. */
+    public String getStateName() {
+      return stateName;
+    }
+  }
+
+  /** A protocol that a member supports. The coordinator does not interpret {@code metadata}. */
+  public record Protocol(String name, byte[] metadata) {}
+
+  /**
+   * What a member stated in its last JoinGroup request.
+   *
+   * @param instanceId null unless the member is static (KIP-345)
+   * @param protocols in order of preference
+   */
+  public record Profile(
+      @Nullable String instanceId,
+      String clientId,
+      String clientHost,
+      int sessionTimeoutMillis,
+      int rebalanceTimeoutMillis,
+      List<Protocol> protocols) {}
+
+  /** A member and its opaque assignment. */
+  public record Member(String memberId, Profile profile, byte[] assignment) {}
+
+  @Override
+  public boolean hasMembers() {
+    return !members.isEmpty();
+  }
+
+  ClassicMembership removeMembers(List<String> memberIds) {
+    Set<String> removedIds = new HashSet<>(memberIds);
+    List<Member> remaining =
+        members.stream().filter(member -> !removedIds.contains(member.memberId())).toList();
+    return new ClassicMembership(
+        generation,
+        remaining.isEmpty() ? Phase.EMPTY : Phase.PREPARING_REBALANCE,
+        protocolType,
+        protocolName,
+        leaderId,
+        remaining);
+  }
+}

@@ -1,0 +1,42 @@
+package io.quorumlog.coordinator.state;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.wire.WireTag;
+import java.util.List;
+import java.util.UUID;
+
+/** One atomic change to one group. */
+public sealed interface GroupRecord extends OffsetsLogRecord {
+  String groupId();
+
+  /** Stores the offsets of one OffsetCommit request, and creates the group if necessary. */
+  @WireTag(2)
+  record CommitOffsets(String groupId, List<TopicOffsets> topics) implements GroupRecord {}
+
+  /** Removes the offsets of single partitions. */
+  @WireTag(3)
+  record DeleteOffsets(String groupId, List<PartitionId> partitions) implements GroupRecord {}
+
+  /** Removes the offsets of deleted topics. */
+  @WireTag(4)
+  record DeleteTopics(String groupId, List<UUID> topicIds) implements GroupRecord {}
+
+  /** Removes a group and its offsets. */
+  @WireTag(5)
+  record DeleteGroup(String groupId) implements GroupRecord {}
+
+  /**
+   * Removes a group unless a record after {@code lastActivityOffset} used it. The leader decides
+   * from committed state, so a commit may be in flight.
+   */
+  @WireTag(6)
+  record ExpireGroup(String groupId, long lastActivityOffset) implements GroupRecord {}
+
+  /** Replaces a group's membership, and creates the group if necessary. */
+  @WireTag(7)
+  record SetMembership(String groupId, Membership membership) implements GroupRecord {}
+
+  /** Removes members from a classic group, whose other members must then rejoin. */
+  @WireTag(8)
+  record RemoveClassicMembers(String groupId, List<String> memberIds) implements GroupRecord {}
+}

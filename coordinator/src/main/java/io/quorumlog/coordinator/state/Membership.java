@@ -1,0 +1,17 @@
+package io.quorumlog.coordinator.state;
+
+/**
+ * What a new coordinator needs to continue a group without a rebalance. There is one implementation
+ * per group protocol.
+ */
+public sealed interface Membership permits ClassicMembership {
+  /**
+   * Returns the generation or group epoch. It grows for as long as the group exists, also across a
+   * change of protocol.
+   */
+  int generation();
+
+  String protocolType();
+
+  boolean hasMembers();
+}

@@ -1,0 +1,19 @@
+package io.quorumlog.coordinator.state;
+
+import io.quorumlog.common.wire.WireTag;
+
+/**
+ * The value of one record in an offsets partition. The tag is its version: a new layout gets a new
+ * tag.
+ */
+public sealed interface OffsetsLogRecord permits GroupRecord, OffsetsLogRecord.CheckpointChunk {
+  /**
+   * A part of an encoded {@link GroupStore}.
+   *
+   * @param checkpointOffset the checkpoint holds the effect of exactly the records below this
+   *     offset. It precedes the chunk's own offset by the writes that were uncommitted at the time.
+   */
+  @WireTag(1)
+  record CheckpointChunk(long checkpointOffset, int chunkIndex, int chunkCount, byte[] bytes)
+      implements OffsetsLogRecord {}
+}

@@ -1,0 +1,131 @@
+package io.quorumlog.coordinator.state;
+
+import io.quorumlog.common.PartitionId;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/** The committed state of one group. Only {@link GroupStore} changes it. */
+public final class StoredGroup {
+  private final String groupId;
+  private final Map<UUID, Int2ObjectMap<CommittedOffset>> offsetsByTopic = new TreeMap<>();
+  private Membership membership = ClassicMembership.NONE;
+  private long lastActivityOffset;
+  private long lastActivityMillis;
+
+  /** A group's entry in a checkpoint. */
+  record Snapshot(
+      String groupId,
+      Membership membership,
+      List<TopicOffsets> topics,
+      long lastActivityOffset,
+      long lastActivityMillis) {}
+
+  StoredGroup(String groupId) {
+    this.groupId = groupId;
+  }
+
+  StoredGroup(Snapshot snapshot) {
+    this(snapshot.groupId());
+    membership = snapshot.membership();
+    lastActivityOffset = snapshot.lastActivityOffset();
+    lastActivityMillis = snapshot.lastActivityMillis();
+    putOffsets(snapshot.topics());
+  }
+
+  public String getGroupId() {
+    return groupId;
+  }
+
+  public Membership getMembership() {
+    return membership;
+  }
+
+  /** Returns the log offset of the last commit or membership change. */
+  public long getLastActivityOffset() {
+    return lastActivityOffset;
+  }
+
+  /** Returns the leader's wall-clock time at the last commit or membership change. */
+  public long getLastActivityMillis() {
+    return lastActivityMillis;
+  }
+
+  /** Returns the topics that have at least one offset. */
+  public Set<UUID> getTopicIds() {
+    return Collections.unmodifiableSet(offsetsByTopic.keySet());
+  }
+
+  /** Returns the sorted partitions of {@code topicId} that have an offset. */
+  public int[] listPartitionIndexes(UUID topicId) {
+    Int2ObjectMap<CommittedOffset> offsets = offsetsByTopic.get(topicId);
+    int[] partitionIndexes = offsets == null ? new int[0] : offsets.keySet().toIntArray();
+    Arrays.sort(partitionIndexes);
+    return partitionIndexes;
+  }
+
+  /** Returns {@link CommittedOffset#NONE} if the partition has no offset. */
+  public CommittedOffset getOffset(UUID topicId, int partitionIndex) {
+    Int2ObjectMap<CommittedOffset> offsets = offsetsByTopic.get(topicId);
+    return offsets == null
+        ? CommittedOffset.NONE
+        : offsets.getOrDefault(partitionIndex, CommittedOffset.NONE);
+  }
+
+  void setMembership(Membership membership) {
+    this.membership = membership;
+  }
+
+  void recordActivity(long logOffset, long timestampMillis) {
+    lastActivityOffset = logOffset;
+    lastActivityMillis = timestampMillis;
+  }
+
+  void putOffsets(List<TopicOffsets> topics) {
+    for (TopicOffsets topic : topics) {
+      int[] partitionIndexes = topic.partitionIndexes();
+      Int2ObjectMap<CommittedOffset> offsets =
+          offsetsByTopic.computeIfAbsent(
+              topic.topicId(), _ -> new Int2ObjectOpenHashMap<>(partitionIndexes.length));
+      for (int rowIndex = 0; rowIndex < partitionIndexes.length; rowIndex++) {
+        offsets.put(partitionIndexes[rowIndex], topic.getOffset(rowIndex));
+      }
+    }
+  }
+
+  void removeOffset(PartitionId partitionId) {
+    Int2ObjectMap<CommittedOffset> offsets = offsetsByTopic.get(partitionId.topicId());
+    if (offsets != null) {
+      offsets.remove(partitionId.partitionIndex());
+      if (offsets.isEmpty()) {
+        removeTopic(partitionId.topicId());
+      }
+    }
+  }
+
+  void removeTopic(UUID topicId) {
+    offsetsByTopic.remove(topicId);
+  }
+
+  Snapshot createSnapshot() {
+    List<TopicOffsets> topics = new ArrayList<>();
+    for (UUID topicId : offsetsByTopic.keySet()) {
+      int[] partitionIndexes = listPartitionIndexes(topicId);
+      var builder = new TopicOffsets.Builder(topicId, partitionIndexes.length);
+      for (int partitionIndex : partitionIndexes) {
+        CommittedOffset committed = getOffset(topicId, partitionIndex);
+        builder.addOffset(
+            partitionIndex, committed.offset(), committed.leaderEpoch(), committed.metadata());
+      }
+      topics.add(builder.build());
+    }
+    return new Snapshot(groupId, membership, topics, lastActivityOffset, lastActivityMillis);
+  }
+}

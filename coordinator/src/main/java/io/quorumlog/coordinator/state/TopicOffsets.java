@@ -1,0 +1,71 @@
+package io.quorumlog.coordinator.state;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/**
+ * Committed offsets of one topic, in columns of equal length. The topic id keeps a recreated topic
+ * from inheriting them.
+ *
+ * @param metadata the non-empty metadata strings by partition index. Most clients send none.
+ */
+public record TopicOffsets(
+    UUID topicId,
+    int[] partitionIndexes,
+    long[] offsets,
+    int[] leaderEpochs,
+    Map<Integer, String> metadata) {
+  public CommittedOffset getOffset(int rowIndex) {
+    return new CommittedOffset(
+        offsets[rowIndex],
+        leaderEpochs[rowIndex],
+        metadata.isEmpty() ? "" : metadata.getOrDefault(partitionIndexes[rowIndex], ""));
+  }
+
+  /**
+   * Collects at most {@code capacity} rows. Of two rows for one partition, the later one takes
+   * effect.
+   */
+  public static final class Builder {
+    private final UUID topicId;
+    private final int[] partitionIndexes;
+    private final long[] offsets;
+    private final int[] leaderEpochs;
+    private final Map<Integer, String> metadata = new TreeMap<>();
+    private int rowCount;
+
+    public Builder(UUID topicId, int capacity) {
+      this.topicId = topicId;
+      partitionIndexes = new int[capacity];
+      offsets = new long[capacity];
+      leaderEpochs = new int[capacity];
+    }
+
+    public void addOffset(int partitionIndex, long offset, int leaderEpoch, String offsetMetadata) {
+      partitionIndexes[rowCount] = partitionIndex;
+      offsets[rowCount] = offset;
+      leaderEpochs[rowCount] = leaderEpoch;
+      rowCount++;
+      if (!offsetMetadata.isEmpty()) {
+        metadata.put(partitionIndex, offsetMetadata);
+      } else if (!metadata.isEmpty()) {
+        metadata.remove(partitionIndex);
+      }
+    }
+
+    public boolean isEmpty() {
+      return rowCount == 0;
+    }
+
+    public TopicOffsets build() {
+      return new TopicOffsets(
+          topicId,
+          Arrays.copyOf(partitionIndexes, rowCount),
+          Arrays.copyOf(offsets, rowCount),
+          Arrays.copyOf(leaderEpochs, rowCount),
+          metadata);
+    }
+  }
+}
