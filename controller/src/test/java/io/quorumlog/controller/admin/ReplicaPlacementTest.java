@@ -47,7 +47,6 @@ class ReplicaPlacementTest {
     }
 
     Distribution distribution = measureDistribution(cluster.image);
-    System.out.println("MEASURE " + brokerCount + " " + distribution);
     assertThat(distribution.leaders.getMax() - distribution.leaders.getMin())
         .isLessThanOrEqualTo(1);
     assertThat((double) distribution.replicas.getMax())
@@ -122,7 +121,6 @@ class ReplicaPlacementTest {
     }
 
     Distribution distribution = measureDistribution(cluster.image);
-    System.out.println("MEASURE growth " + distribution);
     assertThat(distribution.peers.getMax()).isLessThanOrEqualTo(16);
   }
 

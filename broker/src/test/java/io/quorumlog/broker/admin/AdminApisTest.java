@@ -1,0 +1,365 @@
+package io.quorumlog.broker.admin;
+
+import static io.quorumlog.broker.admin.AdminApisFixture.ORDERS_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.protocol.KafkaUuids;
+import io.quorumlog.protocol.admin.AdminRequest.ConfigChange;
+import io.quorumlog.protocol.admin.AdminRequest.ConfigureTopics;
+import io.quorumlog.protocol.admin.AdminRequest.DeleteTopics;
+import io.quorumlog.protocol.admin.AdminRequest.GrowTopics;
+import io.quorumlog.protocol.admin.AdminRequest.TopicConfiguration;
+import io.quorumlog.protocol.admin.AdminRequest.TopicGrowth;
+import io.quorumlog.protocol.admin.TopicNames;
+import io.quorumlog.protocol.admin.TopicResult;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterConfigsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData;
+import org.apache.kafka.common.message.DescribeQuorumResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
+import org.apache.kafka.common.requests.DescribeQuorumRequest;
+import org.junit.jupiter.api.Test;
+
+/** Each API's success and failure paths, at every advertised version. */
+class AdminApisTest {
+  private static final byte TOPIC = ConfigResource.Type.TOPIC.id();
+  private static final byte BROKER = ConfigResource.Type.BROKER.id();
+
+  private final AdminApisFixture broker = new AdminApisFixture(Map.of());
+
+  @Test
+  void createsTopics() {
+    broker.controller =
+        _ ->
+            new TopicResult(
+                (short) 0, null, new TopicResult.CreatedTopic(new UUID(7, 7), 4, 3, Map.of()));
+    var request = new CreateTopicsRequestData();
+    var withGap = new CreatableTopic().setName("gap");
+    withGap
+        .assignments()
+        .add(new CreatableReplicaAssignment().setPartitionIndex(1).setBrokerIds(List.of(1)));
+    request.topics().add(withGap);
+    request
+        .topics()
+        .add(
+            new CreatableTopic()
+                .setName("new")
+                .setNumPartitions(-1)
+                .setReplicationFactor((short) -1));
+
+    broker
+        .listVersions(ApiKeys.CREATE_TOPICS)
+        .forEach(
+            version -> {
+              var topics =
+                  broker.sendRequest(request, version, CreateTopicsResponseData.class).topics();
+              assertThat(topics)
+                  .extracting(topic -> Errors.forCode(topic.errorCode()))
+                  .containsExactly(Errors.INVALID_REPLICA_ASSIGNMENT, Errors.NONE);
+              assertThat(topics.find("new").numPartitions()).isEqualTo(version >= 5 ? 4 : -1);
+            });
+  }
+
+  @Test
+  void growsTopics() {
+    var request = new CreatePartitionsRequestData();
+    request
+        .topics()
+        .add(new CreatePartitionsTopic().setName("orders").setCount(2).setAssignments(null));
+    request
+        .topics()
+        .add(new CreatePartitionsTopic().setName("absent").setCount(3).setAssignments(null));
+    request
+        .topics()
+        .add(new CreatePartitionsTopic().setName("orders").setCount(3).setAssignments(null));
+
+    broker
+        .listVersions(ApiKeys.CREATE_PARTITIONS)
+        .forEach(
+            version ->
+                assertThat(
+                        broker
+                            .sendRequest(request, version, CreatePartitionsResponseData.class)
+                            .results())
+                    .extracting(topic -> Errors.forCode(topic.errorCode()))
+                    .containsExactly(
+                        Errors.INVALID_PARTITIONS, Errors.UNKNOWN_TOPIC_OR_PARTITION, Errors.NONE));
+    assertThat(broker.forwardedRequests)
+        .containsOnly(new GrowTopics(List.of(new TopicGrowth(ORDERS_ID, 3, List.of())), false));
+  }
+
+  @Test
+  void deletesTopics() {
+    var request = new DeleteTopicsRequestData().setTopicNames(List.of("absent", "orders"));
+    var requestById =
+        new DeleteTopicsRequestData()
+            .setTopics(
+                List.of(
+                    new DeleteTopicState().setName("absent"),
+                    new DeleteTopicState().setTopicId(KafkaUuids.convertToKafka(ORDERS_ID))));
+
+    broker
+        .listVersions(ApiKeys.DELETE_TOPICS)
+        .forEach(
+            version ->
+                assertThat(
+                        broker
+                            .sendRequest(
+                                version < 6 ? request : requestById,
+                                version,
+                                DeleteTopicsResponseData.class)
+                            .responses())
+                    .extracting(topic -> topic.name() + " " + Errors.forCode(topic.errorCode()))
+                    .containsExactly("absent UNKNOWN_TOPIC_OR_PARTITION", "orders NONE"));
+    assertThat(broker.forwardedRequests).containsOnly(new DeleteTopics(List.of(ORDERS_ID)));
+  }
+
+  @Test
+  void resolvesNamesOnlyInACurrentImage() {
+    UUID recreatedId = new UUID(8, 8);
+    broker.duringMetadataWait =
+        () -> {
+          broker.applyRecords(new MetadataRecord.DeleteTopic(ORDERS_ID));
+          broker.createTopic(recreatedId, "orders", 1);
+        };
+    var request = new DeleteTopicsRequestData().setTopicNames(List.of("orders"));
+
+    broker.quorumReachable = false;
+    assertThat(
+            broker
+                .sendRequest(request, 5, DeleteTopicsResponseData.class)
+                .responses()
+                .find("orders")
+                .errorCode())
+        .isEqualTo(Errors.REQUEST_TIMED_OUT.code());
+    broker.quorumReachable = true;
+    broker.sendRequest(request, 5, DeleteTopicsResponseData.class);
+
+    assertThat(broker.forwardedRequests).containsExactly(new DeleteTopics(List.of(recreatedId)));
+  }
+
+  @Test
+  void describesConfigurations() {
+    var request =
+        new DescribeConfigsRequestData()
+            .setIncludeSynonyms(true)
+            .setResources(
+                List.of(
+                    new DescribeConfigsResource()
+                        .setResourceType(TOPIC)
+                        .setResourceName("orders")
+                        .setConfigurationKeys(List.of("retention.ms", "min.insync.replicas")),
+                    new DescribeConfigsResource()
+                        .setResourceType(BROKER)
+                        .setResourceName("2")
+                        .setConfigurationKeys(null),
+                    new DescribeConfigsResource().setResourceType(BROKER).setResourceName("3"),
+                    new DescribeConfigsResource()
+                        .setResourceType(TOPIC)
+                        .setResourceName("absent")));
+
+    broker
+        .listVersions(ApiKeys.DESCRIBE_CONFIGS)
+        .forEach(
+            version -> {
+              var results =
+                  broker.sendRequest(request, version, DescribeConfigsResponseData.class).results();
+              assertThat(results)
+                  .extracting(result -> Errors.forCode(result.errorCode()))
+                  .containsExactly(
+                      Errors.NONE,
+                      Errors.NONE,
+                      Errors.INVALID_REQUEST,
+                      Errors.UNKNOWN_TOPIC_OR_PARTITION);
+              assertThat(results.stream().flatMap(result -> result.configs().stream()))
+                  .extracting(
+                      config ->
+                          config.name()
+                              + "="
+                              + config.value()
+                              + " "
+                              + ConfigSource.forId(config.configSource()))
+                  .containsExactly(
+                      "min.insync.replicas=2 DEFAULT_CONFIG",
+                      "retention.ms=5 TOPIC_CONFIG",
+                      "auto.create.topics.enable=true DEFAULT_CONFIG",
+                      "node.id=2 STATIC_BROKER_CONFIG");
+            });
+  }
+
+  @Test
+  void altersTopicConfigurationAndAcceptsOnlyDeletionsOnBrokers() {
+    var request = new IncrementalAlterConfigsRequestData();
+    request.resources().add(createResource(BROKER, "1", OpType.DELETE));
+    request.resources().add(createResource(BROKER, "2", OpType.SET));
+    request.resources().add(createResource(TOPIC, "orders", OpType.SET));
+
+    broker
+        .listVersions(ApiKeys.INCREMENTAL_ALTER_CONFIGS)
+        .forEach(
+            version ->
+                assertThat(
+                        broker
+                            .sendRequest(
+                                request, version, IncrementalAlterConfigsResponseData.class)
+                            .responses())
+                    .extracting(result -> Errors.forCode(result.errorCode()))
+                    .containsExactly(Errors.NONE, Errors.INVALID_REQUEST, Errors.NONE));
+    assertThat(broker.forwardedRequests)
+        .containsOnly(
+            new ConfigureTopics(
+                List.of(
+                    new TopicConfiguration(
+                        ORDERS_ID, false, List.of(new ConfigChange("key", OpType.SET.id(), "1")))),
+                false));
+  }
+
+  @Test
+  void replacesTopicConfiguration() {
+    var request = new AlterConfigsRequestData().setValidateOnly(true);
+    request
+        .resources()
+        .add(
+            new AlterConfigsRequestData.AlterConfigsResource()
+                .setResourceType(TOPIC)
+                .setResourceName("orders"));
+
+    broker
+        .listVersions(ApiKeys.ALTER_CONFIGS)
+        .forEach(
+            version ->
+                assertThat(
+                        broker
+                            .sendRequest(request, version, AlterConfigsResponseData.class)
+                            .responses()
+                            .getFirst()
+                            .errorCode())
+                    .isZero());
+    assertThat(broker.forwardedRequests)
+        .containsOnly(
+            new ConfigureTopics(List.of(new TopicConfiguration(ORDERS_ID, true, List.of())), true));
+  }
+
+  @Test
+  void describesCluster() {
+    broker.applyRecords(
+        new MetadataRecord.ChangeBroker(2, BrokerRegistration.State.FENCED, 0, false));
+
+    broker
+        .listVersions(ApiKeys.DESCRIBE_CLUSTER)
+        .forEach(
+            version -> {
+              var response =
+                  broker.sendRequest(
+                      new DescribeClusterRequestData().setIncludeFencedBrokers(version >= 2),
+                      version,
+                      DescribeClusterResponseData.class);
+              assertThat(response.controllerId()).isEqualTo(1);
+              assertThat(response.brokers())
+                  .extracting(entry -> entry.isFenced())
+                  .isEqualTo(version >= 2 ? List.of(false, true, false) : List.of(false, false));
+            });
+  }
+
+  @Test
+  void describesQuorum() {
+    var request =
+        DescribeQuorumRequest.singletonRequest(new TopicPartition(TopicNames.METADATA_LOG_NAME, 0));
+
+    broker
+        .listVersions(ApiKeys.DESCRIBE_QUORUM)
+        .forEach(
+            version -> {
+              broker.quorumReachable = true;
+              var response = broker.sendRequest(request, version, DescribeQuorumResponseData.class);
+              var partition = response.topics().getFirst().partitions().getFirst();
+              assertThat(partition.leaderId()).isEqualTo(100);
+              assertThat(partition.observers().getFirst().logEndOffset()).isEqualTo(39);
+              assertThat(response.nodes()).hasSize(version >= 2 ? 1 : 0);
+
+              broker.quorumReachable = false;
+              assertThat(
+                      broker
+                          .sendRequest(request, version, DescribeQuorumResponseData.class)
+                          .errorCode())
+                  .isEqualTo(Errors.REQUEST_TIMED_OUT.code());
+            });
+  }
+
+  @Test
+  void describesLogDirectories() {
+    broker
+        .listVersions(ApiKeys.DESCRIBE_LOG_DIRS)
+        .forEach(
+            version -> {
+              var response =
+                  broker.sendRequest(
+                      new DescribeLogDirsRequestData().setTopics(null),
+                      version,
+                      DescribeLogDirsResponseData.class);
+              assertThat(response.results().getFirst().topics().getFirst().partitions())
+                  .hasSize(2)
+                  .allMatch(
+                      partition ->
+                          partition.partitionSize() == AdminApisFixture.PARTITION_SIZE_BYTES);
+            });
+  }
+
+  @Test
+  void listsNoReassignments() {
+    var response =
+        broker.sendRequest(
+            new ListPartitionReassignmentsRequestData(),
+            0,
+            ListPartitionReassignmentsResponseData.class);
+
+    assertThat(response.errorCode()).isZero();
+    assertThat(response.topics()).isEmpty();
+  }
+
+  private static IncrementalAlterConfigsRequestData.AlterConfigsResource createResource(
+      byte resourceType, String name, OpType operation) {
+    var resource =
+        new IncrementalAlterConfigsRequestData.AlterConfigsResource()
+            .setResourceType(resourceType)
+            .setResourceName(name);
+    resource
+        .configs()
+        .add(
+            new IncrementalAlterConfigsRequestData.AlterableConfig()
+                .setName("key")
+                .setConfigOperation(operation.id())
+                .setValue("1"));
+    return resource;
+  }
+}
