@@ -1,0 +1,103 @@
+package io.quorumlog.runtime.system;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.runtime.ConnectionHandler;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a byte stream into length-prefixed frames. Frames that lie within one read are handed out
+ * in place, without a copy or a slice. Memory grows with the bytes that have arrived, never with a
+ * claimed length.
+ */
+final class FrameReader {
+  private final ByteBufAllocator allocator;
+  private final int maxFrameBytes;
+
+  /** The unconsumed bytes, or null if there are none. */
+  private @Nullable ByteBuf buffer;
+
+  /**
+   * Whether {@link #buffer} is a socket read buffer, which is too large to keep for a few bytes.
+   */
+  private boolean borrowed;
+
+  FrameReader(ByteBufAllocator allocator, int maxFrameBytes) {
+    this.allocator = allocator;
+    this.maxFrameBytes = maxFrameBytes;
+  }
+
+  /** Takes ownership of {@code input}. */
+  void append(ByteBuf input) {
+    if (buffer == null) {
+      buffer = input;
+      borrowed = true;
+      return;
+    }
+    if (buffer.writableBytes() < input.readableBytes()) {
+      buffer = moveBytes(buffer, input.readableBytes() + buffer.readableBytes());
+    }
+    buffer.writeBytes(input);
+    input.release();
+  }
+
+  int getBufferedBytes() {
+    return buffer == null ? 0 : buffer.readableBytes();
+  }
+
+  Handshake readHandshake() {
+    return Handshake.read(Objects.requireNonNull(buffer));
+  }
+
+  /**
+   * Returns whether a whole frame is buffered.
+   *
+   * @throws MalformedMessageException if the next frame's length is out of range
+   */
+  boolean hasFrame() {
+    if (buffer == null || buffer.readableBytes() < Integer.BYTES) {
+      return false;
+    }
+    int frameBytes = buffer.getInt(buffer.readerIndex());
+    if (frameBytes < 0 || frameBytes > maxFrameBytes) {
+      throw new MalformedMessageException(
+          "frame length %d is outside the range from 0 to %d".formatted(frameBytes, maxFrameBytes));
+    }
+    return buffer.readableBytes() - Integer.BYTES >= frameBytes;
+  }
+
+  /** Passes the next frame to {@code handler}. Requires {@link #hasFrame}. */
+  void deliverFrame(ConnectionHandler handler) {
+    ByteBuf frames = Objects.requireNonNull(buffer);
+    int frameBytes = frames.readInt();
+    int frameEndIndex = frames.readerIndex() + frameBytes;
+    int writerIndex = frames.writerIndex();
+    handler.handleFrame(frames.writerIndex(frameEndIndex));
+    frames.setIndex(frameEndIndex, writerIndex);
+  }
+
+  /** Returns memory that the unconsumed bytes do not need. */
+  void trim() {
+    if (buffer != null && !buffer.isReadable()) {
+      release();
+    } else if (buffer != null && borrowed) {
+      buffer = moveBytes(buffer, 0);
+    }
+  }
+
+  void release() {
+    if (buffer != null) {
+      buffer.release();
+      buffer = null;
+    }
+  }
+
+  private ByteBuf moveBytes(ByteBuf source, int spareBytes) {
+    ByteBuf target = allocator.directBuffer(source.readableBytes() + spareBytes).writeBytes(source);
+    source.release();
+    borrowed = false;
+    return target;
+  }
+}

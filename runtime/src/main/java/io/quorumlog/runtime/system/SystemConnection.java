@@ -1,0 +1,311 @@
+package io.quorumlog.runtime.system;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.WriteBufferWaterMark;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.ConnectionHandler.CloseReason;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A framed TCP connection. The frames of one loop iteration are encoded into one pooled buffer, so
+ * an idle connection holds none.
+ */
+final class SystemConnection extends ChannelInboundHandlerAdapter implements Connection {
+  private static final Logger LOG = LoggerFactory.getLogger(SystemConnection.class);
+
+  /** The largest size that Netty's thread-local pool caches. */
+  private static final int READ_BUFFER_BYTES = 32 * 1024;
+
+  /** Bounds the time for which one connection can keep its loop from the others. */
+  private static final int MAX_READS_PER_ITERATION = 8;
+
+  private static final int MIN_OUTPUT_BYTES = 1024;
+
+  /** A larger output buffer is queued on the channel instead of being grown further. */
+  private static final int MAX_OUTPUT_BYTES = 128 * 1024;
+
+  private static final WriteBufferWaterMark WATERMARK =
+      new WriteBufferWaterMark(512 * 1024, 1024 * 1024);
+
+  private final SystemEventLoop loop;
+  private final String remoteHost;
+  private final FrameReader reader;
+  private final Runnable flushTask = this::flushOutput;
+  private final Runnable deliveryTask = this::deliverInput;
+  private @Nullable ConnectionHandler handler;
+  private @Nullable ChannelFuture connectAttempt;
+  private @Nullable Channel channel;
+
+  /** The handshake of an outbound connection, until its response arrives. */
+  private @Nullable Handshake pendingHandshake;
+
+  private @Nullable ByteBuf output;
+  private int outputSizeHintBytes = MIN_OUTPUT_BYTES;
+  private boolean flushScheduled;
+  private boolean writable = true;
+  private boolean readEnabled = true;
+  private boolean delivering;
+  private boolean closedByPeer;
+
+  /** Also read by the name resolver's thread. */
+  private volatile boolean open = true;
+
+  SystemConnection(SystemEventLoop loop, String remoteHost, int maxFrameBytes) {
+    this.loop = loop;
+    this.remoteHost = remoteHost;
+    this.reader = new FrameReader(loop.getAllocator(), maxFrameBytes);
+  }
+
+  static void configureChannel(Channel channel, SystemEventLoop loop) {
+    channel
+        .config()
+        .setAllocator(loop.getAllocator())
+        .setRecvByteBufAllocator(
+            new FixedRecvByteBufAllocator(READ_BUFFER_BYTES)
+                .maxMessagesPerRead(MAX_READS_PER_ITERATION))
+        .setWriteBufferWaterMark(WATERMARK);
+    // Netty enables TCP_NODELAY by default. Keep-alive reclaims the sockets of peers that lost
+    // power.
+    if (channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    }
+  }
+
+  void setHandler(ConnectionHandler handler) {
+    this.handler = handler;
+  }
+
+  void setConnectAttempt(ChannelFuture attempt) {
+    connectAttempt = attempt;
+  }
+
+  /** Starts using a connected channel, on which {@code request} is sent first unless it is null. */
+  void attachChannel(Channel connected, @Nullable Handshake request) {
+    connectAttempt = null;
+    channel = connected;
+    pendingHandshake = request;
+    if (!open) {
+      closeChannel(connected);
+      return;
+    }
+    connected.pipeline().addLast(this);
+    connected.config().setAutoRead(true);
+    if (request != null) {
+      var _ = connected.writeAndFlush(request.encode(), connected.voidPromise());
+    }
+  }
+
+  @Override
+  public void sendFrame(Consumer<ByteBuf> encoder) {
+    if (!open) {
+      return;
+    }
+    if (output == null) {
+      output = loop.getAllocator().directBuffer(outputSizeHintBytes);
+    }
+    ByteBuf buffer = output;
+    int lengthIndex = buffer.writerIndex();
+    scheduleFlush();
+    try {
+      encoder.accept(buffer.writeInt(0));
+    } catch (RuntimeException e) {
+      buffer.writerIndex(lengthIndex);
+      throw e;
+    }
+    buffer.setInt(lengthIndex, buffer.writerIndex() - lengthIndex - Integer.BYTES);
+    if (buffer.readableBytes() > MAX_OUTPUT_BYTES) {
+      if (channel != null && pendingHandshake == null) {
+        queueOutput(channel);
+        writable &= channel.isWritable();
+      } else {
+        writable = false;
+      }
+    }
+  }
+
+  @Override
+  public boolean isWritable() {
+    return open && writable;
+  }
+
+  /** The socket is told only once input piles up, so a short suspension costs no system call. */
+  @Override
+  public void setReadEnabled(boolean enabled) {
+    boolean resumed = enabled && !readEnabled;
+    readEnabled = enabled;
+    if (resumed && !delivering && reader.getBufferedBytes() > 0) {
+      loop.execute(deliveryTask);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!open) {
+      return;
+    }
+    open = false;
+    if (!delivering) {
+      reader.release();
+    }
+    if (channel != null) {
+      closeChannel(channel);
+    } else if (connectAttempt != null && !connectAttempt.isDone()) {
+      var _ = connectAttempt.channel().close();
+    }
+    releaseOutput();
+  }
+
+  @Override
+  public boolean isOpen() {
+    return open;
+  }
+
+  @Override
+  public String getRemoteHost() {
+    return remoteHost;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    reader.append((ByteBuf) message);
+    loop.runFailStop(deliveryTask);
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (context.channel().isWritable()) {
+      scheduleFlush();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (loop.runtime.isStopped()) {
+      reader.release();
+      releaseOutput();
+    } else {
+      closedByPeer = true;
+      loop.runFailStop(deliveryTask);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof IOException) {
+      var _ = context.close();
+    } else {
+      loop.runtime.halt(cause);
+    }
+  }
+
+  void closeAndNotify(CloseReason reason) {
+    if (open) {
+      close();
+      getHandler().handleClose(reason);
+    }
+  }
+
+  private void deliverInput() {
+    delivering = true;
+    try {
+      if (open && pendingHandshake != null && reader.getBufferedBytes() >= Handshake.SIZE_BYTES) {
+        completeHandshake(pendingHandshake.createResponse());
+      }
+      while (hasFrame() && readEnabled && !loop.runtime.isHalted()) {
+        reader.deliverFrame(getHandler());
+      }
+      // Frames that arrived before the close are delivered first.
+      if (closedByPeer && !hasFrame()) {
+        closeAndNotify(CloseReason.CLOSED_BY_PEER);
+      }
+    } catch (MalformedMessageException e) {
+      LOG.warn("Closing the connection with {}: {}", remoteHost, e.getMessage());
+      loop.runtime.countEvent("network.malformed_frame");
+      closeAndNotify(CloseReason.ERROR);
+    } finally {
+      delivering = false;
+    }
+    if (open && channel != null) {
+      reader.trim();
+      channel.config().setAutoRead(readEnabled || reader.getBufferedBytes() < READ_BUFFER_BYTES);
+    } else {
+      reader.release();
+    }
+  }
+
+  private boolean hasFrame() {
+    return open && pendingHandshake == null && reader.hasFrame();
+  }
+
+  private void completeHandshake(Handshake expected) {
+    Handshake response = reader.readHandshake();
+    if (!response.equals(expected)) {
+      throw new MalformedMessageException("expected %s, got %s".formatted(expected, response));
+    }
+    pendingHandshake = null;
+    scheduleFlush();
+    getHandler().handleConnect();
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      loop.scheduleFlush(flushTask);
+    }
+  }
+
+  private void flushOutput() {
+    flushScheduled = false;
+    if (!open || channel == null || pendingHandshake != null) {
+      return;
+    }
+    queueOutput(channel);
+    channel.flush();
+    boolean wasWritable = writable;
+    writable = channel.isWritable();
+    if (writable && !wasWritable) {
+      getHandler().handleWritable();
+    }
+  }
+
+  private void queueOutput(Channel target) {
+    if (output != null) {
+      ByteBuf buffer = output;
+      output = null;
+      outputSizeHintBytes = Math.clamp(buffer.readableBytes(), MIN_OUTPUT_BYTES, READ_BUFFER_BYTES);
+      var _ = target.write(buffer, target.voidPromise());
+    }
+  }
+
+  private void closeChannel(Channel target) {
+    if (pendingHandshake == null && !loop.runtime.isHalted()) {
+      queueOutput(target);
+      target.flush();
+    }
+    var _ = target.close();
+  }
+
+  private void releaseOutput() {
+    if (output != null) {
+      output.release();
+      output = null;
+    }
+  }
+
+  private ConnectionHandler getHandler() {
+    return Objects.requireNonNull(handler);
+  }
+}

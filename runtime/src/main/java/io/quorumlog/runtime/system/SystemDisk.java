@@ -1,0 +1,111 @@
+package io.quorumlog.runtime.system;
+
+import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.DiskFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A directory of the file system. */
+record SystemDisk(Path directory) implements Disk {
+  @Override
+  public Disk openDirectory(String name) throws IOException {
+    Path subdirectory = directory.resolve(name);
+    createDirectoriesDurably(subdirectory);
+    return new SystemDisk(subdirectory);
+  }
+
+  @Override
+  public DiskFile openFile(String name) throws IOException {
+    Path path = directory.resolve(name);
+    return new SystemFile(
+        path,
+        FileChannel.open(
+            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+  }
+
+  /** Throws on an I/O error, which {@link Files#exists} would report as an absent file. */
+  @Override
+  public boolean containsFile(String name) throws IOException {
+    try {
+      return Files.readAttributes(directory.resolve(name), BasicFileAttributes.class)
+          .isRegularFile();
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries
+          .filter(path -> !Files.isDirectory(path))
+          .map(path -> path.getFileName().toString())
+          .filter(name -> !name.equals(DataDirectoryLock.FILE_NAME))
+          .sorted()
+          .toList();
+    } catch (UncheckedIOException e) {
+      throw new IOException("cannot list " + directory, e);
+    }
+  }
+
+  @Override
+  public void renameFile(String sourceName, String targetName) throws IOException {
+    Files.move(
+        directory.resolve(sourceName),
+        directory.resolve(targetName),
+        StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void deleteFile(String name) throws IOException {
+    Files.deleteIfExists(directory.resolve(name));
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    syncEntries(directory);
+  }
+
+  @Override
+  public long getUsableBytes() throws IOException {
+    return Files.getFileStore(directory).getUsableSpace();
+  }
+
+  @Override
+  public String getPath() {
+    return directory.toString();
+  }
+
+  /**
+   * Also syncs an existing directory's entry, because the process that created it may have died
+   * before its sync.
+   */
+  static void createDirectoriesDurably(Path directory) throws IOException {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (parent == null) {
+      return;
+    }
+    if (!Files.isDirectory(parent)) {
+      createDirectoriesDurably(parent);
+    }
+    Files.createDirectories(directory);
+    if (Files.isReadable(parent)) {
+      syncEntries(parent);
+    }
+  }
+
+  private static void syncEntries(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.quorumlog.runtime.system;
+
+import io.quorumlog.runtime.DiskFile;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** An open file of the file system. */
+record SystemFile(Path path, FileChannel channel) implements DiskFile {
+  /**
+   * The JDK copies a heap buffer through a direct one of the same size, which each thread then
+   * keeps.
+   */
+  private static final int MAX_HEAP_TRANSFER_BYTES = 256 * 1024;
+
+  @Override
+  public void read(long position, ByteBuffer target) throws IOException {
+    int limit = target.limit();
+    try {
+      while (target.position() < limit) {
+        int byteCount = channel.read(limitTransfer(target, limit), position);
+        if (byteCount < 0) {
+          throw new EOFException(
+              "%s ends at position %d, with %d bytes still to read"
+                  .formatted(path, position, limit - target.position()));
+        }
+        position += byteCount;
+      }
+    } finally {
+      target.limit(limit);
+    }
+  }
+
+  @Override
+  public void write(long position, ByteBuffer source) throws IOException {
+    int limit = source.limit();
+    try {
+      while (source.position() < limit) {
+        position += channel.write(limitTransfer(source, limit), position);
+      }
+    } finally {
+      source.limit(limit);
+    }
+  }
+
+  /** Calls fdatasync, which covers the size but skips the timestamps. */
+  @Override
+  public void sync() throws IOException {
+    channel.force(false);
+  }
+
+  @Override
+  public void truncate(long sizeBytes) throws IOException {
+    channel.truncate(sizeBytes);
+  }
+
+  @Override
+  public long getSizeBytes() throws IOException {
+    return channel.size();
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private static ByteBuffer limitTransfer(ByteBuffer buffer, int limit) {
+    return buffer.isDirect()
+        ? buffer
+        : buffer.limit(
+            buffer.position() + Math.min(limit - buffer.position(), MAX_HEAP_TRANSFER_BYTES));
+  }
+}

@@ -1,0 +1,100 @@
+package io.quorumlog.runtime.system;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.util.NetUtil;
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.ConnectionHandler.CloseReason;
+import io.quorumlog.runtime.Network;
+import io.quorumlog.runtime.Service;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The sockets of one event loop. */
+record SystemNetwork(SystemEventLoop loop, Transport transport) implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(SystemNetwork.class);
+
+  @Override
+  public Listener listenForClients(
+      Endpoint endpoint, int maxFrameBytes, Function<Connection, ConnectionHandler> acceptor) {
+    return loop.runtime
+        .getAcceptor()
+        .listenForClients(endpoint, new Acceptor.Binding(loop, maxFrameBytes, acceptor));
+  }
+
+  @Override
+  public Listener serve(Service service, Function<Connection, ConnectionHandler> acceptor) {
+    return loop.runtime
+        .getAcceptor()
+        .serve(service, new Acceptor.Binding(loop, MAX_NODE_FRAME_BYTES, acceptor));
+  }
+
+  @Override
+  public Connection connect(Endpoint endpoint, Service service, ConnectionHandler handler) {
+    SystemConnection connection = new SystemConnection(loop, endpoint.host(), MAX_NODE_FRAME_BYTES);
+    connection.setHandler(handler);
+    boolean isLiteral =
+        NetUtil.isValidIpV4Address(endpoint.host()) || NetUtil.isValidIpV6Address(endpoint.host());
+    Executor resolver = isLiteral ? Runnable::run : loop.runtime.getResolver();
+    resolver.execute(
+        () -> {
+          // Skipping abandoned attempts keeps the resolver's queue short while lookups hang.
+          if (connection.isOpen()) {
+            InetSocketAddress address = new InetSocketAddress(endpoint.host(), endpoint.port());
+            loop.execute(() -> openChannel(connection, address, service));
+          }
+        });
+    return connection;
+  }
+
+  private void openChannel(
+      SystemConnection connection, InetSocketAddress address, Service service) {
+    if (!connection.isOpen()) {
+      return;
+    }
+    if (address.isUnresolved()) {
+      LOG.debug("Cannot resolve {}", address);
+      connection.closeAndNotify(CloseReason.ERROR);
+      return;
+    }
+    ChannelFuture attempt =
+        new Bootstrap()
+            .group(loop.getNettyLoop())
+            .channel(transport.getChannelType())
+            .disableResolver()
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(address);
+    connection.setConnectAttempt(attempt);
+    attempt.addListener(
+        _ ->
+            loop.runFailStop(
+                () -> {
+                  if (attempt.isSuccess()) {
+                    SystemConnection.configureChannel(attempt.channel(), loop);
+                    connection.attachChannel(attempt.channel(), Handshake.createRequest(service));
+                  } else {
+                    LOG.debug("Cannot connect to {}: {}", address, attempt.cause().toString());
+                    connection.closeAndNotify(
+                        isRefusal(attempt.cause()) ? CloseReason.REFUSED : CloseReason.ERROR);
+                  }
+                }));
+  }
+
+  /**
+   * A {@link ConnectException} also reports timeouts, which are no evidence that the peer is dead.
+   */
+  private static boolean isRefusal(Throwable cause) {
+    String message = String.valueOf(cause.getMessage());
+    return cause instanceof ConnectException
+        && (message.contains("refused") || message.contains("error(-111)"));
+  }
+}

@@ -1,0 +1,218 @@
+package io.quorumlog.runtime.system;
+
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.StartupException;
+import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/**
+ * The {@link NodeRuntime} of a real process. Event loops are held back until {@link #startLoops},
+ * so that no callback races with the construction of the node. All threads are daemons.
+ */
+public final class SystemRuntime implements NodeRuntime, AutoCloseable {
+  private static final int RESOLVER_THREAD_COUNT = 4;
+  private static final long STOP_TIMEOUT_SECONDS = 10;
+
+  /** The first reading of the clock is large enough that 0 can stand for the distant past. */
+  private final long originNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
+
+  private final DataDirectoryLock lock;
+  private final Disk disk;
+  private final Transport transport;
+  private final Consumer<Throwable> haltHandler;
+  private final SecureRandom seedSource = new SecureRandom();
+  private final Map<String, LongAdder> eventCounts = new ConcurrentHashMap<>();
+  private final List<SystemEventLoop> loops = new CopyOnWriteArrayList<>();
+  private final List<ExecutorService> workerPools = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean halted = new AtomicBoolean();
+  private final ExecutorService resolver;
+  private final Acceptor acceptor;
+  private boolean loopsStarted;
+  private volatile boolean stopped;
+
+  private SystemRuntime(
+      Path dataDirectory,
+      DataDirectoryLock lock,
+      Transport transport,
+      Consumer<Throwable> haltHandler) {
+    this.lock = lock;
+    this.disk = new SystemDisk(dataDirectory);
+    this.transport = transport;
+    this.haltHandler = haltHandler;
+    ThreadPoolExecutor resolverPool = createThreadPool("resolver", RESOLVER_THREAD_COUNT);
+    resolverPool.allowCoreThreadTimeOut(true);
+    this.resolver = resolverPool;
+    SystemEventLoop acceptorLoop = addLoop("acceptor");
+    this.acceptor = new Acceptor(acceptorLoop, transport);
+    acceptorLoop.start();
+  }
+
+  /**
+   * Creates and locks {@code dataDirectory}, and binds {@code internalEndpoint}.
+   *
+   * @param haltHandler called once, on any thread, when the node halts; it should end the process
+   * @throws StartupException if the directory is unusable or locked, or the address cannot be bound
+   */
+  public static SystemRuntime open(
+      Path dataDirectory, Endpoint internalEndpoint, Consumer<Throwable> haltHandler) {
+    return open(dataDirectory, internalEndpoint, Transport.selectFastest(), haltHandler);
+  }
+
+  static SystemRuntime open(
+      Path dataDirectory,
+      Endpoint internalEndpoint,
+      Transport transport,
+      Consumer<Throwable> haltHandler) {
+    SystemRuntime runtime =
+        new SystemRuntime(
+            dataDirectory, DataDirectoryLock.acquire(dataDirectory), transport, haltHandler);
+    try {
+      runtime.acceptor.bindInternalPort(internalEndpoint);
+    } catch (StartupException e) {
+      runtime.close();
+      throw e;
+    }
+    return runtime;
+  }
+
+  /**
+   * Lets the event loops run and starts accepting on the internal port. Later loops start at once.
+   */
+  public synchronized void startLoops() {
+    if (!loopsStarted && !stopped) {
+      loopsStarted = true;
+      loops.forEach(SystemEventLoop::start);
+      acceptor.startAcceptingNodes();
+    }
+  }
+
+  @Override
+  public synchronized EventLoop createEventLoop(String name) {
+    SystemEventLoop loop = addLoop(name);
+    if (loopsStarted) {
+      loop.start();
+    }
+    return loop;
+  }
+
+  @Override
+  public Disk getDisk() {
+    return disk;
+  }
+
+  @Override
+  public void countEvent(String eventName) {
+    eventCounts.computeIfAbsent(eventName, _ -> new LongAdder()).increment();
+  }
+
+  /** Returns the totals of {@link #countEvent}. */
+  public NavigableMap<String, Long> getEventCounts() {
+    NavigableMap<String, Long> totals = new TreeMap<>();
+    eventCounts.forEach((name, count) -> totals.put(name, count.sum()));
+    return totals;
+  }
+
+  @Override
+  public void halt(Throwable cause) {
+    if (halted.compareAndSet(false, true)) {
+      try {
+        haltHandler.accept(cause);
+      } finally {
+        signalStop();
+      }
+    }
+  }
+
+  /**
+   * Lets each loop finish its iteration and each worker its task, then closes all sockets and
+   * unlocks the directory.
+   */
+  @Override
+  public void close() {
+    signalStop();
+    try {
+      for (SystemEventLoop loop : loops) {
+        loop.awaitTermination(Duration.ofSeconds(STOP_TIMEOUT_SECONDS));
+      }
+      for (ExecutorService pool : workerPools) {
+        pool.awaitTermination(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    lock.release();
+  }
+
+  /** After a halt, no further callback runs and no further frame is sent. */
+  boolean isHalted() {
+    return halted.get();
+  }
+
+  boolean isStopped() {
+    return stopped || halted.get();
+  }
+
+  long getNanos() {
+    return System.nanoTime() - originNanos;
+  }
+
+  Acceptor getAcceptor() {
+    return acceptor;
+  }
+
+  Executor getResolver() {
+    return resolver;
+  }
+
+  Executor createWorkerThread(String name) {
+    ExecutorService pool = createThreadPool(name, 1);
+    workerPools.add(pool);
+    return pool;
+  }
+
+  private SystemEventLoop addLoop(String name) {
+    SystemEventLoop loop =
+        new SystemEventLoop(this, transport, name, new SplittableRandom(seedSource.nextLong()));
+    loops.add(loop);
+    return loop;
+  }
+
+  /** Never interrupts a thread, because an interrupt closes the file channel that it is using. */
+  private void signalStop() {
+    stopped = true;
+    resolver.shutdown();
+    workerPools.forEach(ExecutorService::shutdown);
+    loops.forEach(SystemEventLoop::wakeForStop);
+  }
+
+  /** Returns a pool that starts its threads on demand and ignores tasks after its shutdown. */
+  private static ThreadPoolExecutor createThreadPool(String name, int threadCount) {
+    return new ThreadPoolExecutor(
+        threadCount,
+        threadCount,
+        10,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        Thread.ofPlatform().name(name).daemon().factory(),
+        new ThreadPoolExecutor.DiscardPolicy());
+  }
+}

@@ -1,0 +1,153 @@
+package io.quorumlog.runtime.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.StartupException;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.Network;
+import io.quorumlog.runtime.Service;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** What only a real process has: locks, ports and the bytes on the wire. */
+class SystemRuntimeTest {
+  private static final int MAX_FRAME_BYTES = 100;
+
+  @TempDir Path directory;
+
+  static Stream<Transport> listTransports() {
+    return Stream.of(Transport.NIO, Transport.selectFastest()).distinct();
+  }
+
+  @Test
+  void refusesALockedDirectoryUntilItIsReleased() throws IOException {
+    Endpoint second = findFreeEndpoint();
+    try (var _ = open(findFreeEndpoint(), Transport.NIO)) {
+      assertThatThrownBy(() -> open(second, Transport.NIO))
+          .isInstanceOf(StartupException.class)
+          .hasMessageContaining(directory + " is locked");
+    }
+    open(second, Transport.NIO).close();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTransports")
+  void namesAPortThatIsInUse(Transport transport) throws IOException {
+    try (ServerSocket occupant = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Endpoint endpoint = new Endpoint("127.0.0.1", occupant.getLocalPort());
+      assertThatThrownBy(() -> open(endpoint, transport))
+          .isInstanceOf(StartupException.class)
+          .hasMessageContaining(endpoint.toString())
+          .hasMessageContaining("in use");
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTransports")
+  void releasesAClientPortBeforeTheLoopsStart(Transport transport) throws IOException {
+    try (SystemRuntime runtime = open(findFreeEndpoint(), transport)) {
+      Endpoint endpoint = findFreeEndpoint();
+      Network network = runtime.createEventLoop("main").getNetwork();
+
+      network.listenForClients(endpoint, MAX_FRAME_BYTES, Echo::new).close();
+
+      assertThatThrownBy(() -> connect(endpoint)).isInstanceOf(ConnectException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTransports")
+  void reassemblesSplitFramesAndRejectsAnOversizedOne(Transport transport) throws IOException {
+    try (SystemRuntime runtime = open(findFreeEndpoint(), transport)) {
+      Endpoint endpoint = findFreeEndpoint();
+      runtime
+          .createEventLoop("main")
+          .getNetwork()
+          .listenForClients(endpoint, MAX_FRAME_BYTES, Echo::new);
+      runtime.startLoops();
+      try (Socket socket = connect(endpoint)) {
+        byte[] frame = {0, 0, 0, 3, 7, 8, 9};
+        for (byte value : frame) {
+          socket.getOutputStream().write(value);
+        }
+        assertThat(socket.getInputStream().readNBytes(frame.length)).isEqualTo(frame);
+
+        new DataOutputStream(socket.getOutputStream()).writeInt(MAX_FRAME_BYTES + 1);
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTransports")
+  void servesOnlyPeersWithTheSameProtocolVersion(Transport transport) throws IOException {
+    Endpoint endpoint = findFreeEndpoint();
+    try (SystemRuntime runtime = open(endpoint, transport)) {
+      runtime.createEventLoop("main").getNetwork().serve(Service.RAFT, Echo::new);
+      runtime.startLoops();
+      Handshake request = Handshake.createRequest(Service.RAFT);
+      try (Socket matching = connect(endpoint);
+          Socket newer = connect(endpoint)) {
+        assertThat(exchangeHandshake(matching, request)).isEqualTo(request.createResponse());
+        new DataOutputStream(matching.getOutputStream()).writeInt(0);
+        assertThat(new DataInputStream(matching.getInputStream()).readInt()).isZero();
+
+        assertThat(
+                exchangeHandshake(
+                    newer, new Handshake(request.magic(), 2, request.serviceOrdinal())))
+            .isEqualTo(request.createResponse());
+        assertThat(newer.getInputStream().read()).isEqualTo(-1);
+      }
+    }
+  }
+
+  private SystemRuntime open(Endpoint endpoint, Transport transport) {
+    return SystemRuntime.open(directory, endpoint, transport, Throwable::printStackTrace);
+  }
+
+  private static Handshake exchangeHandshake(Socket socket, Handshake request) throws IOException {
+    socket.getOutputStream().write(ByteBufUtil.getBytes(request.encode()));
+    return Handshake.read(
+        Unpooled.wrappedBuffer(socket.getInputStream().readNBytes(Handshake.SIZE_BYTES)));
+  }
+
+  private static Socket connect(Endpoint endpoint) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), endpoint.port());
+    socket.setTcpNoDelay(true);
+    socket.setSoTimeout(20_000);
+    return socket;
+  }
+
+  private static Endpoint findFreeEndpoint() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return new Endpoint("127.0.0.1", socket.getLocalPort());
+    }
+  }
+
+  private record Echo(Connection connection) implements ConnectionHandler {
+    @Override
+    public void handleFrame(ByteBuf frame) {
+      connection.sendFrame(output -> output.writeBytes(frame));
+    }
+
+    @Override
+    public void handleClose(CloseReason reason) {}
+  }
+}
