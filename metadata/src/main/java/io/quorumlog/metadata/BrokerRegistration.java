@@ -10,8 +10,8 @@ import java.util.UUID;
  * @param incarnationId random for each process start
  * @param rack empty if the broker has none
  * @param walPosition the highest synced WAL position recorded for this incarnation
- * @param rolledBack whether the broker registered below its recorded WAL position, or otherwise
- *     lost synced data
+ * @param rolledBack whether the broker registered below its recorded WAL position, or with another
+ *     directory id
  */
 public record BrokerRegistration(
     int brokerId,

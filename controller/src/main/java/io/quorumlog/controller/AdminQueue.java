@@ -1,0 +1,80 @@
+package io.quorumlog.controller;
+
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.controllerclient.message.ControllerResponse;
+import io.quorumlog.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Runs administrative requests one per loop task and only while the pipeline is short, so that
+ * fencing, elections and ISR changes, which are decided on arrival, overtake them.
+ */
+final class AdminQueue {
+  private static final int MAX_PENDING_BATCH_COUNT = 32;
+  private static final long MAX_PENDING_BYTES = 1024 * 1024;
+  private static final long MAX_QUEUED_BYTES = 64L * 1024 * 1024;
+
+  private record QueuedRequest(byte[] request, Consumer<ControllerResponse> responder) {}
+
+  private final EventLoop loop;
+  private final DecisionPipeline pipeline;
+  private final AdminOperations operations;
+  private final int capacity;
+  private final ArrayDeque<QueuedRequest> requests = new ArrayDeque<>();
+  private long queuedBytes;
+  private boolean drainScheduled;
+
+  AdminQueue(EventLoop loop, DecisionPipeline pipeline, AdminOperations operations, int capacity) {
+    this.loop = loop;
+    this.pipeline = pipeline;
+    this.operations = operations;
+    this.capacity = capacity;
+  }
+
+  /** Returns false if the queue is full. */
+  boolean offerRequest(byte[] request, Consumer<ControllerResponse> responder) {
+    if (requests.size() >= capacity || queuedBytes >= MAX_QUEUED_BYTES) {
+      return false;
+    }
+    requests.add(new QueuedRequest(request, responder));
+    queuedBytes += request.length;
+    scheduleDrain();
+    return true;
+  }
+
+  /** Continues with the queued requests if the pipeline has room. */
+  void scheduleDrain() {
+    if (!drainScheduled
+        && !requests.isEmpty()
+        && pipeline.getPendingBatchCount() < MAX_PENDING_BATCH_COUNT
+        && pipeline.getPendingBytes() < MAX_PENDING_BYTES) {
+      drainScheduled = true;
+      loop.execute(this::decideNextRequest);
+    }
+  }
+
+  private void decideNextRequest() {
+    if (pipeline.isClosed()) {
+      return;
+    }
+    QueuedRequest next = requests.remove();
+    queuedBytes -= next.request().length;
+    pipeline.submitDecision(decideRequest(next.request()), next.responder());
+    drainScheduled = false;
+    scheduleDrain();
+  }
+
+  private Decision<ControllerResponse> decideRequest(byte[] request) {
+    try {
+      Decision<byte[]> decision = operations.decideRequest(pipeline.getImage(), request);
+      return new Decision<>(
+          decision.records(), new ControllerResponse.AdminResult(decision.response()));
+    } catch (MalformedMessageException e) {
+      return new Decision<>(
+          List.of(),
+          new ControllerResponse.Rejected("malformed administrative request: " + e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package io.quorumlog.controller;
+
+import io.quorumlog.controller.leadership.PartitionTracker;
+import io.quorumlog.controller.liveness.LivenessMonitor;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.raft.Voter;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+
+/** The parts of a controller that outlive each of its leaderships. */
+record ControllerContext(
+    NodeRuntime runtime,
+    EventLoop loop,
+    ControllerConfig config,
+    Voter voter,
+    MetadataView committed,
+    PartitionTracker tracker,
+    LivenessMonitor liveness,
+    AdminOperations adminOperations) {}

@@ -1,0 +1,240 @@
+package io.quorumlog.controller;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.common.config.Setting;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.controller.admin.TopicAdministration;
+import io.quorumlog.controller.admin.TopicSettings;
+import io.quorumlog.controller.leadership.PartitionTracker;
+import io.quorumlog.controller.liveness.LivenessMonitor;
+import io.quorumlog.controller.liveness.Verdict;
+import io.quorumlog.controllerclient.message.ControllerRequest;
+import io.quorumlog.controllerclient.message.ControllerResponse;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.metadata.MetadataLoader;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.raft.RaftSettings;
+import io.quorumlog.raft.RaftVoter;
+import io.quorumlog.raft.Voter;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.Node;
+import io.quorumlog.runtime.NodeIdentity;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.Service;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A controller process. As a standby it applies the committed log and records heartbeats, so
+ * becoming active loads nothing: it only creates a {@link Leadership}.
+ */
+public final class ControllerNode implements Node {
+  /** Every key that a controller accepts. */
+  public static final List<Setting<?>> SETTINGS =
+      Stream.of(
+              NodeSettings.CONTROLLER_SETTINGS,
+              RaftSettings.ALL,
+              ControllerSettings.ALL,
+              TopicSettings.ALL)
+          .flatMap(List::stream)
+          .toList();
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ControllerNode.class);
+
+  private final int nodeId;
+  private final ControllerContext context;
+  private @Nullable Leadership leadership;
+  private int[] witnessIds = new int[0];
+
+  private ControllerNode(NodeRuntime runtime, Settings settings) {
+    this.nodeId = settings.get(NodeSettings.NODE_ID);
+    ControllerConfig config = ControllerConfig.parseSettings(settings);
+    EventLoop loop = runtime.createEventLoop("controller");
+    NodeIdentity identity =
+        NodeIdentity.loadOrCreate(
+            runtime.getDisk(), NodeIdentity.Role.CONTROLLER, nodeId, loop.getRandom());
+    AdminOperations adminOperations = new TopicAdministration(settings, loop.getRandom());
+    MetadataLoader loader = new MetadataLoader(loop);
+    loader.addListener(this::handleDelta);
+    LivenessMonitor liveness =
+        new LivenessMonitor(
+            runtime.createEventLoop("heartbeat"),
+            loop,
+            nodeId,
+            settings.get(NodeSettings.VOTERS),
+            config.livenessTimeouts(),
+            loader.getImage(),
+            new LivenessEvents());
+    Voter voter =
+        RaftVoter.start(
+            runtime,
+            settings,
+            identity,
+            loop,
+            new CommitNotifier(loader, this::handleCommit),
+            this::handleLeaderChange);
+    this.context =
+        new ControllerContext(
+            runtime,
+            loop,
+            config,
+            voter,
+            loader,
+            new PartitionTracker(),
+            liveness,
+            adminOperations);
+    loop.getNetwork().serve(Service.CONTROLLER, RequestHandler::new);
+  }
+
+  /**
+   * Starts a controller.
+   *
+   * @throws StartupException if the settings or the data directory are unusable
+   */
+  public static ControllerNode start(NodeRuntime runtime, Settings settings) {
+    return new ControllerNode(runtime, settings);
+  }
+
+  /**
+   * Returns the committed metadata. Like the other accessors, it is confined to the controller's
+   * loop.
+   */
+  public MetadataView getMetadataView() {
+    return context.committed();
+  }
+
+  public boolean isActive() {
+    return leadership != null;
+  }
+
+  public Voter getVoter() {
+    return context.voter();
+  }
+
+  /** Returns the leader epoch in which this controller is active, or nothing for a standby. */
+  public OptionalInt getActiveEpoch() {
+    return leadership == null ? OptionalInt.empty() : OptionalInt.of(leadership.getLeaderEpoch());
+  }
+
+  @Override
+  public void shutDown(Runnable onStopped) {
+    context.loop().execute(() -> context.voter().shutDown(onStopped));
+  }
+
+  private void handleLeaderChange(int leaderEpoch, int leaderId) {
+    if (leadership != null) {
+      LOGGER.info(
+          "Controller {} is no longer active in leaderEpoch={}",
+          nodeId,
+          leadership.getLeaderEpoch());
+      leadership.close();
+      leadership = null;
+    }
+    context.liveness().handleLeaderChange(leaderEpoch, leaderId);
+    if (leaderId == nodeId) {
+      leadership = new Leadership(context, leaderEpoch);
+      LOGGER.info(
+          "Controller {} is active in leaderEpoch={} at endOffset={}",
+          nodeId,
+          leaderEpoch,
+          getMetadataView().getImage().getEndOffset());
+      context.runtime().countEvent("controller.activated");
+    }
+  }
+
+  private void handleDelta(MetadataDelta delta) {
+    context.tracker().applyDelta(delta, context.loop().getNanos());
+    context.liveness().handleDelta(delta);
+    if (!delta.changedBrokerIds().isEmpty()) {
+      updateWitnesses(delta.image());
+    }
+    if (leadership != null) {
+      leadership.handleDelta(delta);
+    }
+  }
+
+  private void handleCommit() {
+    if (leadership != null) {
+      leadership.handleCommit();
+    }
+  }
+
+  private void updateWitnesses(ClusterImage image) {
+    int[] unfencedIds =
+        image.getBrokers().stream()
+            .filter(broker -> broker.state() != BrokerRegistration.State.FENCED)
+            .mapToInt(BrokerRegistration::brokerId)
+            .toArray();
+    if (!Arrays.equals(unfencedIds, witnessIds)) {
+      witnessIds = unfencedIds;
+      context.voter().setWitnessIds(unfencedIds);
+    }
+  }
+
+  private final class LivenessEvents implements LivenessMonitor.Listener {
+    @Override
+    public void handleVerdict(Verdict verdict) {
+      if (leadership != null && leadership.getLeaderEpoch() == verdict.leaderEpoch()) {
+        leadership.handleVerdict(verdict);
+      }
+    }
+
+    @Override
+    public void handleBetterConnectedStandby(int leaderEpoch, int controllerId) {
+      LOGGER.warn(
+          "Resigning leaderEpoch={} to controller {}, which hears more brokers",
+          leaderEpoch,
+          controllerId);
+      context.runtime().countEvent("controller.resigned_to_standby");
+      context.voter().resign(leaderEpoch, controllerId);
+    }
+  }
+
+  /** Serves one broker's {@link Service#CONTROLLER} connection. */
+  private final class RequestHandler implements ConnectionHandler {
+    private final Connection connection;
+
+    RequestHandler(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void handleFrame(ByteBuf frame) {
+      ControllerRequest.Envelope envelope = ControllerRequest.Envelope.CODEC.decodeFully(frame);
+      long requestId = envelope.requestId();
+      if (leadership == null) {
+        sendResponse(requestId, new ControllerResponse.Unavailable());
+      } else {
+        leadership.handleRequest(envelope.request(), response -> sendResponse(requestId, response));
+      }
+    }
+
+    @Override
+    public void handleWritable() {
+      connection.setReadEnabled(true);
+    }
+
+    @Override
+    public void handleClose(CloseReason reason) {}
+
+    private void sendResponse(long requestId, ControllerResponse response) {
+      connection.sendMessage(
+          ControllerResponse.Envelope.CODEC,
+          new ControllerResponse.Envelope(
+              requestId, getMetadataView().getImage().getEndOffset(), response));
+      if (!connection.isWritable()) {
+        connection.setReadEnabled(false);
+      }
+    }
+  }
+}

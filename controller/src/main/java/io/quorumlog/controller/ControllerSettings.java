@@ -1,0 +1,65 @@
+package io.quorumlog.controller;
+
+import io.quorumlog.common.config.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of a controller's decisions. */
+public final class ControllerSettings {
+  public static final Setting<Duration> SESSION_TIMEOUT =
+      Setting.ofMillis(
+          "broker.session.timeout.ms",
+          350,
+          20,
+          "A broker that no controller has heard for this long is fenced. A crashed process is fenced at once.");
+  public static final Setting<Duration> WARMUP_SESSION_TIMEOUT =
+      Setting.ofMillis(
+          "broker.warmup.session.timeout.ms",
+          1500,
+          20,
+          "The session timeout while a broker or controller has just started, or the controllers have just regained contact with most brokers.");
+  public static final Setting<Duration> FAILBACK_DELAY =
+      Setting.ofMillis(
+          "leader.failback.delay.ms",
+          1000,
+          0,
+          "Leadership returns to a preferred replica after it has been in sync for this long.");
+  public static final Setting<Integer> FAILBACK_BATCH_SIZE =
+      Setting.ofInt(
+          "leader.failback.batch.size",
+          250,
+          1,
+          100_000,
+          "The most leaderships that return to preferred replicas in each 100 ms.");
+  public static final Setting<Duration> POSITION_CHECKPOINT_INTERVAL =
+      Setting.ofMillis(
+          "broker.position.checkpoint.interval.ms",
+          2000,
+          1,
+          "How often the brokers' WAL positions are recorded. A disk that is restored to an older state than the last record is detected.");
+  public static final Setting<Duration> RECOVERY_WAIT =
+      Setting.ofMillis(
+          "partition.recovery.wait.ms",
+          2000,
+          0,
+          "When all candidates of a partition have restarted and enough have answered, how long the election waits for the other replicas.");
+  public static final Setting<Integer> ADMIN_QUEUE_SIZE =
+      Setting.ofInt(
+          "controller.admin.queue.size",
+          1024,
+          1,
+          1_000_000,
+          "The most administrative requests that wait on the active controller. Brokers retry the excess.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          SESSION_TIMEOUT,
+          WARMUP_SESSION_TIMEOUT,
+          FAILBACK_DELAY,
+          FAILBACK_BATCH_SIZE,
+          POSITION_CHECKPOINT_INTERVAL,
+          RECOVERY_WAIT,
+          ADMIN_QUEUE_SIZE);
+
+  private ControllerSettings() {}
+}

@@ -1,0 +1,166 @@
+package io.quorumlog.controller;
+
+import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.controllerclient.message.ControllerResponse;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataBatches;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.raft.Voter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The active controller's uncommitted batches in one leader epoch, and the image that includes
+ * them. Images are immutable, so the end of the leadership needs no undo: the pipeline is closed
+ * and dropped.
+ */
+final class DecisionPipeline {
+  private static final class PendingBatch {
+    final int sizeBytes;
+    final List<Runnable> onCommit = new ArrayList<>();
+    boolean committed;
+
+    PendingBatch(int sizeBytes) {
+      this.sizeBytes = sizeBytes;
+    }
+  }
+
+  private final Voter voter;
+  private final int leaderEpoch;
+  private final MetadataView committed;
+  private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
+  private ClusterImage pendingImage;
+  private long pendingBytes;
+  private boolean closed;
+
+  DecisionPipeline(Voter voter, int leaderEpoch, MetadataView committed) {
+    this.voter = voter;
+    this.leaderEpoch = leaderEpoch;
+    this.committed = committed;
+    this.pendingImage = committed.getImage();
+  }
+
+  int getLeaderEpoch() {
+    return leaderEpoch;
+  }
+
+  /** Returns the image on which decisions are made. */
+  ClusterImage getImage() {
+    return pendingImage;
+  }
+
+  int getPendingBatchCount() {
+    return pendingBatches.size();
+  }
+
+  long getPendingBytes() {
+    return pendingBytes;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  /**
+   * Appends the records of {@code decision} and responds once that is safe, or never if the
+   * leadership ends first.
+   */
+  void submitDecision(
+      Decision<ControllerResponse> decision, Consumer<ControllerResponse> responder) {
+    ControllerResponse response = decision.response();
+    if (decision.records().isEmpty()) {
+      runAfterConfirmation(() -> responder.accept(response));
+    } else if (tryAppendRecords(decision.records())) {
+      runAfterCommit(() -> responder.accept(response));
+    } else {
+      responder.accept(
+          new ControllerResponse.Rejected(
+              "the change exceeds %d bytes".formatted(Voter.MAX_ENTRY_BYTES)));
+    }
+  }
+
+  /**
+   * Appends {@code records}, if there are any, as one entry. Returns false, with no effect, if they
+   * exceed the entry size limit.
+   */
+  private boolean tryAppendRecords(List<MetadataRecord> records) {
+    if (records.isEmpty()) {
+      return true;
+    }
+    byte[] payload = MetadataBatches.encode(records);
+    if (payload.length > Voter.MAX_ENTRY_BYTES) {
+      return false;
+    }
+    // Applied first, so that records which the image rejects never reach the log.
+    pendingImage = pendingImage.applyRecords(pendingImage.getEndOffset() + 1, records).image();
+    pendingBatches.add(new PendingBatch(payload.length));
+    pendingBytes += payload.length;
+    voter.appendEntry(leaderEpoch, payload);
+    return true;
+  }
+
+  /** Appends {@code records}, whose number the caller has bounded. */
+  void appendRecords(List<MetadataRecord> records) {
+    if (!tryAppendRecords(records)) {
+      throw new InvariantViolationException(
+          "a batch of %d records exceeds %d bytes"
+              .formatted(records.size(), Voter.MAX_ENTRY_BYTES));
+    }
+  }
+
+  /**
+   * Runs {@code action} once everything appended so far has committed, or never if the leadership
+   * ends first.
+   */
+  void runAfterCommit(Runnable action) {
+    if (pendingBatches.isEmpty()) {
+      action.run();
+    } else {
+      pendingBatches.getLast().onCommit.add(action);
+    }
+  }
+
+  /**
+   * Like {@link #runAfterCommit}, but also proves that no other controller had taken over at the
+   * time of the call.
+   */
+  void runAfterConfirmation(Runnable action) {
+    PendingBatch lastBatch = pendingBatches.peekLast();
+    voter.confirmLeadership(
+        leaderEpoch,
+        confirmed -> {
+          if (!confirmed || closed) {
+            return;
+          }
+          if (lastBatch == null || lastBatch.committed) {
+            action.run();
+          } else {
+            lastBatch.onCommit.add(action);
+          }
+        });
+  }
+
+  /** Called after the committed image has applied the oldest pending batch. */
+  void handleCommit() {
+    PendingBatch batch = pendingBatches.poll();
+    if (batch == null) {
+      throw new InvariantViolationException(
+          "an entry committed in leaderEpoch=%d that this leader did not append: endOffset=%d"
+              .formatted(leaderEpoch, committed.getImage().getEndOffset()));
+    }
+    batch.committed = true;
+    pendingBytes -= batch.sizeBytes;
+    if (pendingBatches.isEmpty()) {
+      // Both are equal now. Keeping one shares its memory.
+      pendingImage = committed.getImage();
+    }
+    batch.onCommit.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,190 @@
+package io.quorumlog.controller;
+
+import io.quorumlog.controller.leadership.BrokerTransitions;
+import io.quorumlog.controller.leadership.IsrChanges;
+import io.quorumlog.controller.leadership.PartitionTracker;
+import io.quorumlog.controller.leadership.Registrations;
+import io.quorumlog.controller.liveness.Verdict;
+import io.quorumlog.controllerclient.message.ControllerRequest;
+import io.quorumlog.controllerclient.message.ControllerResponse;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.BrokerRegistration.State;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.metadata.MetadataRecord;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The active controller in one leader epoch. Everything that it has queued or decided ends with it.
+ */
+final class Leadership {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
+
+  /** Above this many unanswered requests, brokers are told to retry. */
+  private static final int MAX_OPEN_REQUEST_COUNT = 16_384;
+
+  /**
+   * Keeps a batch below the entry size limit with up to 8,000 replicas on each broker. The rest
+   * follows in the next verdict.
+   */
+  private static final int MAX_BROKERS_PER_BATCH = 200;
+
+  private final ControllerContext context;
+  private final DecisionPipeline pipeline;
+  private final AdminQueue adminQueue;
+  private final QuorumQueries queries;
+  private final UnverifiedRecovery recovery;
+  private int openRequestCount;
+
+  Leadership(ControllerContext context, int leaderEpoch) {
+    this.context = context;
+    this.pipeline = new DecisionPipeline(context.voter(), leaderEpoch, context.committed());
+    this.adminQueue =
+        new AdminQueue(
+            context.loop(), pipeline, context.adminOperations(), context.config().adminQueueSize());
+    this.queries = new QuorumQueries(context, pipeline);
+    this.recovery =
+        new UnverifiedRecovery(
+            context.runtime(),
+            context.loop(),
+            context.committed(),
+            context.tracker(),
+            pipeline,
+            context.config().recoveryWaitNanos());
+    new MaintenanceTasks(context, pipeline).scheduleRound();
+  }
+
+  int getLeaderEpoch() {
+    return pipeline.getLeaderEpoch();
+  }
+
+  /**
+   * Drops the unanswered requests. Brokers repeat them when they learn of the next active
+   * controller.
+   */
+  void close() {
+    pipeline.close();
+  }
+
+  void handleDelta(MetadataDelta delta) {
+    recovery.handleDelta(delta);
+  }
+
+  /** Called after the oldest batch of this leadership has been applied to the committed image. */
+  void handleCommit() {
+    pipeline.handleCommit();
+    adminQueue.scheduleDrain();
+  }
+
+  void handleRequest(ControllerRequest request, Consumer<ControllerResponse> sender) {
+    Consumer<ControllerResponse> responder =
+        response -> {
+          openRequestCount--;
+          sender.accept(response);
+        };
+    if (++openRequestCount > MAX_OPEN_REQUEST_COUNT) {
+      refuseRequest(responder);
+      return;
+    }
+    ClusterImage image = pipeline.getImage();
+    PartitionTracker tracker = context.tracker();
+    switch (request) {
+      case ControllerRequest.Register register ->
+          pipeline.submitDecision(
+              Registrations.decideRegistration(
+                  image,
+                  Objects.requireNonNull(context.committed().getClusterId()),
+                  tracker::getLeaderCount,
+                  register),
+              responder);
+      case ControllerRequest.ChangeIsrs changeIsrs ->
+          pipeline.submitDecision(
+              IsrChanges.decideProposals(image, tracker::getLeaderCount, changeIsrs), responder);
+      case ControllerRequest.ShutDown shutDown ->
+          pipeline.submitDecision(
+              new Decision<>(planShutdown(shutDown), new ControllerResponse.Completed()),
+              responder);
+      case ControllerRequest.ReadCommitOffset _ -> queries.readCommitOffset(responder);
+      case ControllerRequest.ReadQuorumStatus _ -> queries.readQuorumStatus(responder);
+      case ControllerRequest.Administer administer -> {
+        if (!adminQueue.offerRequest(administer.request(), responder)) {
+          refuseRequest(responder);
+        }
+      }
+    }
+  }
+
+  /**
+   * Fences and unfences in one batch. Parts of {@code verdict} that the pending image has overtaken
+   * are skipped.
+   */
+  void handleVerdict(Verdict verdict) {
+    BrokerTransitions transitions =
+        new BrokerTransitions(pipeline.getImage(), context.tracker()::getLeaderCount);
+    int brokerCount = 0;
+    for (Verdict.Failure failure : verdict.failures()) {
+      BrokerRegistration broker =
+          findIncarnation(failure.broker().brokerId(), failure.broker().brokerEpoch());
+      if (broker != null
+          && broker.state() != State.FENCED
+          && brokerCount++ < MAX_BROKERS_PER_BATCH) {
+        LOGGER.warn(
+            "Fencing broker {} with brokerEpoch={}: {}",
+            broker.brokerId(),
+            broker.brokerEpoch(),
+            failure.evidence());
+        context.runtime().countEvent("controller.broker_fenced");
+        transitions.changeState(broker, State.FENCED, failure.walPosition());
+      }
+    }
+    for (BrokerRegistration recovered : verdict.recoveredBrokers()) {
+      BrokerRegistration broker = findIncarnation(recovered.brokerId(), recovered.brokerEpoch());
+      if (broker != null
+          && broker.state() == State.FENCED
+          && brokerCount++ < MAX_BROKERS_PER_BATCH) {
+        LOGGER.info(
+            "Unfencing broker {} with brokerEpoch={}", broker.brokerId(), broker.brokerEpoch());
+        context.runtime().countEvent("controller.broker_unfenced");
+        transitions.changeState(broker, State.ACTIVE, broker.walPosition());
+      }
+    }
+    List<MetadataRecord> records = transitions.buildRecords();
+    pipeline.appendRecords(records);
+    BatchSummary summary = BatchSummary.summarizeRecords(records);
+    if (summary.changedCount() > 0) {
+      LOGGER.info("Following the change of {} brokers: {}", brokerCount, summary);
+    }
+  }
+
+  private List<MetadataRecord> planShutdown(ControllerRequest.ShutDown request) {
+    BrokerRegistration broker = findIncarnation(request.brokerId(), request.brokerEpoch());
+    if (broker == null || broker.state() != State.ACTIVE) {
+      return List.of();
+    }
+    BrokerTransitions transitions =
+        new BrokerTransitions(pipeline.getImage(), context.tracker()::getLeaderCount);
+    transitions.changeState(broker, State.SHUTTING_DOWN, broker.walPosition());
+    List<MetadataRecord> records = transitions.buildRecords();
+    LOGGER.info(
+        "Broker {} is shutting down: {}",
+        broker.brokerId(),
+        BatchSummary.summarizeRecords(records));
+    context.runtime().countEvent("controller.controlled_shutdown");
+    return records;
+  }
+
+  private @Nullable BrokerRegistration findIncarnation(int brokerId, long brokerEpoch) {
+    BrokerRegistration broker = pipeline.getImage().getBroker(brokerId);
+    return broker != null && broker.brokerEpoch() == brokerEpoch ? broker : null;
+  }
+
+  private void refuseRequest(Consumer<ControllerResponse> responder) {
+    context.runtime().countEvent("controller.request_refused");
+    responder.accept(new ControllerResponse.Unavailable());
+  }
+}

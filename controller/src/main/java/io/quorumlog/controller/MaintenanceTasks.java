@@ -1,0 +1,93 @@
+package io.quorumlog.controller;
+
+import io.quorumlog.controller.leadership.Failback;
+import io.quorumlog.controller.leadership.PositionCheckpoint;
+import io.quorumlog.controller.liveness.BrokerContact;
+import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The active controller's periodic work: internal topics, failback and WAL position checkpoints.
+ */
+final class MaintenanceTasks {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MaintenanceTasks.class);
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final ControllerContext context;
+  private final EventLoop loop;
+  private final DecisionPipeline pipeline;
+  private final Failback failback;
+  private final long checkpointIntervalNanos;
+  private long nextCheckpointNanos;
+
+  MaintenanceTasks(ControllerContext context, DecisionPipeline pipeline) {
+    this.context = context;
+    this.loop = context.loop();
+    this.pipeline = pipeline;
+    this.failback = context.config().failback();
+    this.checkpointIntervalNanos = context.config().checkpointIntervalNanos();
+    this.nextCheckpointNanos = loop.getNanos();
+  }
+
+  /**
+   * Runs until the pipeline closes. A round waits for the previous one to commit, which paces the
+   * batches.
+   */
+  void scheduleRound() {
+    loop.schedule(
+        INTERVAL_NANOS,
+        () -> {
+          if (pipeline.isClosed()) {
+            return;
+          }
+          pipeline.appendRecords(context.adminOperations().planInternalTopics(pipeline.getImage()));
+          if (loop.getNanos() >= nextCheckpointNanos
+              || failback.isDue(context.tracker(), loop.getNanos())) {
+            context.liveness().collectContacts(this::runLivenessDependentTasks);
+          } else {
+            pipeline.runAfterCommit(this::scheduleRound);
+          }
+        });
+  }
+
+  private void runLivenessDependentTasks(Map<Integer, BrokerContact> contacts) {
+    if (pipeline.isClosed()) {
+      return;
+    }
+    Map<Integer, Heartbeat> healthyHeartbeats = new HashMap<>();
+    contacts.forEach(
+        (brokerId, contact) -> {
+          if (contact.isHealthy()) {
+            healthyHeartbeats.put(brokerId, contact.heartbeat());
+          }
+        });
+    long nowNanos = loop.getNanos();
+    List<MetadataRecord> failbackRecords =
+        failback.planBatch(
+            pipeline.getImage(), context.tracker(), healthyHeartbeats::containsKey, nowNanos);
+    if (!failbackRecords.isEmpty()) {
+      LOGGER.info(
+          "Returning leadership to preferred replicas: {}",
+          BatchSummary.summarizeRecords(failbackRecords));
+      context.runtime().countEvent("controller.failback");
+      pipeline.appendRecords(failbackRecords);
+    }
+    if (nowNanos >= nextCheckpointNanos) {
+      nextCheckpointNanos = nowNanos + checkpointIntervalNanos;
+      pipeline.appendRecords(
+          PositionCheckpoint.planBatch(
+              pipeline.getImage(),
+              context.tracker(),
+              healthyHeartbeats,
+              nowNanos - checkpointIntervalNanos));
+    }
+    pipeline.runAfterCommit(this::scheduleRound);
+  }
+}

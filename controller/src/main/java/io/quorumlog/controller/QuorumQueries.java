@@ -1,0 +1,99 @@
+package io.quorumlog.controller;
+
+import io.quorumlog.controller.liveness.BrokerContact;
+import io.quorumlog.controllerclient.QuorumStatus;
+import io.quorumlog.controllerclient.message.ControllerResponse;
+import io.quorumlog.metadata.BrokerRegistration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the requests that change nothing. */
+final class QuorumQueries {
+  private final ControllerContext context;
+  private final DecisionPipeline pipeline;
+  private List<Consumer<ControllerResponse>> queuedBarriers = new ArrayList<>();
+  private boolean waitingForVerdicts;
+
+  QuorumQueries(ControllerContext context, DecisionPipeline pipeline) {
+    this.context = context;
+    this.pipeline = pipeline;
+  }
+
+  /**
+   * Responds once the crashes being decided are committed. Requests that arrive together share the
+   * work.
+   */
+  void readCommitOffset(Consumer<ControllerResponse> responder) {
+    queuedBarriers.add(responder);
+    if (!waitingForVerdicts) {
+      startBarrierRound();
+    }
+  }
+
+  void readQuorumStatus(Consumer<ControllerResponse> responder) {
+    context
+        .liveness()
+        .collectContacts(
+            contacts ->
+                context
+                    .voter()
+                    .describeQuorum(
+                        quorum -> {
+                          if (!pipeline.isClosed()) {
+                            List<QuorumStatus.ObserverProgress> observers =
+                                context.committed().getImage().getBrokers().stream()
+                                    .map(
+                                        broker ->
+                                            describeObserver(
+                                                broker,
+                                                contacts.get(broker.brokerId()),
+                                                quorum.commitOffset()))
+                                    .toList();
+                            responder.accept(
+                                new ControllerResponse.QuorumResult(
+                                    new QuorumStatus(quorum, observers)));
+                          }
+                        }));
+  }
+
+  private void startBarrierRound() {
+    List<Consumer<ControllerResponse>> responders = queuedBarriers;
+    queuedBarriers = new ArrayList<>();
+    waitingForVerdicts = true;
+    context
+        .liveness()
+        .waitForCrashVerdicts(
+            () -> {
+              if (pipeline.isClosed()) {
+                return;
+              }
+              pipeline.runAfterConfirmation(
+                  () ->
+                      responders.forEach(
+                          responder -> responder.accept(new ControllerResponse.Completed())));
+              waitingForVerdicts = false;
+              if (!queuedBarriers.isEmpty()) {
+                startBarrierRound();
+              }
+            });
+  }
+
+  private QuorumStatus.ObserverProgress describeObserver(
+      BrokerRegistration broker, @Nullable BrokerContact contact, long commitOffset) {
+    if (contact == null) {
+      return new QuorumStatus.ObserverProgress(broker.brokerId(), broker.directoryId(), -1, -1, -1);
+    }
+    long contactMillis =
+        context.loop().getWallClockMillis() - TimeUnit.NANOSECONDS.toMillis(contact.silenceNanos());
+    long appliedOffset = contact.heartbeat().appliedOffset();
+    return new QuorumStatus.ObserverProgress(
+        broker.brokerId(),
+        broker.directoryId(),
+        appliedOffset,
+        contactMillis,
+        appliedOffset >= commitOffset ? contactMillis : -1);
+  }
+}

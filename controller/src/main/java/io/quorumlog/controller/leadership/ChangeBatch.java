@@ -1,0 +1,54 @@
+package io.quorumlog.controller.leadership;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.MetadataRecord.PartitionChange;
+import io.quorumlog.metadata.PartitionState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+
+/** Collects the records of one atomic batch, with the partition changes grouped by topic. */
+final class ChangeBatch {
+  private final ClusterImage image;
+  private final List<MetadataRecord> brokerRecords = new ArrayList<>();
+  private final Map<UUID, List<PartitionChange>> changesByTopicId = new LinkedHashMap<>();
+
+  ChangeBatch(ClusterImage image) {
+    this.image = image;
+  }
+
+  /** Returns the effective min ISR of an existing partition. */
+  int getMinIsr(PartitionId partitionId, PartitionState state) {
+    return Objects.requireNonNull(image.getTopic(partitionId.topicId()))
+        .getConfig()
+        .getEffectiveMinIsr(state);
+  }
+
+  void addBrokerRecord(MetadataRecord brokerRecord) {
+    brokerRecords.add(brokerRecord);
+  }
+
+  void addChange(PartitionId partitionId, PartitionChange change) {
+    changesByTopicId.computeIfAbsent(partitionId.topicId(), _ -> new ArrayList<>()).add(change);
+  }
+
+  /** Adds the change to {@code leaderId} and {@code isrMask}. */
+  void addIsrChange(PartitionId partitionId, PartitionState state, int leaderId, int isrMask) {
+    addChange(
+        partitionId,
+        PartitionTransitions.changeIsr(
+            partitionId.partitionIndex(), state, getMinIsr(partitionId, state), leaderId, isrMask));
+  }
+
+  List<MetadataRecord> buildRecords() {
+    List<MetadataRecord> records = new ArrayList<>(brokerRecords);
+    changesByTopicId.forEach(
+        (topicId, changes) -> records.add(new MetadataRecord.ChangePartitions(topicId, changes)));
+    return records;
+  }
+}

@@ -1,0 +1,101 @@
+package io.quorumlog.controller.leadership;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.controller.Decision;
+import io.quorumlog.controllerclient.IsrProposal;
+import io.quorumlog.controllerclient.IsrProposal.Outcome;
+import io.quorumlog.controllerclient.message.ControllerRequest.ChangeIsrs;
+import io.quorumlog.controllerclient.message.ControllerResponse;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.PartitionState;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+
+/** Decides a leader's ISR proposals by compare-and-set on the partition epoch. */
+public final class IsrChanges {
+  private final ClusterImage image;
+  private final ChangeBatch batch;
+  private final LeaderSelector selector;
+  private final Set<PartitionId> changedPartitions = new HashSet<>();
+
+  private IsrChanges(ClusterImage image, IntUnaryOperator leaderCounts) {
+    this.image = image;
+    this.batch = new ChangeBatch(image);
+    this.selector = new LeaderSelector(leaderCounts);
+  }
+
+  /**
+   * A deposed controller may misjudge a proposal that is ahead of its image, but it can neither
+   * commit nor confirm its leadership, so that outcome is never sent.
+   */
+  public static Decision<ControllerResponse> decideProposals(
+      ClusterImage image, IntUnaryOperator leaderCounts, ChangeIsrs request) {
+    IsrChanges changes = new IsrChanges(image, leaderCounts);
+    List<Outcome> outcomes = new ArrayList<>();
+    for (IsrProposal proposal : request.proposals()) {
+      outcomes.add(changes.decideProposal(request, proposal));
+    }
+    return new Decision<>(
+        changes.batch.buildRecords(), new ControllerResponse.IsrOutcomes(outcomes));
+  }
+
+  private Outcome decideProposal(ChangeIsrs request, IsrProposal proposal) {
+    PartitionId partitionId = proposal.partitionId();
+    PartitionState state = image.getPartition(partitionId);
+    if (state == null
+        || state.partitionEpoch() > proposal.partitionEpoch()
+        || changedPartitions.contains(partitionId)) {
+      return Outcome.SUPERSEDED;
+    }
+    BrokerRegistration sender = image.getBroker(request.brokerId());
+    if (state.partitionEpoch() != proposal.partitionEpoch()
+        || state.leaderEpoch() != proposal.leaderEpoch()
+        || state.leaderId() != request.brokerId()
+        || sender == null
+        || sender.brokerEpoch() != request.brokerEpoch()) {
+      return Outcome.REFUSED;
+    }
+    changedPartitions.add(partitionId);
+    int isrMask = computeEligibleMask(state, proposal);
+    if (isrMask == 0) {
+      // An ineligible member can become eligible, and then a delayed duplicate would commit after
+      // the
+      // leader has stopped counting that member. Consuming the partition epoch rules that out.
+      batch.addChange(
+          partitionId, PartitionTransitions.keepState(partitionId.partitionIndex(), state));
+      return Outcome.SUPERSEDED;
+    }
+    boolean keepsLeader = (isrMask & state.getReplicaBit(state.leaderId())) != 0;
+    batch.addIsrChange(
+        partitionId,
+        state,
+        keepsLeader ? state.leaderId() : selector.selectLeader(state, isrMask),
+        isrMask);
+    return Outcome.COMMITTED;
+  }
+
+  /** Returns the proposed ISR, or 0 if it is empty or has an ineligible member. */
+  private int computeEligibleMask(PartitionState state, IsrProposal proposal) {
+    int isrMask = 0;
+    for (IsrProposal.Member member : proposal.isr()) {
+      int replicaBit = state.getReplicaBit(member.brokerId());
+      if (replicaBit == 0 || ((state.isrMask() & replicaBit) == 0 && !canJoin(member))) {
+        return 0;
+      }
+      isrMask |= replicaBit;
+    }
+    return isrMask;
+  }
+
+  /** The broker epoch keeps the progress of one incarnation from admitting the next (KIP-903). */
+  private boolean canJoin(IsrProposal.Member member) {
+    BrokerRegistration broker = image.getBroker(member.brokerId());
+    return broker != null
+        && broker.state() == BrokerRegistration.State.ACTIVE
+        && broker.brokerEpoch() == member.brokerEpoch();
+  }
+}

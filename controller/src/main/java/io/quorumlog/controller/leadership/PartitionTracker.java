@@ -1,0 +1,93 @@
+package io.quorumlog.controller.leadership;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.TopicImage;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * Follows the committed image and keeps the partitions that need the controller's attention, so
+ * that no periodic task and no takeover scans all partitions. Standbys keep it current too.
+ */
+public final class PartitionTracker {
+  /** The last change of a partition. The maps of these are ordered by it, oldest first. */
+  record LastChange(int partitionEpoch, long endOffset, long appliedNanos) {}
+
+  private final Map<Integer, Integer> leaderCounts = new HashMap<>();
+  private final Set<PartitionId> leaderlessPartitions = new LinkedHashSet<>();
+  private final Map<PartitionId, LastChange> failbackCandidates = new LinkedHashMap<>();
+  private final Map<PartitionId, LastChange> partitionsWithFormerMembers = new LinkedHashMap<>();
+
+  public void applyDelta(MetadataDelta delta, long nowNanos) {
+    for (UUID topicId : delta.deletedTopicIds()) {
+      TopicImage topic = Objects.requireNonNull(delta.previousImage().getTopic(topicId));
+      for (int partitionIndex = 0; partitionIndex < topic.getPartitionCount(); partitionIndex++) {
+        removePartition(
+            new PartitionId(topicId, partitionIndex), topic.getLeaderId(partitionIndex));
+      }
+    }
+    for (PartitionId partitionId : delta.changedPartitions()) {
+      TopicImage previousTopic = delta.previousImage().getTopic(partitionId.topicId());
+      if (previousTopic != null
+          && partitionId.partitionIndex() < previousTopic.getPartitionCount()) {
+        removePartition(partitionId, previousTopic.getLeaderId(partitionId.partitionIndex()));
+      }
+      PartitionState state = Objects.requireNonNull(delta.image().getPartition(partitionId));
+      addPartition(
+          partitionId,
+          state,
+          new LastChange(state.partitionEpoch(), delta.image().getEndOffset(), nowNanos));
+    }
+  }
+
+  public int getLeaderCount(int brokerId) {
+    return leaderCounts.getOrDefault(brokerId, 0);
+  }
+
+  public Set<PartitionId> getLeaderlessPartitions() {
+    return Collections.unmodifiableSet(leaderlessPartitions);
+  }
+
+  /** Returns the partitions whose preferred replica is in sync but does not lead. */
+  Map<PartitionId, LastChange> getFailbackCandidates() {
+    return Collections.unmodifiableMap(failbackCandidates);
+  }
+
+  /** Returns the led partitions that have former ISR members. */
+  Map<PartitionId, LastChange> getPartitionsWithFormerMembers() {
+    return Collections.unmodifiableMap(partitionsWithFormerMembers);
+  }
+
+  private void addPartition(PartitionId partitionId, PartitionState state, LastChange lastChange) {
+    if (state.leaderId() == PartitionState.NO_LEADER) {
+      leaderlessPartitions.add(partitionId);
+      return;
+    }
+    leaderCounts.merge(state.leaderId(), 1, Integer::sum);
+    int preferredId = state.replicas()[0];
+    if (state.leaderId() != preferredId && state.isInSync(preferredId)) {
+      failbackCandidates.put(partitionId, lastChange);
+    }
+    if (PartitionTransitions.getFormerMemberMask(state) != 0) {
+      partitionsWithFormerMembers.put(partitionId, lastChange);
+    }
+  }
+
+  private void removePartition(PartitionId partitionId, int leaderId) {
+    if (leaderId == PartitionState.NO_LEADER) {
+      leaderlessPartitions.remove(partitionId);
+      return;
+    }
+    leaderCounts.merge(leaderId, -1, Integer::sum);
+    failbackCandidates.remove(partitionId);
+    partitionsWithFormerMembers.remove(partitionId);
+  }
+}

@@ -1,0 +1,86 @@
+package io.quorumlog.controller.leadership;
+
+import io.quorumlog.metadata.MetadataRecord.PartitionChange;
+import io.quorumlog.metadata.PartitionState;
+
+/** Computes the next state of one partition. */
+final class PartitionTransitions {
+  private PartitionTransitions() {}
+
+  /**
+   * Sets the leader and the ISR, and derives the other masks. Below {@code minIsr} the high
+   * watermark stops, so dropped candidates stay complete and form the ELR (KIP-966). Otherwise they
+   * become former members, which are complete only if the leader commits nothing more.
+   */
+  static PartitionChange changeIsr(
+      int partitionIndex, PartitionState state, int minIsr, int leaderId, int isrMask) {
+    int droppedMask = (state.isrMask() | state.elrMask()) & ~isrMask;
+    int elrMask = Integer.bitCount(isrMask) < minIsr ? droppedMask : 0;
+    int unverifiedMask = (state.unverifiedMask() | (droppedMask & ~elrMask)) & ~isrMask;
+    return new PartitionChange(
+        partitionIndex, leaderId, leaderId != state.leaderId(), isrMask, elrMask, unverifiedMask);
+  }
+
+  /**
+   * Removes the replicas outside {@code activeMask} from the ISR, and elects a verified leader if
+   * one is needed and available.
+   */
+  static PartitionChange restrictToActive(
+      int partitionIndex,
+      PartitionState state,
+      int minIsr,
+      int activeMask,
+      LeaderSelector selector) {
+    int isrMask = state.isrMask() & activeMask;
+    int leaderId = state.leaderId();
+    if ((isrMask & state.getReplicaBit(leaderId)) == 0) {
+      if (isrMask != 0) {
+        leaderId = selector.selectLeader(state, isrMask);
+      } else {
+        leaderId =
+            selector.selectLeader(state, state.elrMask() & ~state.unverifiedMask() & activeMask);
+        isrMask = state.getReplicaBit(leaderId);
+      }
+    }
+    return changeIsr(partitionIndex, state, minIsr, leaderId, isrMask);
+  }
+
+  /** Withdraws the trust in a replica outside the ISR whose process has restarted. */
+  static PartitionChange markRestarted(PartitionChange change, int replicaBit) {
+    return withCandidates(
+        change, change.elrMask(), change.unverifiedMask() | (change.elrMask() & replicaBit));
+  }
+
+  /** Ends the candidacy of replicas outside the ISR that lack, or may lack, committed records. */
+  static PartitionChange removeCandidates(PartitionChange change, int replicaMask) {
+    return withCandidates(
+        change, change.elrMask() & ~replicaMask, change.unverifiedMask() & ~replicaMask);
+  }
+
+  /** Returns the change that only increments the partition epoch. */
+  static PartitionChange keepState(int partitionIndex, PartitionState state) {
+    return new PartitionChange(
+        partitionIndex,
+        state.leaderId(),
+        /* startsLeaderEpoch= */ false,
+        state.isrMask(),
+        state.elrMask(),
+        state.unverifiedMask());
+  }
+
+  /** Returns the replicas that left an ISR which stayed large enough to commit without them. */
+  static int getFormerMemberMask(PartitionState state) {
+    return state.unverifiedMask() & ~state.elrMask();
+  }
+
+  private static PartitionChange withCandidates(
+      PartitionChange change, int elrMask, int unverifiedMask) {
+    return new PartitionChange(
+        change.partitionIndex(),
+        change.leaderId(),
+        change.startsLeaderEpoch(),
+        change.isrMask(),
+        elrMask,
+        unverifiedMask);
+  }
+}

@@ -1,0 +1,74 @@
+package io.quorumlog.controller.leadership;
+
+import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.PartitionState;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Records the brokers' WAL positions, by which a later registration reveals a rollback.
+ *
+ * <p>The same batch forgets former ISR members once the remaining members have outlived their
+ * removal. From then on the recorded positions are later than every record that a former member
+ * acknowledged, so a rollback that loses such a record is detected without it.
+ */
+public final class PositionCheckpoint {
+  private PositionCheckpoint() {}
+
+  /**
+   * Plans one checkpoint.
+   *
+   * @param heartbeats the current heartbeats of healthy brokers, by broker id
+   * @param changedBeforeNanos partitions that changed later keep their former members
+   */
+  public static List<MetadataRecord> planBatch(
+      ClusterImage image,
+      PartitionTracker tracker,
+      Map<Integer, Heartbeat> heartbeats,
+      long changedBeforeNanos) {
+    ChangeBatch batch = new ChangeBatch(image);
+    Map<Integer, Long> appliedOffsets = new HashMap<>();
+    for (BrokerRegistration broker : image.getBrokers()) {
+      Heartbeat heartbeat = heartbeats.get(broker.brokerId());
+      if (heartbeat != null
+          && heartbeat.incarnationId().equals(broker.incarnationId())
+          && broker.state() != BrokerRegistration.State.FENCED) {
+        appliedOffsets.put(broker.brokerId(), heartbeat.appliedOffset());
+        if (heartbeat.walPosition() > broker.walPosition()) {
+          batch.addBrokerRecord(
+              new MetadataRecord.ChangeBroker(
+                  broker.brokerId(), broker.state(), heartbeat.walPosition(), broker.rolledBack()));
+        }
+      }
+    }
+    tracker
+        .getPartitionsWithFormerMembers()
+        .forEach(
+            (partitionId, lastChange) -> {
+              PartitionState state = image.getPartition(partitionId);
+              // Below the min ISR nothing commits, so a former member is as complete as when the
+              // ISR fell below it.
+              if (state != null
+                  && state.partitionEpoch() == lastChange.partitionEpoch()
+                  && lastChange.appliedNanos() <= changedBeforeNanos
+                  && Integer.bitCount(state.isrMask()) >= batch.getMinIsr(partitionId, state)
+                  && Arrays.stream(state.selectReplicas(state.isrMask()))
+                      .allMatch(
+                          brokerId ->
+                              appliedOffsets.getOrDefault(brokerId, -1L)
+                                  >= lastChange.endOffset())) {
+                batch.addChange(
+                    partitionId,
+                    PartitionTransitions.removeCandidates(
+                        PartitionTransitions.keepState(partitionId.partitionIndex(), state),
+                        PartitionTransitions.getFormerMemberMask(state)));
+              }
+            });
+    return batch.buildRecords();
+  }
+}

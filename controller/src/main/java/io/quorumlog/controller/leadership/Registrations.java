@@ -1,0 +1,113 @@
+package io.quorumlog.controller.leadership;
+
+import io.quorumlog.controller.Decision;
+import io.quorumlog.controllerclient.message.ControllerRequest.Register;
+import io.quorumlog.controllerclient.message.ControllerResponse;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.BrokerRegistration.State;
+import io.quorumlog.metadata.ClusterImage;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides broker registrations. */
+public final class Registrations {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Registrations.class);
+
+  private Registrations() {}
+
+  /**
+   * A new incarnation starts fenced, outside every ISR, and unverified wherever it remains a
+   * candidate.
+   */
+  public static Decision<ControllerResponse> decideRegistration(
+      ClusterImage image, UUID clusterId, IntUnaryOperator leaderCounts, Register request) {
+    BrokerRegistration previous = image.getBroker(request.brokerId());
+    ControllerResponse response = findResponseWithoutChange(clusterId, previous, request);
+    if (response != null) {
+      return new Decision<>(List.of(), response);
+    }
+    String rollbackEvidence = findRollbackEvidence(previous, request);
+    BrokerRegistration registration =
+        new BrokerRegistration(
+            request.brokerId(),
+            image.getLastBrokerEpoch() + 1,
+            request.incarnationId(),
+            request.directoryId(),
+            request.clientEndpoint(),
+            request.internalEndpoint(),
+            request.rack(),
+            State.FENCED,
+            request.walPosition(),
+            rollbackEvidence != null);
+    LOGGER.info(
+        "Registering broker {} at {} with brokerEpoch={}",
+        request.brokerId(),
+        request.clientEndpoint(),
+        registration.brokerEpoch());
+    if (rollbackEvidence != null) {
+      LOGGER.warn(
+          "Broker {} is no longer a candidate for any partition until it has caught up: {}",
+          request.brokerId(),
+          rollbackEvidence);
+    } else if (request.lostSyncedData()) {
+      // Damage is known per log and reported in elections, so the other logs stay candidates.
+      LOGGER.warn(
+          "Broker {} has damaged logs, which will not lead until they are repaired",
+          request.brokerId());
+    }
+    BrokerTransitions transitions = new BrokerTransitions(image, leaderCounts);
+    transitions.registerBroker(registration);
+    return new Decision<>(transitions.buildRecords(), new ControllerResponse.Completed());
+  }
+
+  private static @Nullable ControllerResponse findResponseWithoutChange(
+      UUID clusterId, @Nullable BrokerRegistration previous, Register request) {
+    if (!clusterId.equals(request.clusterId())) {
+      return new ControllerResponse.Rejected(
+          "the broker belongs to cluster %s, but the controllers to cluster %s"
+              .formatted(request.clusterId(), clusterId));
+    }
+    if (request.brokerId() < 0) {
+      return new ControllerResponse.Rejected(
+          "brokerId=%d is negative".formatted(request.brokerId()));
+    }
+    if (previous == null) {
+      return request.previousBrokerEpoch() == 0
+          ? null
+          : new ControllerResponse.StaleRegistration(0);
+    }
+    if (previous.incarnationId().equals(request.incarnationId())) {
+      return new ControllerResponse.Completed();
+    }
+    if (previous.brokerEpoch() != request.previousBrokerEpoch()) {
+      return new ControllerResponse.StaleRegistration(previous.brokerEpoch());
+    }
+    // Holding the predecessor's directory lock and port proves that it has ended.
+    boolean isRestart =
+        previous.directoryId().equals(request.directoryId())
+            && previous.internalEndpoint().equals(request.internalEndpoint());
+    return isRestart || previous.state() == State.FENCED
+        ? null
+        : new ControllerResponse.BrokerIdInUse(previous.internalEndpoint());
+  }
+
+  private static @Nullable String findRollbackEvidence(
+      @Nullable BrokerRegistration previous, Register request) {
+
+    if (previous == null) {
+      return null;
+    }
+    if (!previous.directoryId().equals(request.directoryId())) {
+      return "its directoryId changed from %s to %s"
+          .formatted(previous.directoryId(), request.directoryId());
+    }
+    return request.walPosition() < previous.walPosition()
+        ? "its walPosition=%d is below the recorded %d"
+            .formatted(request.walPosition(), previous.walPosition())
+        : null;
+  }
+}

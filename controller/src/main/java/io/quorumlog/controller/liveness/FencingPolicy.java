@@ -1,0 +1,154 @@
+package io.quorumlog.controller.liveness;
+
+import io.quorumlog.controllerclient.message.SilenceReport;
+import io.quorumlog.metadata.BrokerRegistration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Decides from heartbeats, probes and the standbys' reports which brokers to fence. */
+final class FencingPolicy {
+  private final ObservedClock clock;
+  private final LivenessTimeouts timeouts;
+  private final int voterCount;
+  private final HeartbeatServer heartbeats;
+  private final CrashDetector crashDetector;
+
+  /** The last observed time at which at most half of the unfenced brokers were heard. */
+  private long lastMinorityHeardNanos;
+
+  FencingPolicy(
+      ObservedClock clock,
+      LivenessTimeouts timeouts,
+      int voterCount,
+      HeartbeatServer heartbeats,
+      CrashDetector crashDetector) {
+    this.clock = clock;
+    this.timeouts = timeouts;
+    this.voterCount = voterCount;
+    this.heartbeats = heartbeats;
+    this.crashDetector = crashDetector;
+  }
+
+  /**
+   * Notes whether most brokers are heard. Standbys call it too, because they may take over at any
+   * time.
+   */
+  void observeFleet(List<BrokerRegistration> unfencedBrokers) {
+    if (!unfencedBrokers.isEmpty()
+        && 2 * countBrokers(unfencedBrokers, BrokerContact::heard) <= unfencedBrokers.size()) {
+      lastMinorityHeardNanos = clock.getNanos();
+    }
+  }
+
+  List<Verdict.Failure> findFailures(
+      List<BrokerRegistration> unfencedBrokers, List<SilenceReport> standbyReports) {
+    observeFleet(unfencedBrokers);
+    // A stall of most brokers has a shared cause, and moving leaderships would not help.
+    boolean mostBrokersStalled =
+        2 * countBrokers(unfencedBrokers, BrokerContact::isHealthy) < unfencedBrokers.size();
+    List<Verdict.Failure> failures = new ArrayList<>();
+    for (BrokerRegistration broker : unfencedBrokers) {
+      BrokerContact contact = heartbeats.getContact(broker.incarnationId());
+      String evidence;
+      if (crashDetector.hasCrashed(broker.incarnationId())) {
+        evidence =
+            "its heartbeat connection closed and its process no longer listens on "
+                + broker.internalEndpoint();
+      } else if (contact != null && contact.heard()) {
+        // The delay lets the reports of other brokers with the same cause arrive.
+        boolean stalledAlone =
+            contact.stallReportNanos() >= timeouts.getSuspicionNanos() && !mostBrokersStalled;
+        evidence = stalledAlone ? "it reports a stalled event loop or disk" : null;
+      } else {
+        evidence = findSilenceEvidence(broker, contact, unfencedBrokers, standbyReports);
+      }
+      if (evidence != null) {
+        failures.add(
+            new Verdict.Failure(
+                broker, contact == null ? 0 : contact.heartbeat().walPosition(), evidence));
+      }
+    }
+    return failures;
+  }
+
+  private @Nullable String findSilenceEvidence(
+      BrokerRegistration broker,
+      @Nullable BrokerContact contact,
+      List<BrokerRegistration> unfencedBrokers,
+      List<SilenceReport> standbyReports) {
+    long timeoutNanos =
+        contact == null || contact.heartbeat().warmingUp()
+            ? timeouts.warmupNanos()
+            : timeouts.sessionNanos();
+    long silenceNanos = heartbeats.getSilenceNanos(broker.incarnationId());
+    if (silenceNanos < timeoutNanos || !isSilenceConfirmed(broker, timeoutNanos, standbyReports)) {
+      return null;
+    }
+    String silence =
+        "no controller has heard it for %d ms"
+            .formatted(TimeUnit.NANOSECONDS.toMillis(silenceNanos));
+    // When a cut between the controllers and the fleet heals, brokers reconnect one by one.
+    if (clock.getNanos() - lastMinorityHeardNanos >= timeouts.warmupNanos()) {
+      return silence + " while most brokers are heard";
+    }
+    int brokerId = broker.brokerId();
+    int unreachableCount =
+        countBrokers(
+            unfencedBrokers,
+            peer -> peer.heard() && containsId(peer.heartbeat().unreachablePeerIds(), brokerId));
+    int reachableCount =
+        countBrokers(
+            unfencedBrokers,
+            peer -> peer.heard() && containsId(peer.heartbeat().reachablePeerIds(), brokerId));
+    if (unreachableCount > reachableCount) {
+      return silence
+          + " and %d of %d peers cannot reach it"
+              .formatted(unreachableCount, unreachableCount + reachableCount);
+    }
+    return heartbeats.hasHeardSuccessor(broker)
+        ? silence + " and another process uses its id"
+        : null;
+  }
+
+  /**
+   * Returns whether a majority of the controllers has observed the silence and none contradicts it.
+   */
+  private boolean isSilenceConfirmed(
+      BrokerRegistration broker, long timeoutNanos, List<SilenceReport> standbyReports) {
+    int confirmationCount = 1;
+    for (SilenceReport report : standbyReports) {
+      Long silenceNanos = report.silenceNanosByIncarnationId().get(broker.incarnationId());
+      if (silenceNanos != null) {
+        // A report is up to one tick old.
+        if (silenceNanos < timeoutNanos - timeouts.getTickNanos()) {
+          return false;
+        }
+        confirmationCount++;
+      }
+    }
+    return 2 * confirmationCount > voterCount;
+  }
+
+  private int countBrokers(List<BrokerRegistration> brokers, Predicate<BrokerContact> condition) {
+    int brokerCount = 0;
+    for (BrokerRegistration broker : brokers) {
+      BrokerContact contact = heartbeats.getContact(broker.incarnationId());
+      if (contact != null && condition.test(contact)) {
+        brokerCount++;
+      }
+    }
+    return brokerCount;
+  }
+
+  private static boolean containsId(int[] brokerIds, int brokerId) {
+    for (int candidateId : brokerIds) {
+      if (candidateId == brokerId) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,244 @@
+package io.quorumlog.controller.liveness;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.controllerclient.message.ControllerStatus;
+import io.quorumlog.controllerclient.message.LivenessMessage;
+import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
+import io.quorumlog.controllerclient.message.LivenessMessage.QuerySilence;
+import io.quorumlog.controllerclient.message.SilenceReport;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.raft.Voter;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.Service;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@link Service#HEARTBEAT}: records heartbeats by incarnation and answers with this
+ * controller's status.
+ */
+final class HeartbeatServer {
+  /**
+   * An unchanged status is sent for every third heartbeat only, which saves most wake-ups of idle
+   * brokers.
+   */
+  private static final int HEARTBEATS_PER_STATUS = 3;
+
+  private static final long IDLE_CONNECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Learns of the events that should not wait for the next tick. */
+  interface Listener {
+    void handleUnfencingRequest();
+
+    /** Reports that the last heartbeat connection of a process has closed. */
+    void handleDisconnect();
+  }
+
+  private static final class Incarnation {
+    Heartbeat heartbeat;
+    long arrivalNanos;
+    long lastProgressNanos;
+    int connectionCount;
+
+    Incarnation(Heartbeat heartbeat) {
+      this.heartbeat = heartbeat;
+    }
+  }
+
+  private final ObservedClock clock;
+  private final LivenessTimeouts timeouts;
+  private final Listener listener;
+  private final Map<UUID, Incarnation> incarnations = new LinkedHashMap<>();
+  private final Set<InboundLink> links = new LinkedHashSet<>();
+  private ControllerStatus status = new ControllerStatus(0, Voter.NO_LEADER, 0);
+
+  HeartbeatServer(ObservedClock clock, LivenessTimeouts timeouts, Listener listener) {
+    this.clock = clock;
+    this.timeouts = timeouts;
+    this.listener = listener;
+  }
+
+  ConnectionHandler acceptConnection(Connection connection) {
+    InboundLink link = new InboundLink(connection);
+    links.add(link);
+    return link;
+  }
+
+  /** Pushes the new leader to every broker, so that none has to poll for it. */
+  void setLeader(int leaderEpoch, int leaderId) {
+    status = new ControllerStatus(leaderEpoch, leaderId, status.commitOffset());
+    for (InboundLink link : links) {
+      if (link.incarnation != null) {
+        link.sendStatus();
+      }
+    }
+  }
+
+  void setCommitOffset(long commitOffset) {
+    status = new ControllerStatus(status.leaderEpoch(), status.leaderId(), commitOffset);
+  }
+
+  /** Returns null if no heartbeat of {@code incarnationId} has arrived. */
+  @Nullable BrokerContact getContact(UUID incarnationId) {
+    Incarnation incarnation = incarnations.get(incarnationId);
+    return incarnation == null ? null : describeContact(incarnation, clock.getNanos());
+  }
+
+  /** Returns the contacts of the registered incarnations, by broker id. */
+  Map<Integer, BrokerContact> collectContacts(ClusterImage image) {
+    long nowNanos = clock.getNanos();
+    Map<Integer, BrokerContact> contacts = new HashMap<>();
+    for (BrokerRegistration broker : image.getBrokers()) {
+      Incarnation incarnation = incarnations.get(broker.incarnationId());
+      if (incarnation != null) {
+        contacts.put(broker.brokerId(), describeContact(incarnation, nowNanos));
+      }
+    }
+    return contacts;
+  }
+
+  /** Returns the time since the last heartbeat, or since start-up if there was none. */
+  long getSilenceNanos(UUID incarnationId) {
+    Incarnation incarnation = incarnations.get(incarnationId);
+    return clock.getNanos() - (incarnation == null ? 0 : incarnation.arrivalNanos);
+  }
+
+  boolean isConnected(UUID incarnationId) {
+    Incarnation incarnation = incarnations.get(incarnationId);
+    return incarnation != null && incarnation.connectionCount > 0;
+  }
+
+  /** Returns whether a process other than {@code broker}'s registered one is heard with its id. */
+  boolean hasHeardSuccessor(BrokerRegistration broker) {
+    long nowNanos = clock.getNanos();
+    return incarnations.values().stream()
+        .anyMatch(
+            incarnation ->
+                incarnation.heartbeat.brokerId() == broker.brokerId()
+                    && !incarnation.heartbeat.incarnationId().equals(broker.incarnationId())
+                    && isHeard(incarnation, nowNanos));
+  }
+
+  int countHeardBrokers() {
+    long nowNanos = clock.getNanos();
+    return (int)
+        incarnations.values().stream()
+            .filter(incarnation -> isHeard(incarnation, nowNanos))
+            .count();
+  }
+
+  /**
+   * Closes connections whose peer vanished, and forgets processes that are neither connected nor
+   * registered.
+   */
+  void removeStaleEntries(ClusterImage image) {
+    long nowNanos = clock.getNanos();
+    for (InboundLink link : List.copyOf(links)) {
+      if (nowNanos - link.lastFrameNanos > IDLE_CONNECTION_TIMEOUT_NANOS) {
+        link.connection.close();
+        link.handleClose(ConnectionHandler.CloseReason.ERROR);
+      }
+    }
+    incarnations
+        .values()
+        .removeIf(
+            incarnation -> {
+              BrokerRegistration broker = image.getBroker(incarnation.heartbeat.brokerId());
+              return incarnation.connectionCount == 0
+                  && (broker == null
+                      || !broker.incarnationId().equals(incarnation.heartbeat.incarnationId()));
+            });
+  }
+
+  private BrokerContact describeContact(Incarnation incarnation, long nowNanos) {
+    return new BrokerContact(
+        incarnation.heartbeat,
+        nowNanos - incarnation.arrivalNanos,
+        isHeard(incarnation, nowNanos),
+        incarnation.arrivalNanos - incarnation.lastProgressNanos);
+  }
+
+  private boolean isHeard(Incarnation incarnation, long nowNanos) {
+    return incarnation.connectionCount > 0
+        && nowNanos - incarnation.arrivalNanos < timeouts.getSuspicionNanos();
+  }
+
+  private final class InboundLink implements ConnectionHandler {
+    private final Connection connection;
+    private @Nullable Incarnation incarnation;
+    private @Nullable ControllerStatus sentStatus;
+    private int unansweredCount;
+    private long lastFrameNanos = clock.getNanos();
+
+    InboundLink(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void handleFrame(ByteBuf frame) {
+      lastFrameNanos = clock.getNanos();
+      switch (LivenessMessage.CODEC.decodeFully(frame)) {
+        case Heartbeat heartbeat -> recordHeartbeat(heartbeat);
+        case QuerySilence query -> answerQuery(query);
+      }
+    }
+
+    @Override
+    public void handleClose(CloseReason reason) {
+      links.remove(this);
+      if (incarnation != null && --incarnation.connectionCount == 0) {
+        listener.handleDisconnect();
+      }
+    }
+
+    private void recordHeartbeat(Heartbeat heartbeat) {
+      if (incarnation == null) {
+        incarnation =
+            incarnations.computeIfAbsent(
+                heartbeat.incarnationId(), _ -> new Incarnation(heartbeat));
+        incarnation.connectionCount++;
+      } else if (!incarnation.heartbeat.incarnationId().equals(heartbeat.incarnationId())) {
+        throw new MalformedMessageException(
+            "incarnationId changed from %s to %s on one connection"
+                .formatted(incarnation.heartbeat.incarnationId(), heartbeat.incarnationId()));
+      }
+      if (heartbeat.requestsUnfencing() && !incarnation.heartbeat.requestsUnfencing()) {
+        listener.handleUnfencingRequest();
+      }
+      incarnation.heartbeat = heartbeat;
+      incarnation.arrivalNanos = lastFrameNanos;
+      if (!heartbeat.stalled()) {
+        incarnation.lastProgressNanos = lastFrameNanos;
+      }
+      if (++unansweredCount >= HEARTBEATS_PER_STATUS || !status.equals(sentStatus)) {
+        sendStatus();
+      }
+    }
+
+    private void answerQuery(QuerySilence query) {
+      Map<UUID, Long> silences = new LinkedHashMap<>();
+      query
+          .incarnationIds()
+          .forEach(incarnationId -> silences.put(incarnationId, getSilenceNanos(incarnationId)));
+      connection.sendMessage(SilenceReport.CODEC, new SilenceReport(silences, countHeardBrokers()));
+    }
+
+    private void sendStatus() {
+      if (connection.isWritable()) {
+        connection.sendMessage(ControllerStatus.CODEC, status);
+        sentStatus = status;
+        unansweredCount = 0;
+      }
+    }
+  }
+}

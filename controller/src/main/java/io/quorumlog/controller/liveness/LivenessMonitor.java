@@ -1,0 +1,284 @@
+package io.quorumlog.controller.liveness;
+
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.controllerclient.message.SilenceReport;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.Service;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Runs the liveness checks on the heartbeat loop and hands their verdicts to the controller loop.
+ * The public methods are called on the controller loop, where all callbacks run too.
+ */
+public final class LivenessMonitor {
+  /**
+   * A crash waits this long for the probes of brokers that disconnected with it, so that they share
+   * a batch.
+   */
+  private static final long CRASH_BATCH_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final int TICKS_PER_CLEANUP = 200;
+
+  /** The controller's side. */
+  public interface Listener {
+    /** A verdict is repeated until the committed image reflects it. */
+    void handleVerdict(Verdict verdict);
+
+    /** Reports that a standby hears far more brokers than this controller. */
+    void handleBetterConnectedStandby(int leaderEpoch, int controllerId);
+  }
+
+  private final EventLoop loop;
+  private final EventLoop controllerLoop;
+  private final int nodeId;
+  private final LivenessTimeouts timeouts;
+  private final Listener listener;
+  private final ObservedClock clock;
+  private final HeartbeatServer heartbeats;
+  private final CrashDetector crashDetector;
+  private final FencingPolicy policy;
+  private final List<StandbyLink> standbys = new ArrayList<>();
+  private final List<Runnable> crashWaiters = new ArrayList<>();
+
+  /** For each fenced broker, an offset that it must have applied to be unfenced. */
+  private final Map<Integer, Long> fencingOffsets = new TreeMap<>();
+
+  private ClusterImage image;
+  private List<BrokerRegistration> unfencedBrokers = List.of();
+  private int leaderEpoch;
+  private boolean active;
+  private boolean evaluationScheduled;
+  private int undeliveredVerdictCount;
+  private long tickCount;
+
+  public LivenessMonitor(
+      EventLoop loop,
+      EventLoop controllerLoop,
+      int nodeId,
+      Map<Integer, Endpoint> voters,
+      LivenessTimeouts timeouts,
+      ClusterImage image,
+      Listener listener) {
+    this.loop = loop;
+    this.controllerLoop = controllerLoop;
+    this.nodeId = nodeId;
+    this.timeouts = timeouts;
+    this.image = image;
+    this.listener = listener;
+    this.clock = new ObservedClock(loop, timeouts.getTickNanos());
+    this.heartbeats = new HeartbeatServer(clock, timeouts, new HeartbeatEvents());
+    this.crashDetector = new CrashDetector(loop, timeouts, this::handleProbeResult);
+    this.policy = new FencingPolicy(clock, timeouts, voters.size(), heartbeats, crashDetector);
+    voters.forEach(
+        (controllerId, endpoint) -> {
+          if (controllerId != nodeId) {
+            standbys.add(
+                new StandbyLink(loop, controllerId, endpoint, timeouts, this::scheduleEvaluation));
+          }
+        });
+    loop.getNetwork().serve(Service.HEARTBEAT, heartbeats::acceptConnection);
+    loop.schedule(timeouts.getTickNanos(), this::runTick);
+  }
+
+  /** Follows the committed image. */
+  public void handleDelta(MetadataDelta delta) {
+    loop.execute(() -> applyDelta(delta));
+  }
+
+  public void handleLeaderChange(int newLeaderEpoch, int leaderId) {
+    loop.execute(
+        () -> {
+          leaderEpoch = newLeaderEpoch;
+          active = leaderId == nodeId;
+          heartbeats.setLeader(newLeaderEpoch, leaderId);
+          standbys.forEach(StandbyLink::closeConnection);
+          probeDisconnectedBrokers();
+          if (active) {
+            queryStandbys();
+          }
+          scheduleEvaluation();
+        });
+  }
+
+  /** Reports the contacts of the registered incarnations, by broker id. */
+  public void collectContacts(Consumer<Map<Integer, BrokerContact>> callback) {
+    loop.execute(
+        () -> {
+          Map<Integer, BrokerContact> contacts = heartbeats.collectContacts(image);
+          controllerLoop.execute(() -> callback.accept(contacts));
+        });
+  }
+
+  /**
+   * Calls back after the verdicts on brokers that have just disconnected, or after about one tick.
+   */
+  public void waitForCrashVerdicts(Runnable callback) {
+    loop.execute(
+        () -> {
+          crashWaiters.add(callback);
+          if (!evaluationScheduled) {
+            releaseWaitersIfDecided();
+          }
+        });
+  }
+
+  private void applyDelta(MetadataDelta delta) {
+    image = delta.image();
+    heartbeats.setCommitOffset(image.getEndOffset());
+    if (delta.changedBrokerIds().isEmpty()) {
+      return;
+    }
+    for (int brokerId : delta.changedBrokerIds()) {
+      BrokerRegistration broker = image.getBroker(brokerId);
+      if (broker != null && broker.state() == BrokerRegistration.State.FENCED) {
+        fencingOffsets.put(brokerId, image.getEndOffset());
+      } else {
+        fencingOffsets.remove(brokerId);
+      }
+    }
+    unfencedBrokers =
+        image.getBrokers().stream()
+            .filter(broker -> broker.state() != BrokerRegistration.State.FENCED)
+            .toList();
+  }
+
+  private void runTick() {
+    loop.schedule(timeouts.getTickNanos(), this::runTick);
+    clock.recordTick();
+    if (++tickCount % TICKS_PER_CLEANUP == 0) {
+      heartbeats.removeStaleEntries(image);
+    }
+    if (active) {
+      probeDisconnectedBrokers();
+      queryStandbys();
+    }
+    if (active && undeliveredVerdictCount == 0) {
+      evaluateBrokers();
+    } else {
+      policy.observeFleet(unfencedBrokers);
+    }
+    releaseWaiters();
+  }
+
+  private void probeDisconnectedBrokers() {
+    crashDetector.setDisconnectedBrokers(
+        active
+            ? unfencedBrokers.stream()
+                .filter(broker -> !heartbeats.isConnected(broker.incarnationId()))
+                .toList()
+            : List.of());
+  }
+
+  private void queryStandbys() {
+    List<UUID> suspectIncarnationIds =
+        unfencedBrokers.stream()
+            .map(BrokerRegistration::incarnationId)
+            .filter(
+                incarnationId ->
+                    heartbeats.getSilenceNanos(incarnationId) >= timeouts.getSuspicionNanos())
+            .toList();
+    int heardBrokerCount = heartbeats.countHeardBrokers();
+    int decisionEpoch = leaderEpoch;
+    for (StandbyLink standby : standbys) {
+      standby.querySilence(suspectIncarnationIds);
+      if (standby.trackAdvantage(heardBrokerCount)) {
+        controllerLoop.execute(
+            () -> listener.handleBetterConnectedStandby(decisionEpoch, standby.getControllerId()));
+        standbys.forEach(StandbyLink::closeConnection);
+        return;
+      }
+    }
+  }
+
+  private void handleProbeResult() {
+    if (crashDetector.hasUndecidedProbe(CRASH_BATCH_WINDOW_NANOS)) {
+      loop.schedule(CRASH_BATCH_WINDOW_NANOS, this::scheduleEvaluation);
+    } else {
+      scheduleEvaluation();
+    }
+  }
+
+  private void scheduleEvaluation() {
+    if (evaluationScheduled) {
+      return;
+    }
+    evaluationScheduled = true;
+    loop.execute(
+        () -> {
+          evaluationScheduled = false;
+          if (active) {
+            evaluateBrokers();
+          }
+          releaseWaitersIfDecided();
+        });
+  }
+
+  private void evaluateBrokers() {
+    List<SilenceReport> reports =
+        standbys.stream().map(StandbyLink::getRecentReport).filter(Objects::nonNull).toList();
+    Verdict verdict =
+        new Verdict(
+            leaderEpoch, policy.findFailures(unfencedBrokers, reports), findRecoveredBrokers());
+    if (verdict.failures().isEmpty() && verdict.recoveredBrokers().isEmpty()) {
+      return;
+    }
+    undeliveredVerdictCount++;
+    controllerLoop.execute(
+        () -> {
+          listener.handleVerdict(verdict);
+          loop.execute(() -> undeliveredVerdictCount--);
+        });
+  }
+
+  private List<BrokerRegistration> findRecoveredBrokers() {
+    List<BrokerRegistration> recoveredBrokers = new ArrayList<>();
+    fencingOffsets.forEach(
+        (brokerId, fencingOffset) -> {
+          BrokerRegistration broker = Objects.requireNonNull(image.getBroker(brokerId));
+          BrokerContact contact = heartbeats.getContact(broker.incarnationId());
+          // The offset excludes heartbeats that were sent before the fencing.
+          if (contact != null
+              && contact.isHealthy()
+              && contact.heartbeat().requestsUnfencing()
+              && contact.heartbeat().appliedOffset() >= fencingOffset) {
+            recoveredBrokers.add(broker);
+          }
+        });
+    return recoveredBrokers;
+  }
+
+  private void releaseWaitersIfDecided() {
+    if (!crashDetector.hasUndecidedProbe(timeouts.getTickNanos())) {
+      releaseWaiters();
+    }
+  }
+
+  private void releaseWaiters() {
+    crashWaiters.forEach(controllerLoop::execute);
+    crashWaiters.clear();
+  }
+
+  private final class HeartbeatEvents implements HeartbeatServer.Listener {
+    @Override
+    public void handleUnfencingRequest() {
+      if (active) {
+        scheduleEvaluation();
+      }
+    }
+
+    @Override
+    public void handleDisconnect() {
+      probeDisconnectedBrokers();
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package io.quorumlog.controller.liveness;
+
+/**
+ * The durations of silence that justify fencing.
+ *
+ * @param warmupNanos replaces {@code sessionNanos} while a broker or the network is known to be
+ *     recovering
+ */
+public record LivenessTimeouts(long sessionNanos, long warmupNanos) {
+  private static final int TICKS_PER_SESSION = 14;
+
+  /** Returns the period of the liveness checks. */
+  long getTickNanos() {
+    return sessionNanos / TICKS_PER_SESSION;
+  }
+
+  /** Returns the silence after which a broker no longer counts as heard. */
+  long getSuspicionNanos() {
+    return sessionNanos / 2;
+  }
+}

@@ -1,0 +1,206 @@
+package io.quorumlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.metadata.BrokerRegistration.State;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.PartitionState;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** Broker failures, and the evidence that each one needs. All times are simulated. */
+class FencingTest {
+  @Test
+  void movesAllLeadershipsOfCrashedBrokerInOneBatchWithinMilliseconds() {
+    var cluster = new ControlPlane(1, 3, 6);
+    cluster.waitForResult(cluster.startTopicCreation(cluster.getBroker(2), 600));
+    long endOffset = cluster.getImage().getEndOffset();
+
+    cluster.getBroker(1).machine.crash();
+    cluster.waitForState(1, State.FENCED, 10);
+
+    assertThat(cluster.getImage().getEndOffset()).isEqualTo(endOffset + 1);
+    assertThat(cluster.listPartitions())
+        .allMatch(state -> !state.isInSync(1) && state.isInSync(state.leaderId()));
+    Map<Integer, Long> leaderCounts =
+        cluster.listPartitions().stream()
+            .collect(Collectors.groupingBy(PartitionState::leaderId, Collectors.counting()));
+    assertThat(Collections.max(leaderCounts.values()) - Collections.min(leaderCounts.values()))
+        .isLessThan(30);
+  }
+
+  @Test
+  void fencesBrokersThatCrashTogetherInOneBatch() {
+    var cluster = new ControlPlane(2, 3, 6);
+    long endOffset = cluster.getImage().getEndOffset();
+
+    cluster.getBroker(1).machine.crash();
+    cluster.getBroker(2).machine.crash();
+    cluster.waitForState(1, State.FENCED, 10);
+
+    assertThat(cluster.hasState(2, State.FENCED)).isTrue();
+    assertThat(cluster.getImage().getEndOffset()).isEqualTo(endOffset + 1);
+  }
+
+  @Test
+  void fencesSilentBrokerAndRestoresItsLeadershipAfterItResumes() {
+    var cluster = new ControlPlane(3, 5, 3);
+    PartitionId partitionId = cluster.createPartition(1, 2, 3);
+
+    cluster.getBroker(1).machine.pause();
+    cluster.runForMillis(290);
+    assertThat(cluster.hasState(1, State.ACTIVE)).isTrue();
+    cluster.waitForState(1, State.FENCED, 120);
+    assertThat(cluster.getPartition(partitionId).leaderId()).isIn(2, 3);
+
+    cluster.getBroker(1).machine.resume();
+    cluster.waitForState(1, State.ACTIVE, 200);
+    cluster.waitUntil(
+        "the preferred replica leads",
+        2000,
+        () -> cluster.getPartition(partitionId).leaderId() == 1);
+  }
+
+  @Test
+  void toleratesShortPausesAndConnectionResets() {
+    var cluster = new ControlPlane(4, 3, 3);
+    for (int round = 0; round < 12; round++) {
+      ScriptedBroker broker = cluster.getBroker(1 + round % 3);
+      broker.machine.pause();
+      cluster.runForMillis(200);
+      broker.machine.resume();
+      cluster.runForMillis(70);
+      cluster.controllerMachines.forEach(
+          controller ->
+              cluster.simulator.getNetwork().resetConnections(controller, broker.machine));
+      cluster.runForMillis(70);
+    }
+    assertThat(cluster.getFencingCount()).isZero();
+  }
+
+  @Test
+  void toleratesLongPauseOfBrokerThatHasJustStarted() {
+    var cluster = new ControlPlane(5, 3, 3);
+    ScriptedBroker newBroker = cluster.createBroker(4, "broker4");
+    newBroker.startProcess();
+    cluster.waitForState(4, State.ACTIVE, 500);
+
+    newBroker.machine.pause();
+    cluster.runForMillis(1000);
+    newBroker.machine.resume();
+    cluster.runForMillis(1000);
+
+    assertThat(cluster.getFencingCount()).isZero();
+  }
+
+  /**
+   * A broker whose sync never completes keeps sending heartbeats, but must not keep its
+   * leaderships.
+   */
+  @Test
+  void fencesBrokerWithStalledDiskUntilItRecovers() {
+    var cluster = new ControlPlane(6, 3, 3);
+    cluster.getBroker(1).syncStallNanos = TimeUnit.SECONDS.toNanos(3);
+    cluster.waitForState(1, State.FENCED, 350);
+    cluster.runForMillis(1000);
+    assertThat(cluster.listPartitions()).noneMatch(state -> state.isInSync(1));
+
+    cluster.getBroker(1).syncStallNanos = 0;
+    cluster.waitForState(1, State.ACTIVE, 200);
+  }
+
+  @Test
+  void keepsBrokersWhenAllDisksStall() {
+    var cluster = new ControlPlane(7, 3, 3);
+    cluster.brokers.forEach(broker -> broker.syncStallNanos = TimeUnit.SECONDS.toNanos(3));
+    cluster.runForMillis(1000);
+    assertThat(cluster.getFencingCount()).isZero();
+  }
+
+  @Test
+  void fencesSilentMajorityOnlyWhenPeersCannotReachItEither() {
+    var cluster = new ControlPlane(8, 3, 3);
+    cluster.getBroker(3).reachablePeerIds = new int[] {1, 2};
+    cluster
+        .simulator
+        .getNetwork()
+        .partition(cluster.controllerMachines, cluster.getBrokerMachines(1, 2));
+    cluster.runForMillis(3000);
+    assertThat(cluster.getFencingCount()).isZero();
+
+    cluster.getBroker(3).reachablePeerIds = new int[0];
+    cluster.getBroker(3).unreachablePeerIds = new int[] {1, 2};
+    cluster.waitForState(1, State.FENCED, 200);
+    assertThat(cluster.hasState(2, State.FENCED)).isTrue();
+  }
+
+  @Test
+  void fencesBrokerThatReachesPeersButNoController() {
+    var cluster = new ControlPlane(9, 3, 3);
+    cluster.getBroker(2).reachablePeerIds = new int[] {1, 3};
+    cluster
+        .simulator
+        .getNetwork()
+        .partition(cluster.controllerMachines, cluster.getBrokerMachines(1));
+
+    cluster.waitForState(1, State.FENCED, 450);
+    cluster.waitUntil(
+        "the broker notices the cut",
+        300,
+        () -> !cluster.getBroker(1).getSession().isQuorumReachable());
+  }
+
+  @Test
+  void fencesBrokerThatFailsTogetherWithActiveController() {
+    var cluster = new ControlPlane(10, 5, 3);
+    cluster.getActiveMachine().losePower();
+    cluster.getBroker(1).machine.losePower();
+
+    cluster.waitForState(1, State.FENCED, 700);
+    assertThat(cluster.getFencingCount()).isEqualTo(1);
+  }
+
+  @Test
+  void includesCrashInMetadataBarrier() {
+    var cluster = new ControlPlane(11, 3, 3);
+    ScriptedBroker survivor = cluster.getBroker(2);
+    cluster.getBroker(1).machine.crash();
+
+    List<State> states =
+        survivor.startOperation(
+            (session, callback) ->
+                session.waitForCurrentMetadata(
+                    TimeUnit.SECONDS.toNanos(1),
+                    _ ->
+                        callback.accept(
+                            Objects.requireNonNull(survivor.getImage().getBroker(1)).state())));
+
+    assertThat(cluster.waitForResult(states)).isEqualTo(State.FENCED);
+  }
+
+  @Test
+  void movesLeadershipsBeforeControlledShutdownCompletes() {
+    var cluster = new ControlPlane(12, 3, 3);
+    PartitionId partitionId = cluster.createPartition(1, 2, 3);
+    ScriptedBroker broker = cluster.getBroker(1);
+
+    List<ClusterImage> images =
+        broker.startOperation(
+            (session, callback) ->
+                session.requestControlledShutdown(() -> callback.accept(broker.getImage())));
+    cluster.waitUntil("the shutdown completes", 10, () -> !images.isEmpty());
+    assertThat(Objects.requireNonNull(images.getFirst().getPartition(partitionId)).isInSync(1))
+        .isFalse();
+
+    cluster.runForMillis(500);
+    assertThat(cluster.hasState(1, State.SHUTTING_DOWN)).isTrue();
+    broker.machine.crash();
+    cluster.waitForState(1, State.FENCED, 10);
+  }
+}

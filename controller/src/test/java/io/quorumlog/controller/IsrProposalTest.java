@@ -1,0 +1,150 @@
+package io.quorumlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.controllerclient.IsrProposal;
+import io.quorumlog.controllerclient.IsrProposal.Outcome;
+import io.quorumlog.metadata.BrokerRegistration.State;
+import io.quorumlog.metadata.PartitionState;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** ISR changes through the session of broker 1, which leads a partition on brokers 1, 2 and 3. */
+class IsrProposalTest {
+  private final ControlPlane cluster = new ControlPlane(1, 3, 3);
+  private final PartitionId partitionId = cluster.createPartition(1, 2, 3);
+  private final ScriptedBroker leader = cluster.getBroker(1);
+
+  @BeforeEach
+  void disableExpansion() {
+    cluster.brokers.forEach(broker -> broker.expandsIsrs = false);
+  }
+
+  @Test
+  void commitsProposalOnce() {
+    IsrProposal shrink = leader.createProposal(partitionId, 1, 2);
+
+    assertThat(sendProposal(shrink)).isEqualTo(Outcome.COMMITTED);
+    assertThat(sendProposal(shrink)).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(getIsr()).containsExactly(1, 2);
+    assertThat(cluster.getPartition(partitionId).leaderEpoch()).isZero();
+  }
+
+  /** The progress that the leader saw belongs to a process whose disk has since been emptied. */
+  @Test
+  void refusesMemberThatRestartedAfterProposalWasMade() {
+    sendProposal(leader.createProposal(partitionId, 1, 2));
+    cluster.runForMillis(4500);
+    IsrProposal delayedExpansion = leader.createProposal(partitionId, 1, 2, 3);
+    cluster.getBroker(3).machine.crash();
+    cluster.getBroker(3).machine.getDisk().wipe();
+    cluster.getBroker(3).startProcess();
+    cluster.runForMillis(500);
+    assertThat(cluster.hasState(3, State.ACTIVE)).isTrue();
+    assertThat(cluster.getPartition(partitionId).partitionEpoch())
+        .isEqualTo(delayedExpansion.partitionEpoch());
+
+    assertThat(sendProposal(delayedExpansion)).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(getIsr()).containsExactly(1, 2);
+  }
+
+  @Test
+  void neverCommitsDuplicateOfProposalWithFencedMember() {
+    cluster.getBroker(3).machine.pause();
+    cluster.runForMillis(500);
+    IsrProposal expansion = leader.createProposal(partitionId, 1, 2, 3);
+    assertThat(sendProposal(expansion)).isEqualTo(Outcome.SUPERSEDED);
+
+    cluster.getBroker(3).machine.resume();
+    cluster.waitForState(3, State.ACTIVE, 300);
+
+    assertThat(sendProposal(expansion)).isEqualTo(Outcome.SUPERSEDED);
+    assertThat(getIsr()).containsExactly(1, 2);
+  }
+
+  @Test
+  void refusesProposalOfFollower() {
+    IsrProposal proposal = leader.createProposal(partitionId, 2);
+    List<List<Outcome>> outcomes =
+        cluster
+            .getBroker(2)
+            .startOperation(
+                (session, callback) -> session.proposeIsrChanges(List.of(proposal), callback));
+
+    assertThat(cluster.waitForResult(outcomes)).containsExactly(Outcome.REFUSED);
+    assertThat(getIsr()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void handsOverLeadershipWhenProposalOmitsLeader() {
+    assertThat(sendProposal(leader.createProposal(partitionId, 2, 3))).isEqualTo(Outcome.COMMITTED);
+
+    assertThat(cluster.getPartition(partitionId).leaderId()).isIn(2, 3);
+    assertThat(cluster.getPartition(partitionId).leaderEpoch()).isEqualTo(1);
+  }
+
+  /**
+   * A proposal that is in flight when its controller dies is repeated until the successor answers.
+   */
+  @Test
+  void completesProposalAcrossControllerCrash() {
+    cluster.simulator.schedule(Duration.ofNanos(400_000), cluster.getActiveMachine()::crash);
+
+    assertThat(sendProposal(leader.createProposal(partitionId, 1, 2)))
+        .isIn(Outcome.COMMITTED, Outcome.SUPERSEDED);
+    assertThat(getIsr()).containsExactly(1, 2);
+  }
+
+  /**
+   * A controller that is cut off from the voters would refuse an epoch that it does not know. That
+   * answer must never be sent.
+   */
+  @Test
+  void getsNoOutcomeFromControllerThatCannotConfirmItsLeadership() {
+    IsrProposal current = leader.createProposal(partitionId, 1, 2);
+    IsrProposal ahead =
+        new IsrProposal(
+            partitionId, current.leaderEpoch() + 1, current.partitionEpoch() + 1, current.isr());
+    cluster
+        .simulator
+        .getNetwork()
+        .partition(cluster.controllerMachines, cluster.controllerMachines);
+
+    List<List<Outcome>> outcomes =
+        leader.startOperation(
+            (session, callback) -> session.proposeIsrChanges(List.of(ahead), callback));
+    cluster.runForMillis(2000);
+
+    assertThat(outcomes).isEmpty();
+  }
+
+  @Test
+  void electsEligibleReplicaWhenLastIsrMemberDies() {
+    sendProposal(leader.createProposal(partitionId, 1, 2));
+    cluster.runForMillis(50);
+    sendProposal(leader.createProposal(partitionId, 1));
+
+    leader.machine.crash();
+    cluster.waitForState(1, State.FENCED, 10);
+
+    PartitionState state = cluster.getPartition(partitionId);
+    assertThat(state.leaderId()).isEqualTo(2);
+    assertThat(state.selectReplicas(state.elrMask())).containsExactly(1);
+  }
+
+  private Outcome sendProposal(IsrProposal proposal) {
+    return cluster
+        .waitForResult(
+            leader.<List<Outcome>>startOperation(
+                (session, callback) -> session.proposeIsrChanges(List.of(proposal), callback)))
+        .getFirst();
+  }
+
+  private int[] getIsr() {
+    PartitionState state = cluster.getPartition(partitionId);
+    return state.selectReplicas(state.isrMask());
+  }
+}

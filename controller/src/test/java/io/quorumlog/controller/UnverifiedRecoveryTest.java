@@ -1,0 +1,167 @@
+package io.quorumlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
+import io.quorumlog.metadata.BrokerRegistration.State;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.simulated.SimulatedMachine;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Elections after all candidates of a partition on brokers 1, 2 and 3 have restarted. All times are
+ * simulated.
+ */
+class UnverifiedRecoveryTest {
+  private final ControlPlane cluster = new ControlPlane(1, 3, 3);
+  private final PartitionId partitionId = cluster.createPartition(1, 2, 3);
+
+  @Test
+  void electsMostCompleteLogAfterEveryProcessIsKilled() {
+    PartitionId unreplicated = cluster.createPartition(2);
+    cluster.simulator.getMachines().forEach(SimulatedMachine::crash);
+    cluster.getBroker(1).position = new ReplicaPosition(0, 500, false);
+    cluster.getBroker(2).position = new ReplicaPosition(1, 101, false);
+    cluster.getBroker(3).position = new ReplicaPosition(1, 102, false);
+    cluster.controllerMachines.forEach(cluster::startController);
+    startBrokers(1, 2, 3);
+
+    assertThat(waitForElection(1500)).isEqualTo(3);
+    cluster.waitUntil(
+        "the only replica leads again",
+        100,
+        () ->
+            cluster.getPartition(unreplicated).leaderId() == 2
+                && cluster.getPartition(unreplicated).leaderEpoch() > 0);
+  }
+
+  @Test
+  void recoversWithAnyOneBrokerStayingDownAfterBrokersDieOneByOne() {
+    for (int absentId = 1; absentId <= 3; absentId++) {
+      crashBrokers(1, 2, 3);
+      int stoppedId = absentId;
+      startBrokers(IntStream.of(1, 2, 3).filter(brokerId -> brokerId != stoppedId).toArray());
+
+      assertThat(waitForElection(2500)).isNotEqualTo(absentId);
+
+      startBrokers(absentId);
+      cluster.waitUntil(
+          "the ISR is full", 1000, () -> cluster.getPartition(partitionId).isrMask() == 0b111);
+    }
+  }
+
+  @Test
+  void electsFirstFencedReplicaWhenTheOthersComeBackEmpty() {
+    crashBrokers(3, 2, 1);
+    for (int brokerId : new int[] {1, 2}) {
+      cluster.getBroker(brokerId).machine.getDisk().wipe();
+      cluster.getBroker(brokerId).position = new ReplicaPosition(-1, 0, false);
+    }
+    startBrokers(1, 2);
+    assertStaysLeaderless();
+
+    startBrokers(3);
+    assertThat(waitForElection(300)).isEqualTo(3);
+  }
+
+  /**
+   * The last leader returns without its tail, and must not lead over the eligible replica that has
+   * it.
+   */
+  @Test
+  void waitsForEligibleReplicaWhenLastLeaderComesBackRolledBack() {
+    cluster.getBroker(1).walPosition = 1000;
+    crashBrokers(3);
+    cluster.runForMillis(4500);
+    crashBrokers(2, 1);
+    cluster.getBroker(1).walPosition = 900;
+    cluster.getBroker(1).position = new ReplicaPosition(0, 90, false);
+    cluster.getBroker(3).position = new ReplicaPosition(0, 50, false);
+    startBrokers(1, 3);
+    assertStaysLeaderless();
+    assertThat(cluster.getRegistration(1).rolledBack()).isTrue();
+
+    startBrokers(2);
+    assertThat(waitForElection(300)).isEqualTo(2);
+  }
+
+  @Test
+  void neverElectsReplicaThatLeftIsrLongBeforeTheOthersWereLost() {
+    crashBrokers(3);
+    cluster.runForMillis(4500);
+    crashBrokers(2, 1);
+    cluster.getBroker(1).machine.getDisk().wipe();
+    cluster.getBroker(2).machine.getDisk().wipe();
+    startBrokers(1, 2, 3);
+
+    assertStaysLeaderless();
+  }
+
+  @Test
+  void waitsForSecondCandidateBecauseRollbackCanGoUnnoticed() {
+    crashBrokers(3, 2, 1);
+    startBrokers(1);
+
+    assertStaysLeaderless();
+  }
+
+  @Test
+  void skipsDamagedReplica() {
+    crashBrokers(3, 2, 1);
+    cluster.getBroker(1).position = new ReplicaPosition(0, 101, true);
+    startBrokers(1, 2, 3);
+
+    assertThat(waitForElection(300)).isEqualTo(2);
+  }
+
+  @Test
+  void prefersVerifiedReplicaWithoutComparingLogs() {
+    crashBrokers(3);
+    cluster.getBroker(2).machine.pause();
+    cluster.getBroker(1).unreachablePeerIds = new int[] {2};
+    cluster.waitForState(2, State.FENCED, 500);
+    crashBrokers(1);
+    cluster.getBroker(2).machine.resume();
+
+    assertThat(waitForElection(300)).isEqualTo(2);
+    assertThat(cluster.simulator.getEventCount("controller.unverified_election")).isZero();
+  }
+
+  private void crashBrokers(int... brokerIds) {
+    for (int brokerId : brokerIds) {
+      cluster.getBroker(brokerId).machine.crash();
+      cluster.waitForState(brokerId, State.FENCED, 20);
+    }
+  }
+
+  private void startBrokers(int... brokerIds) {
+    Arrays.stream(brokerIds).forEach(brokerId -> cluster.getBroker(brokerId).startProcess());
+  }
+
+  private int waitForElection(long timeoutMillis) {
+    cluster.waitUntil(
+        "the partition is leaderless",
+        timeoutMillis,
+        () -> getLeaderId() == PartitionState.NO_LEADER);
+    cluster.waitUntil(
+        "the partition has a leader",
+        timeoutMillis,
+        () -> getLeaderId() != PartitionState.NO_LEADER);
+    return getLeaderId();
+  }
+
+  private void assertStaysLeaderless() {
+    assertThat(
+            cluster.simulator.runUntil(
+                Duration.ofSeconds(6), () -> getLeaderId() != PartitionState.NO_LEADER))
+        .isFalse();
+  }
+
+  private int getLeaderId() {
+    return cluster.getPartition(partitionId).leaderId();
+  }
+}
