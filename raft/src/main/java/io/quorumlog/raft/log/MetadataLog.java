@@ -41,6 +41,7 @@ public final class MetadataLog {
 
   private boolean isSnapshotUnwritten;
   private boolean isLogFileOutdated;
+  private long markedCommitOffset;
   private boolean isMarkerSyncScheduled;
   private boolean isMarkerSyncDue;
   private boolean isWriteRequested;
@@ -166,9 +167,24 @@ public final class MetadataLog {
 
   /** Raises the commit offset to {@code newCommitOffset}, which must be within the log. */
   public void advanceCommitOffset(long newCommitOffset) {
-    if (newCommitOffset > commitOffset) {
-      commitOffset = newCommitOffset;
-      scheduleMarkerSync();
+    commitOffset = Math.max(commitOffset, newCommitOffset);
+  }
+
+  /**
+   * Stores the commit offset soon, so that after a restart without a leader the state machine still
+   * reaches a recent state, and with it a recent list of witnesses.
+   */
+  public void persistCommitOffsetLazily() {
+    if (commitOffset > markedCommitOffset && !isMarkerSyncScheduled) {
+      isMarkerSyncScheduled = true;
+      loop.schedule(
+          MARKER_SYNC_DELAY_NANOS,
+          () -> {
+            markedCommitOffset = commitOffset;
+            isMarkerSyncScheduled = false;
+            isMarkerSyncDue = true;
+            requestWrite();
+          });
     }
   }
 
@@ -217,19 +233,6 @@ public final class MetadataLog {
   private void invalidateDiskFrom(long offset) {
     syncedEndOffset = Math.min(syncedEndOffset, offset);
     submittedEndOffset = Math.min(submittedEndOffset, offset);
-  }
-
-  private void scheduleMarkerSync() {
-    if (!isMarkerSyncScheduled) {
-      isMarkerSyncScheduled = true;
-      loop.schedule(
-          MARKER_SYNC_DELAY_NANOS,
-          () -> {
-            isMarkerSyncScheduled = false;
-            isMarkerSyncDue = true;
-            requestWrite();
-          });
-    }
   }
 
   private void requestWrite() {

@@ -87,6 +87,7 @@ record RecoveredLog(
       logFile.createMarker(commitOffset).writeTo(markerFile);
       markerFile.sync();
     }
+    new SnapshotFiles(disk).deleteSnapshotsExcept(snapshot.getEndOffset());
     return new RecoveredLog(
         disk, state, snapshot, entries, commitOffset, new LogWriter(disk, logFile, markerFile));
   }

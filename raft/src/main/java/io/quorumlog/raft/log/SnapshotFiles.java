@@ -6,6 +6,7 @@ import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.VersionedFile;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshots in a directory, one file each. Methods block and may run on any worker. */
@@ -26,11 +27,22 @@ record SnapshotFiles(Disk disk) {
     }
   }
 
-  /** Deletes older snapshots, unfinished ones included. A newer one may be in the making. */
+  /** Deletes the older finished snapshots. Another worker may be writing an unfinished one. */
   void deleteSnapshotsBefore(long endOffset) throws IOException {
     String retainedName = createFile(endOffset).name();
+    deleteSnapshots(
+        name -> name.length() == retainedName.length() && name.compareTo(retainedName) < 0);
+  }
+
+  /** Deletes every other snapshot, unfinished ones included. For start-up only. */
+  void deleteSnapshotsExcept(long endOffset) throws IOException {
+    String retainedName = createFile(endOffset).name();
+    deleteSnapshots(name -> !name.equals(retainedName));
+  }
+
+  private void deleteSnapshots(Predicate<String> isObsolete) throws IOException {
     for (String name : disk.listFiles()) {
-      if (name.startsWith(PREFIX) && name.compareTo(retainedName) < 0) {
+      if (name.startsWith(PREFIX) && isObsolete.test(name)) {
         disk.deleteFile(name);
       }
     }

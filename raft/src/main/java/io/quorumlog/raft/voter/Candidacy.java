@@ -29,6 +29,9 @@ final class Candidacy {
   interface Listener {
     Set<Integer> getWitnessIds();
 
+    /** Returns the highest epoch of which this node has heard, whether or not it has entered it. */
+    int getHighestKnownEpoch();
+
     void setWitnessQuery(@Nullable WitnessQuery query);
 
     void handleVictory(int recoveryQuorumSize);
@@ -54,10 +57,9 @@ final class Candidacy {
   private VoteTally tally;
   private long deadlineNanos;
 
-  /** When a majority had granted the pre-vote, or 0. */
-  private long majorityNanos;
+  /** Since when the pre-vote would succeed if absent voters and brokers stayed absent, or 0. */
+  private long waitStartNanos;
 
-  private int highestVoterEpoch;
   private int highestWitnessEpoch;
   private boolean isQueryingWitnesses;
 
@@ -82,17 +84,28 @@ final class Candidacy {
     return phase == Phase.VOTE;
   }
 
+  /** Returns whether a majority has granted the current round, which may not suffice. */
+  boolean hasMajority() {
+    return tally.hasMajority();
+  }
+
   boolean isExpired() {
     return context.clock().getNanos() >= deadlineNanos;
+  }
+
+  void logShortfall() {
+    if (isQueryingWitnesses) {
+      LOG.warn(
+          "Too few voters are verified to elect a leader, and the witnesses do not suffice: {}, expected witnessCount={}",
+          tally,
+          listener.getWitnessIds().size());
+    }
   }
 
   void endCandidacy() {
     phase = Phase.ENDED;
     if (isQueryingWitnesses) {
-      LOG.info(
-          "An election without a verified majority has ended with {}, expected witnessCount={}",
-          tally,
-          listener.getWitnessIds().size());
+
       listener.setWitnessQuery(null);
     }
   }
@@ -101,7 +114,7 @@ final class Candidacy {
   void handleTick() {
     if (phase == Phase.PRE_VOTE) {
       context.transport().getPeerIds().forEach(this::requestPreVote);
-      if (majorityNanos != 0 && !isQueryingWitnesses && !isGenesis) {
+      if (tally.hasMajority() && !isQueryingWitnesses && !isGenesis) {
         isQueryingWitnesses = true;
         listener.setWitnessQuery(new WitnessQuery(roundId, 0));
       }
@@ -123,12 +136,9 @@ final class Candidacy {
   }
 
   void handleVoteResponse(int voterId, VoteResponse response) {
-    if (response.roundId() == roundId) {
-      highestVoterEpoch = Math.max(highestVoterEpoch, response.epoch());
-      if (response.isGranted()) {
-        tally.addGrant(voterId, response.trust());
-        evaluateTally();
-      }
+    if (response.roundId() == roundId && response.isGranted()) {
+      tally.addGrant(voterId, response.trust());
+      evaluateTally();
     }
   }
 
@@ -147,15 +157,15 @@ final class Candidacy {
   }
 
   private void evaluateTally() {
-    if (phase == Phase.PRE_VOTE && tally.hasMajority()) {
+    if (phase == Phase.PRE_VOTE) {
       long nowNanos = context.clock().getNanos();
       long waitNanos = context.timing().recoveryWaitNanos();
-      if (majorityNanos == 0) {
-        majorityNanos = nowNanos;
+      if (waitStartNanos == 0 && tally.findSatisfiedRule(listener.getWitnessIds(), true) != null) {
+        waitStartNanos = nowNanos;
         restartTimeout(waitNanos);
       }
-      Rule rule =
-          tally.findSatisfiedRule(listener.getWitnessIds(), nowNanos - majorityNanos >= waitNanos);
+      boolean hasWaited = waitStartNanos != 0 && nowNanos - waitStartNanos >= waitNanos;
+      Rule rule = tally.findSatisfiedRule(listener.getWitnessIds(), hasWaited);
       if (rule != null) {
         startVote(rule == Rule.WITNESSED_MAJORITY);
       }
@@ -168,7 +178,7 @@ final class Candidacy {
   }
 
   private void startVote(boolean needsWitnesses) {
-    int previousEpoch = Math.max(context.getEpoch(), highestVoterEpoch);
+    int previousEpoch = listener.getHighestKnownEpoch();
     if (needsWitnesses) {
       previousEpoch =
           Math.addExact(Math.max(previousEpoch, highestWitnessEpoch), WITNESSED_EPOCH_GAP);

@@ -44,6 +44,13 @@ final class Election implements Candidacy.Listener {
   private long stickyUntilNanos;
 
   private long ineligibleUntilNanos;
+  private boolean isStateMachineLoaded;
+
+  /**
+   * The highest epoch in a response. Entering it would forfeit the vote for its candidate, whose
+   * request may still be on its way.
+   */
+  private int highestPeerEpoch;
 
   Election(VoterContext context, FetchServer fetchServer, Listener listener) {
     this.context = context;
@@ -66,6 +73,16 @@ final class Election implements Candidacy.Listener {
     witnessIds = newWitnessIds;
   }
 
+  /** Permits candidacies. Before the recovered state is applied, the witnesses are unknown. */
+  void handleStateMachineLoaded() {
+    isStateMachineLoaded = true;
+  }
+
+  @Override
+  public int getHighestKnownEpoch() {
+    return Math.max(context.getEpoch(), highestPeerEpoch);
+  }
+
   @Override
   public void setWitnessQuery(@Nullable WitnessQuery query) {
     fetchServer.setWitnessQuery(query);
@@ -82,6 +99,7 @@ final class Election implements Candidacy.Listener {
 
   void handleTick() {
     if (candidacy != null && candidacy.isExpired()) {
+      candidacy.logShortfall();
       endCandidacy();
     }
     if (candidacy != null) {
@@ -95,6 +113,16 @@ final class Election implements Candidacy.Listener {
   void observeEpoch(int epoch) {
     if (epoch > context.getEpoch()) {
       log.setState(log.getState().withEpoch(epoch));
+      releaseLeader(context.timing().getStaggerNanos());
+    }
+  }
+
+  /** Notes the epoch in a response. A leader steps down if it is newer. */
+  void handlePeerEpoch(int epoch) {
+    highestPeerEpoch = Math.max(highestPeerEpoch, epoch);
+    if (leaderId == context.nodeId() && epoch > context.getEpoch()) {
+      LOG.info(
+          "Stepping down from epoch={}: a voter has reached epoch={}", context.getEpoch(), epoch);
       releaseLeader(context.timing().getStaggerNanos());
     }
   }
@@ -163,8 +191,8 @@ final class Election implements Candidacy.Listener {
       startCandidacyIfDue(false);
     } else if (candidacy == null
         || logOrder > 0
-        || senderId < context.nodeId()
-        || request.isSuccessor()) {
+        || request.isSuccessor()
+        || (senderId < context.nodeId() && !candidacy.hasMajority())) {
       // Of two simultaneous candidates, one yields.
       endCandidacy();
       scheduleCandidacy(context.timing().getStaggerNanos() + getStaggerNanos(senderId));
@@ -197,9 +225,7 @@ final class Election implements Candidacy.Listener {
   }
 
   void handleVoteResponse(int voterId, VoteResponse response) {
-    if (candidacy != null && candidacy.isVoting()) {
-      observeEpoch(response.epoch());
-    }
+    highestPeerEpoch = Math.max(highestPeerEpoch, response.epoch());
     if (candidacy != null) {
       candidacy.handleVoteResponse(voterId, response);
     }
@@ -280,7 +306,8 @@ final class Election implements Candidacy.Listener {
   private boolean isEligible() {
     QuorumState state = log.getState();
     boolean hasLostClusterId = state.clusterId() == null && log.getEntries().getEndOffset() > 0;
-    return context.clock().getNanos() >= ineligibleUntilNanos
+    return isStateMachineLoaded
+        && context.clock().getNanos() >= ineligibleUntilNanos
         && state.epoch() == log.getSyncedState().epoch()
         && !hasLostClusterId
         && !context.isDiskStalled();

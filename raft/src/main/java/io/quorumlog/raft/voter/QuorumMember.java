@@ -114,7 +114,7 @@ public final class QuorumMember {
         (epoch, leaderId) ->
             applicationLoop.execute(() -> listener.handleLeaderChange(epoch, leaderId));
     log.setSyncListener(this::handleSync);
-    loop.execute(this::startVoter);
+    loop.execute(() -> startVoter(applicationLoop));
   }
 
   public void appendEntry(int leaderEpoch, byte[] payload) {
@@ -187,13 +187,14 @@ public final class QuorumMember {
         contactMillis);
   }
 
-  private void startVoter() {
+  private void startVoter(EventLoop applicationLoop) {
     LOG.info(
         "Starting as an unverified voter at {} with commitOffset={} and {}",
         log.getEntries().getEndPosition(),
         log.getCommitOffset(),
         log.getState());
     publishChanges();
+    applicationLoop.execute(() -> context.loop().execute(election::handleStateMachineLoaded));
     context.transport().openConnections();
     context.clock().startTicks(this::handleTick);
   }
@@ -235,6 +236,7 @@ public final class QuorumMember {
    */
   private void publishChanges() {
     feed.deliverUpTo(log.getCommitOffset());
+    log.persistCommitOffsetLazily();
     int leaderId =
         leadership != null && !leadership.isEstablished()
             ? Voter.NO_LEADER
@@ -326,7 +328,7 @@ public final class QuorumMember {
       switch (message) {
         case VoteResponse response -> election.handleVoteResponse(peerId, response);
         case AppendResponse response -> {
-          election.observeEpoch(response.epoch());
+          election.handlePeerEpoch(response.epoch());
           if (leadership != null && response.epoch() == leadership.getEpoch()) {
             leadership.handleAppendResponse(peerId, response);
           }

@@ -20,6 +20,7 @@ final class Verification {
   private final NodeRuntime runtime;
   private final MetadataLog log;
   private boolean isVerified;
+  private boolean isVerificationPending;
 
   Verification(NodeRuntime runtime, MetadataLog log) {
     this.runtime = runtime;
@@ -44,15 +45,26 @@ final class Verification {
     return log.getState().hasLostData() ? DiskTrust.LOST_DATA : DiskTrust.UNVERIFIED;
   }
 
+  /** Takes effect once a record of lost data is durably cleared, so that no restart revives it. */
   void markVerified() {
-    if (!isVerified) {
-      isVerified = true;
-      log.setState(log.getState().withLostData(false));
-      runtime.countEvent("raft.voter_verified");
-      LOG.info(
-          "This voter is verified in epoch={} at syncedEndOffset={}",
-          log.getState().epoch(),
-          log.getSyncedEndOffset());
+    if (isVerified || isVerificationPending) {
+      return;
     }
+    if (log.getState().hasLostData()) {
+      isVerificationPending = true;
+      log.setState(log.getState().withLostData(false));
+      log.runAfterSync(this::completeVerification);
+    } else {
+      completeVerification();
+    }
+  }
+
+  private void completeVerification() {
+    isVerified = true;
+    runtime.countEvent("raft.voter_verified");
+    LOG.info(
+        "This voter is verified in epoch={} at syncedEndOffset={}",
+        log.getState().epoch(),
+        log.getSyncedEndOffset());
   }
 }

@@ -137,8 +137,12 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
       directoryIds.put(peerId, directoryId);
       clusterIds.recordClusterId(peerId, response.clusterId());
       UUID pinnedId = log.getState().clusterId();
+      UUID majorityId = clusterIds.findMajorityClusterId();
       if (pinnedId != null) {
         clusterIds.checkPinnedClusterId(pinnedId, runtime.getDisk());
+      } else if (majorityId != null) {
+        // A voter that lost only its state file may have the longest log, and must be able to win.
+        log.setState(log.getState().withClusterId(majorityId));
       }
     } else if (!isForeign(response)) {
       listener.handleResponse(peerId, response.message());

@@ -1,0 +1,223 @@
+package io.quorumlog.raft;
+
+import static io.quorumlog.raft.SimulatedQuorum.getMachines;
+import static io.quorumlog.raft.SimulatedQuorum.startQuorum;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.simulated.SimulatedMachine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Leader changes and their absence. All durations are simulated. */
+class ElectionTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void commitsOnEveryNode(int voterCount) {
+    var quorum = startQuorum(1, voterCount, 2);
+    quorum.commitEntries(10);
+    quorum.waitForConvergence();
+    assertThat(quorum.observers.getFirst().state.appliedEntryCount).isGreaterThan(11);
+    assertThat(quorum.getEventCount("voter_verified")).isEqualTo(voterCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void replacesCrashedLeaderInOneElectionWithoutTimeout(int voterCount) {
+    for (long seed = 0; seed < 20; seed++) {
+      var quorum = startQuorum(seed, voterCount, 0);
+      long electionCount = quorum.getEventCount("election_started");
+      quorum.waitForLeader().machine.crash();
+      assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(50));
+      assertThat(quorum.getEventCount("election_started")).isEqualTo(electionCount + 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void replacesSilentLeaderAfterElectionTimeout(int voterCount) {
+    for (long seed = 0; seed < 20; seed++) {
+      var quorum = startQuorum(seed, voterCount, 0);
+      quorum.waitForLeader().machine.losePower();
+      assertThat(quorum.measureCommit()).isBetween(Duration.ofMillis(250), Duration.ofMillis(400));
+    }
+  }
+
+  @Test
+  void replacesLeaderThatCrashesTogetherWithFirstCandidate() {
+    var quorum = startQuorum(2, 5, 0);
+    SimulatedNode leader = quorum.waitForLeader();
+    leader.machine.crash();
+    quorum.getFollowers(leader).getFirst().machine.crash();
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(100));
+  }
+
+  /** A leader that is cut off from the voters but not from brokers must stop claiming to lead. */
+  @Test
+  void stepsDownWhenCutOffFromMajority() {
+    var quorum = startQuorum(3, 5, 5);
+    SimulatedNode leader = quorum.waitForLeader();
+    quorum.simulator.getNetwork().partition(List.of(leader.machine), getMachines(quorum.voters));
+    List<Boolean> confirmations = new ArrayList<>();
+    leader.confirmLeadership(confirmations::add);
+    quorum.runForMillis(500);
+    assertThat(leader.isLeader()).isFalse();
+    assertThat(confirmations).containsExactly(false);
+    quorum.commitEntries(1);
+    quorum.simulator.waitUntil(
+        "the observers follow the new leader",
+        Duration.ofSeconds(1),
+        () ->
+            quorum.observers.stream()
+                .allMatch(node -> node.state.endOffset == quorum.checker.getCommittedEndOffset()));
+  }
+
+  /** A voter that loses only its link to the leader, in one direction or both, disrupts nothing. */
+  @ParameterizedTest
+  @ValueSource(strings = {"inbound", "outbound", "both"})
+  void keepsEpochWhileOneVoterCannotReachLeader(String direction) {
+    var quorum = startQuorum(4, 3, 0);
+    SimulatedNode leader = quorum.waitForLeader();
+    int epoch = leader.epoch;
+    SimulatedMachine follower = quorum.getFollowers(leader).getFirst().machine;
+    if (!direction.equals("outbound")) {
+      quorum.simulator.getNetwork().block(leader.machine, follower);
+    }
+    if (!direction.equals("inbound")) {
+      quorum.simulator.getNetwork().block(follower, leader.machine);
+    }
+    quorum.runForMillis(5000);
+    quorum.simulator.getNetwork().heal();
+    quorum.runForMillis(1000);
+    quorum.commitEntries(1);
+    quorum.waitForConvergence();
+    assertThat(quorum.checker.getLatestEpoch()).isEqualTo(epoch);
+  }
+
+  /**
+   * Followers that heard from the leader a moment ago still support the successor that it names.
+   */
+  @Test
+  void electsNamedSuccessorInOneRound() {
+    var quorum = startQuorum(5, 5, 0);
+    for (int round = 0; round < 20; round++) {
+      SimulatedNode leader = quorum.waitForLeader();
+      SimulatedNode successor = quorum.getFollowers(leader).get(round % 4);
+      long electionCount = quorum.getEventCount("election_started");
+      leader.appendEntry(quorum.createPayload());
+      leader.resignLeadership(successor.nodeId);
+      quorum.simulator.waitUntil("the successor leads", Duration.ofMillis(20), successor::isLeader);
+      assertThat(quorum.getEventCount("election_started")).isEqualTo(electionCount + 1);
+      quorum.runForMillis(400);
+    }
+  }
+
+  @Test
+  void handsOverBeforeShutdownCompletes() {
+    var quorum = startQuorum(6, 3, 0);
+    SimulatedNode leader = quorum.waitForLeader();
+    leader.execute(
+        () ->
+            leader.voter.shutDown(
+                () -> quorum.simulator.schedule(Duration.ZERO, leader.machine::crash)));
+    quorum.simulator.waitUntil(
+        "the leader has stopped", Duration.ofMillis(30), () -> !leader.machine.isRunning());
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(20));
+  }
+
+  @Test
+  void keepsLeaderWhenPausedFollowersResume() {
+    var quorum = startQuorum(7, 5, 0);
+    SimulatedNode leader = quorum.waitForLeader();
+    List<SimulatedMachine> paused = getMachines(quorum.getFollowers(leader).subList(0, 2));
+    paused.forEach(SimulatedMachine::pause);
+    quorum.runForMillis(5000);
+    paused.forEach(SimulatedMachine::resume);
+    quorum.runForMillis(1000);
+    assertThat(quorum.getEventCount("leader_timeout")).isZero();
+    assertThat(quorum.findLeader()).isSameAs(leader);
+  }
+
+  @Test
+  void holdsNoElectionUnderShortPausesSlowSyncsAndPacketLoss() {
+    var quorum = startQuorum(8, 5, 0, SimulatedQuorum.SMALL_LIMITS);
+    long electionCount = quorum.getEventCount("election_started");
+    quorum.voters.forEach(
+        node ->
+            node.machine.getDisk().setSyncLatency(Duration.ofMillis(50), Duration.ofMillis(50)));
+    quorum.simulator.getNetwork().setDelaySpikes(0.01, Duration.ofMillis(200));
+    RandomGenerator random = quorum.simulator.createRandom();
+    for (int round = 0; round < 200; round++) {
+      SimulatedMachine machine = quorum.voters.get(random.nextInt(5)).machine;
+      machine.pause();
+      quorum.runForMillis(200);
+      machine.resume();
+      quorum.commitEntries(1);
+    }
+    assertThat(quorum.getEventCount("election_started")).isEqualTo(electionCount);
+  }
+
+  @Test
+  void electsLeaderOnDisksSlowerThanElectionTimeout() {
+    var quorum = startQuorum(9, 3, 0);
+    quorum.voters.forEach(
+        node ->
+            node.machine.getDisk().setSyncLatency(Duration.ofMillis(200), Duration.ofMillis(220)));
+    quorum.waitForLeader().machine.crash();
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void resignsWhenOwnDiskStalls() {
+    var quorum = startQuorum(10, 3, 0);
+    SimulatedNode leader = quorum.waitForLeader();
+    leader.machine.getDisk().setStalled(true);
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(10));
+    quorum.runForMillis(1100);
+    assertThat(quorum.findLeader()).isNotNull().isNotSameAs(leader);
+  }
+
+  /** A decision that a frozen leader made before it was replaced never reaches the log. */
+  @Test
+  void dropsAppendOfLeaderThatWasReplacedWhilePaused() {
+    var quorum = startQuorum(11, 3, 0);
+    SimulatedNode leader = quorum.waitForLeader();
+    leader.machine.pause();
+    quorum.commitEntries(1);
+    long endOffset = quorum.checker.getCommittedEndOffset();
+    List<Boolean> confirmations = new ArrayList<>();
+    leader.appendEntry(quorum.createPayload());
+    leader.confirmLeadership(confirmations::add);
+    leader.machine.resume();
+    quorum.runForMillis(1000);
+    quorum.waitForConvergence();
+    assertThat(confirmations).containsExactly(false);
+    assertThat(quorum.checker.getCommittedEndOffset()).isEqualTo(endOffset);
+  }
+
+  @Test
+  void confirmsAndDescribesHealthyLeadership() {
+    var quorum = startQuorum(12, 3, 0);
+    SimulatedNode leader = quorum.waitForLeader();
+    List<Boolean> confirmations = new ArrayList<>();
+    List<QuorumDescription> descriptions = new ArrayList<>();
+    leader.confirmLeadership(confirmations::add);
+    leader.execute(() -> leader.voter.describeQuorum(descriptions::add));
+    quorum.runForMillis(5);
+    assertThat(confirmations).containsExactly(true);
+    QuorumDescription description = descriptions.getFirst();
+    assertThat(description.leaderId()).isEqualTo(leader.nodeId);
+    assertThat(description.voters())
+        .hasSize(3)
+        .allSatisfy(
+            voter -> {
+              assertThat(voter.endOffset()).isEqualTo(description.commitOffset());
+              assertThat(voter.directoryId()).isEqualTo(new UUID(1, voter.nodeId()));
+            });
+  }
+}

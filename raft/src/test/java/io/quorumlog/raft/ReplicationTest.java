@@ -1,0 +1,184 @@
+package io.quorumlog.raft;
+
+import static io.quorumlog.raft.SimulatedQuorum.SMALL_LIMITS;
+import static io.quorumlog.raft.SimulatedQuorum.getMachines;
+import static io.quorumlog.raft.SimulatedQuorum.startQuorum;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Commitment, snapshots and observers. */
+class ReplicationTest {
+  /**
+   * Entries of an older epoch that a majority stores do not commit before the new leader's own
+   * first entry (figure 8 of the Raft paper).
+   */
+  @Test
+  void commitsOlderEntriesOnlyWithEntryOfCurrentEpoch() {
+    var quorum = startQuorum(1, 3, 0);
+    SimulatedNode leader = quorum.waitForLeader();
+    SimulatedNode successor = quorum.getFollowers(leader).getFirst();
+    SimulatedNode voter = quorum.getFollowers(leader).getLast();
+    long endOffset = quorum.checker.getCommittedEndOffset();
+    quorum.voters.forEach(
+        node -> quorum.simulator.getNetwork().block(node.machine, leader.machine));
+    leader.appendEntry(quorum.createPayload());
+    quorum.runForMillis(10);
+    quorum.simulator.getNetwork().isolate(leader.machine);
+    quorum.simulator.waitUntil(
+        "the successor has won", () -> quorum.getEventCount("elected_by_verified_majority") == 1);
+
+    voter.machine.getDisk().setStalled(true);
+    quorum.runForMillis(200);
+    assertThat(voter.leaderId).isEqualTo(successor.nodeId);
+    assertThat(quorum.checker.getCommittedEndOffset()).isEqualTo(endOffset);
+
+    voter.machine.getDisk().setStalled(false);
+    assertThat(quorum.waitForLeader()).isSameAs(successor);
+    assertThat(quorum.checker.getCommittedEndOffset()).isEqualTo(endOffset + 2);
+  }
+
+  @Test
+  void replacesUncommittedTailOfDeposedLeaderDurably() {
+    var quorum = startQuorum(2, 3, 1);
+    SimulatedNode leader = quorum.waitForLeader();
+    quorum.simulator.getNetwork().partition(List.of(leader.machine), getMachines(quorum.voters));
+    IntStream.range(0, 10).forEach(_ -> leader.appendEntry(quorum.createPayload()));
+    quorum.runForMillis(500);
+    quorum.commitEntries(2);
+    quorum.simulator.getNetwork().heal();
+    quorum.waitForConvergence();
+    quorum.runForMillis(200);
+
+    leader.machine.losePower();
+    quorum.simulator.getNetwork().isolate(leader.machine);
+    leader.startProcess();
+    quorum.waitForConvergence();
+    assertThat(leader.state.hash).isEqualTo(quorum.waitForLeader().state.hash);
+  }
+
+  @Test
+  void commitsLargestEntry() {
+    var quorum = startQuorum(3, 3, 1);
+    quorum.waitForLeader().appendEntry(new byte[Voter.MAX_ENTRY_BYTES]);
+    quorum.simulator.waitUntil("the entry commits", () -> quorum.acknowledgedCount == 2);
+    quorum.waitForConvergence();
+    quorum.runForMillis(100);
+    assertThat(quorum.getEventCount("snapshot_written")).isEqualTo(4);
+  }
+
+  /**
+   * At every snapshot point, the snapshot and the entries after it give the state of a full replay.
+   */
+  @Test
+  void restartsFromOwnSnapshotAtEveryOffset() {
+    var quorum = startQuorum(4, 3, 1, SMALL_LIMITS);
+    SimulatedNode leader = quorum.waitForLeader();
+    for (int round = 0; round < 100; round++) {
+      quorum.commitEntries(1);
+      quorum.waitForConvergence();
+      for (SimulatedNode node :
+          List.of(quorum.observers.getFirst(), quorum.getFollowers(leader).getFirst())) {
+        node.restartProcess();
+        quorum.runForMillis(20);
+        quorum.waitForConvergence();
+        assertThat(node.state.hash).isEqualTo(leader.state.hash);
+        assertThat(node.state.appliedEntryCount).isLessThan(30);
+        assertThat(node.machine.getDisk().listPaths()).hasSizeLessThan(8);
+      }
+    }
+    assertThat(quorum.getEventCount("snapshot_installed")).isZero();
+  }
+
+  /** A node that lags behind the log start has its whole state replaced by a snapshot. */
+  @Test
+  void installsSnapshotOverStateOfLaggingNodes() {
+    var quorum = startQuorum(5, 3, 12, SMALL_LIMITS);
+    List<SimulatedNode> lagging = new ArrayList<>(quorum.observers);
+    lagging.add(quorum.getFollowers(quorum.waitForLeader()).getFirst());
+    lagging.forEach(node -> node.machine.crash());
+    quorum.commitEntries(100);
+    lagging.forEach(SimulatedNode::startProcess);
+    quorum.waitForConvergence();
+    assertThat(quorum.getEventCount("snapshot_installed")).isEqualTo(13);
+    assertThat(quorum.getEventCount("snapshot_transfer_deferred")).isPositive();
+  }
+
+  /**
+   * A power loss between any two disk operations leaves state and offset consistent, and no damage.
+   */
+  @Test
+  void recoversFromPowerLossAtEveryDiskOperation() {
+    for (int operationCount = 0; operationCount < 120; operationCount++) {
+      var quorum = startQuorum(operationCount, 1, 1, SMALL_LIMITS);
+      for (SimulatedNode node : quorum.getNodes()) {
+        node.machine.getDisk().interruptOperation(operationCount, node.machine::losePower);
+      }
+      while (quorum.voters.getFirst().machine.isRunning()) {
+        quorum.voters.getFirst().appendEntry(quorum.createPayload());
+        quorum.runForMillis(5);
+      }
+      for (SimulatedNode node : quorum.getNodes()) {
+        node.machine.getDisk().cancelInterruption();
+        node.machine.losePower();
+        node.startProcess();
+      }
+      quorum.commitEntries(1);
+      quorum.waitForConvergence();
+      assertThat(quorum.getEventCount("log_damaged")).isZero();
+    }
+  }
+
+  @Test
+  void pushesCommitToObserversOfEveryController() {
+    var quorum = startQuorum(6, 5, 10);
+    quorum.commitEntries(1);
+    quorum.runForMillis(5);
+    assertThat(quorum.observers)
+        .allMatch(node -> node.state.endOffset == quorum.checker.getCommittedEndOffset());
+  }
+
+  @Test
+  void appliesOnObserverOnlyAfterSync() {
+    var quorum = startQuorum(7, 1, 1);
+    SimulatedNode observer = quorum.observers.getFirst();
+    long endOffset = observer.state.endOffset;
+    observer.machine.getDisk().setStalled(true);
+    quorum.commitEntries(3);
+    quorum.runForMillis(500);
+    assertThat(observer.state.endOffset).isEqualTo(endOffset);
+    observer.machine.getDisk().setStalled(false);
+    quorum.waitForConvergence();
+  }
+
+  @Test
+  void switchesSourceWhenConnectionCloses() {
+    var quorum = startQuorum(8, 3, 3);
+    quorum.runForMillis(3000);
+    quorum.getFollowers(quorum.waitForLeader()).getFirst().machine.crash();
+    quorum.commitEntries(1);
+    quorum.runForMillis(5);
+    assertThat(quorum.observers)
+        .allMatch(node -> node.state.endOffset == quorum.checker.getCommittedEndOffset());
+  }
+
+  @Test
+  void switchesFromFrozenSourceOnCommitHint() {
+    var quorum = startQuorum(9, 3, 3);
+    quorum.runForMillis(3000);
+    SimulatedNode leader = quorum.waitForLeader();
+    quorum.getFollowers(leader).getFirst().machine.pause();
+    // A former source answers one more fetch, so the first entry may arrive from there.
+    quorum.commitEntries(2);
+    long endOffset = quorum.checker.getCommittedEndOffset();
+    quorum.runForMillis(5);
+    assertThat(quorum.observers).filteredOn(node -> node.state.endOffset < endOffset).hasSize(1);
+    quorum.observers.forEach(
+        node -> node.execute(() -> node.observer.handleCommitHint(leader.nodeId, endOffset)));
+    quorum.runForMillis(40);
+    assertThat(quorum.observers).allMatch(node -> node.state.endOffset == endOffset);
+  }
+}

@@ -1,0 +1,162 @@
+package io.quorumlog.raft;
+
+import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeIdentity;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.simulated.SimulatedMachine;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/** A voter or an observer with the application that a test drives. */
+final class SimulatedNode {
+  final int nodeId;
+  final SimulatedMachine machine;
+  private final SimulatedQuorum quorum;
+  private final boolean isVoter;
+  private final ArrayDeque<byte[]> outstandingPayloads = new ArrayDeque<>();
+
+  SafetyChecker checker;
+  HashingStateMachine state;
+  Voter voter;
+  Observer observer;
+  int epoch;
+  int leaderId = Voter.NO_LEADER;
+  boolean isVerified;
+  private EventLoop loop;
+
+  SimulatedNode(SimulatedQuorum quorum, int nodeId, boolean isVoter) {
+    this.quorum = quorum;
+    this.nodeId = nodeId;
+    this.isVoter = isVoter;
+    checker = quorum.checker;
+    machine = quorum.simulator.addMachine(quorum.getHost(nodeId));
+  }
+
+  void startProcess() {
+    leaderId = Voter.NO_LEADER;
+    outstandingPayloads.clear();
+    isVerified = false;
+    state = new HashingStateMachine(this::handleStateChange, this::handleEntry);
+    machine.start(
+        process -> {
+          NodeRuntime runtime = new ObservedRuntime(process);
+          loop = runtime.createEventLoop("application");
+          NodeIdentity.Role role =
+              isVoter ? NodeIdentity.Role.CONTROLLER : NodeIdentity.Role.BROKER;
+          NodeIdentity identity = new NodeIdentity(role, nodeId, new UUID(1, nodeId));
+          if (isVoter) {
+            voter =
+                RaftVoter.start(
+                    runtime, quorum.settings, identity, loop, state, this::handleLeaderChange);
+
+          } else {
+            observer = RaftObserver.start(runtime, quorum.settings, identity, loop, state);
+          }
+          return this;
+        });
+  }
+
+  void restartProcess() {
+    machine.crash();
+    startProcess();
+  }
+
+  boolean isLeader() {
+    return machine.isRunning() && leaderId == nodeId;
+  }
+
+  /** Runs {@code task} on the application's loop. */
+  void execute(Runnable task) {
+    loop.execute(task);
+  }
+
+  void appendEntry(byte[] payload) {
+    execute(
+        () -> {
+          if (isLeader()) {
+            outstandingPayloads.add(payload);
+            voter.appendEntry(epoch, payload);
+          }
+        });
+  }
+
+  void confirmLeadership(Consumer<Boolean> callback) {
+    execute(
+        () -> {
+          int confirmedEpoch = epoch;
+          int latestEpoch = checker.getLatestEpoch();
+          voter.confirmLeadership(
+              confirmedEpoch,
+              isConfirmed -> {
+                if (isConfirmed) {
+                  checker.checkConfirmation(confirmedEpoch, latestEpoch);
+                }
+                callback.accept(isConfirmed);
+              });
+        });
+  }
+
+  void resignLeadership(int successorId) {
+    execute(() -> voter.resign(epoch, successorId));
+  }
+
+  private void handleStateChange(HashingStateMachine changed) {
+    checker.checkState(changed.clusterId, changed.endOffset, changed.hash);
+    // As in a controller, the witnesses are known only from applied state.
+    if (isVoter) {
+      voter.setWitnessIds(quorum.witnessIds);
+    }
+  }
+
+  private void handleEntry(byte[] payload) {
+    if (leaderId == nodeId) {
+      if (!Arrays.equals(outstandingPayloads.poll(), payload)) {
+        throw new AssertionError(
+            "leaderId=%d applied an entry that is not its oldest append".formatted(nodeId));
+      }
+      quorum.acknowledgedCount++;
+    }
+  }
+
+  private void handleLeaderChange(int newEpoch, int newLeaderId) {
+    epoch = newEpoch;
+    leaderId = newLeaderId;
+    outstandingPayloads.clear();
+    if (newLeaderId == nodeId) {
+      checker.checkActivation(newEpoch, nodeId);
+    }
+  }
+
+  /** Notices when the voter becomes verified. */
+  private final class ObservedRuntime implements NodeRuntime {
+    private final NodeRuntime process;
+
+    ObservedRuntime(NodeRuntime process) {
+      this.process = process;
+    }
+
+    @Override
+    public EventLoop createEventLoop(String name) {
+      return process.createEventLoop(name);
+    }
+
+    @Override
+    public Disk getDisk() {
+      return process.getDisk();
+    }
+
+    @Override
+    public void countEvent(String eventName) {
+      isVerified |= eventName.equals("raft.voter_verified");
+      process.countEvent(eventName);
+    }
+
+    @Override
+    public void halt(Throwable cause) {
+      process.halt(cause);
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package io.quorumlog.raft;
+
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulated.Simulator;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Voters with ids from 1 and observers with ids from 100, on a simulator, under a {@link
+ * SafetyChecker}.
+ */
+final class SimulatedQuorum {
+  /** Makes snapshots frequent and splits them into chunks. */
+  static final Map<String, String> SMALL_LIMITS =
+      Map.of(
+          RaftSettings.SNAPSHOT_INTERVAL_ENTRIES.key(),
+          "20",
+          RaftSettings.MAX_MESSAGE_BYTES.key(),
+          "256",
+          RaftSettings.MAX_SNAPSHOT_TRANSFERS.key(),
+          "1");
+
+  final Simulator simulator;
+  final SafetyChecker checker = new SafetyChecker();
+  final Settings settings;
+  final List<SimulatedNode> voters = new ArrayList<>();
+  final List<SimulatedNode> observers = new ArrayList<>();
+
+  /** The entries that a leader has appended and then applied within its epoch. */
+  int acknowledgedCount;
+
+  int[] witnessIds;
+  private final String name;
+  private int payloadCount;
+
+  SimulatedQuorum(
+      Simulator simulator,
+      String name,
+      int voterCount,
+      int observerCount,
+      Map<String, String> overrides) {
+    this.simulator = simulator;
+    this.name = name;
+    IntStream.rangeClosed(1, voterCount)
+        .forEach(nodeId -> voters.add(new SimulatedNode(this, nodeId, true)));
+    IntStream.range(100, 100 + observerCount)
+        .forEach(nodeId -> observers.add(new SimulatedNode(this, nodeId, false)));
+    witnessIds = observers.stream().mapToInt(node -> node.nodeId).toArray();
+    settings =
+        new Settings(overrides)
+            .withValue(
+                NodeSettings.VOTERS.key(),
+                voters.stream()
+                    .map(node -> node.nodeId + "@" + node.machine.getInternalEndpoint())
+                    .collect(Collectors.joining(",")));
+  }
+
+  /** Returns a quorum that has committed an entry and whose nodes are all verified and current. */
+  static SimulatedQuorum startQuorum(
+      long seed, int voterCount, int observerCount, Map<String, String> overrides) {
+    SimulatedQuorum quorum =
+        new SimulatedQuorum(new Simulator(seed), "node", voterCount, observerCount, overrides);
+    quorum.startNodes();
+    return quorum;
+  }
+
+  static SimulatedQuorum startQuorum(long seed, int voterCount, int observerCount) {
+    return startQuorum(seed, voterCount, observerCount, Map.of());
+  }
+
+  void startNodes() {
+    getNodes().forEach(SimulatedNode::startProcess);
+    commitEntries(1);
+    runForMillis(300);
+    waitForConvergence();
+  }
+
+  String getHost(int nodeId) {
+    return name + "-" + nodeId;
+  }
+
+  List<SimulatedNode> getNodes() {
+    return Stream.concat(voters.stream(), observers.stream()).toList();
+  }
+
+  /** Returns the active leader of the latest epoch, or null. */
+  SimulatedNode findLeader() {
+    for (SimulatedNode node : voters) {
+      if (node.isLeader() && !node.machine.isPaused() && node.epoch == checker.getLatestEpoch()) {
+        return node;
+      }
+    }
+    return null;
+  }
+
+  SimulatedNode waitForLeader() {
+    simulator.waitUntil("a leader is active", () -> findLeader() != null);
+    return findLeader();
+  }
+
+  /** Returns the other voters in the order in which they would succeed {@code leader}. */
+  List<SimulatedNode> getFollowers(SimulatedNode leader) {
+    List<SimulatedNode> ring = new ArrayList<>(voters);
+    Collections.rotate(ring, -voters.indexOf(leader));
+    return ring.subList(1, ring.size());
+  }
+
+  byte[] createPayload() {
+    return ("entry-" + ++payloadCount).getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** Commits entries one at a time, and retries after a leader change. */
+  void commitEntries(int entryCount) {
+    int expectedCount = acknowledgedCount + entryCount;
+    while (acknowledgedCount < expectedCount) {
+      SimulatedNode leader = waitForLeader();
+      int previousCount = acknowledgedCount;
+      int epoch = leader.epoch;
+      leader.appendEntry(createPayload());
+      simulator.waitUntil(
+          "the entry commits or the leader changes",
+          () ->
+              acknowledgedCount > previousCount || findLeader() != leader || leader.epoch != epoch);
+    }
+  }
+
+  /** Returns the simulated time until the next entry has committed. */
+  Duration measureCommit() {
+    long startNanos = simulator.getNanos();
+    commitEntries(1);
+    return Duration.ofNanos(simulator.getNanos() - startNanos);
+  }
+
+  void waitForConvergence() {
+    List<SimulatedNode> nodes = getNodes();
+    simulator.waitUntil(
+        "all running nodes have applied the committed log",
+        () ->
+            nodes.stream()
+                .allMatch(
+                    node ->
+                        !node.machine.isRunning()
+                            || node.state.endOffset == checker.getCommittedEndOffset()));
+  }
+
+  void runForMillis(long millis) {
+    simulator.runFor(Duration.ofMillis(millis));
+  }
+
+  long getEventCount(String eventName) {
+    return simulator.getEventCount("raft." + eventName);
+  }
+
+  static List<SimulatedMachine> getMachines(List<SimulatedNode> nodes) {
+    return nodes.stream().map(node -> node.machine).toList();
+  }
+}

@@ -1,0 +1,312 @@
+package io.quorumlog.raft;
+
+import static io.quorumlog.raft.SimulatedQuorum.SMALL_LIMITS;
+import static io.quorumlog.raft.SimulatedQuorum.getMachines;
+import static io.quorumlog.raft.SimulatedQuorum.startQuorum;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorumlog.common.StartupException;
+import io.quorumlog.simulated.SimulatedDisk;
+import io.quorumlog.simulated.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restarts with intact, empty, old and damaged disks. */
+class VerificationTest {
+  @Test
+  void verifiesRestartedVoterUnderLiveLeaderWithinMilliseconds() {
+    var quorum = startQuorum(1, 3, 0);
+    quorum.getFollowers(quorum.waitForLeader()).getFirst().restartProcess();
+    quorum.simulator.waitUntil(
+        "the voter is verified",
+        Duration.ofMillis(20),
+        () -> quorum.getEventCount("voter_verified") == 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void recoversAtOnceWhenAllVotersRestart(int voterCount) {
+    var quorum = startQuorum(2, voterCount, 0);
+    quorum.voters.forEach(node -> node.machine.losePower());
+    quorum.voters.forEach(SimulatedNode::startProcess);
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(60));
+  }
+
+  @Test
+  void recoversWithFourOfFiveVotersAndNoBroker() {
+    var quorum = startQuorum(3, 5, 0);
+    quorum.voters.forEach(node -> node.machine.losePower());
+    quorum.voters.subList(1, 5).forEach(SimulatedNode::startProcess);
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(500));
+  }
+
+  @Test
+  void recoversWithThreeOfFiveVotersOnceMostBrokersReport() {
+    var quorum = startQuorum(4, 5, 3);
+    quorum.getNodes().forEach(node -> node.machine.losePower());
+    quorum.voters.subList(2, 5).forEach(SimulatedNode::startProcess);
+    quorum.observers.get(0).startProcess();
+    quorum.runForMillis(3000);
+    assertThat(quorum.findLeader()).isNull();
+    quorum.observers.get(1).startProcess();
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(500));
+    assertThat(quorum.getEventCount("elected_by_witnessed_majority")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoversWhenLeaderFailsJustAfterAnotherVoterRestarted(boolean isSilent) {
+    for (long seed = 0; seed < 10; seed++) {
+      var quorum = startQuorum(seed, 3, 3);
+      SimulatedNode leader = quorum.waitForLeader();
+      quorum.getFollowers(leader).get((int) seed % 2).restartProcess();
+      if (isSilent) {
+        leader.machine.losePower();
+      } else {
+        leader.machine.crash();
+      }
+      assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(800));
+    }
+  }
+
+  @Test
+  void recoversWhenOnlyRemainingFollowerRestarts() {
+    var quorum = startQuorum(5, 3, 3);
+    List<SimulatedNode> followers = quorum.getFollowers(quorum.waitForLeader());
+    followers.getFirst().machine.crash();
+    followers.getLast().restartProcess();
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
+    assertThat(quorum.getEventCount("elected_by_witnessed_majority")).isEqualTo(1);
+  }
+
+  /** Plain Raft would elect one of the two voters that lack the entry. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForLastCopyWhenOtherCopyIsForgotten(boolean isWiped) {
+    var quorum = startQuorum(6, 3, 3);
+    SimulatedNode leader = quorum.waitForLeader();
+    SimulatedNode lagging = quorum.getFollowers(leader).getFirst();
+    SimulatedNode forgetful = quorum.getFollowers(leader).getLast();
+    SimulatedDisk.Snapshot image = forgetful.machine.getDisk().takeSnapshot();
+    lagging.machine.crash();
+    quorum.commitEntries(1);
+    quorum.waitForConvergence();
+    leader.machine.crash();
+    forgetful.machine.crash();
+    if (isWiped) {
+      forgetful.machine.getDisk().wipe();
+    } else {
+      forgetful.machine.getDisk().restoreSnapshot(image);
+    }
+    lagging.startProcess();
+    forgetful.startProcess();
+    quorum.runForMillis(5000);
+    assertThat(quorum.findLeader()).isNull();
+    assertThat(quorum.getEventCount("witness_veto")).isPositive();
+
+    leader.startProcess();
+    quorum.commitEntries(1);
+    quorum.waitForConvergence();
+  }
+
+  /** The brokers stay up and hold the whole log, while the voters return in a random order. */
+  @Test
+  void survivesAnyFaultsOnAllDisksButOneWithWitnesses() {
+    for (long seed = 0; seed < Long.getLong("raft.seedCount", 60); seed++) {
+      var quorum = startQuorum(seed, seed % 2 == 0 ? 3 : 5, 3, SMALL_LIMITS);
+      RandomGenerator random = quorum.simulator.createRandom();
+      List<SimulatedNode> voters = new ArrayList<>(quorum.voters);
+      Collections.shuffle(voters, random);
+      List<SimulatedDisk.Snapshot> images = new ArrayList<>();
+      for (SimulatedNode node : voters) {
+        images.add(node.machine.getDisk().takeSnapshot());
+        quorum.waitForLeader().resignLeadership(node.nodeId);
+        quorum.runForMillis(400);
+        quorum.commitEntries(random.nextInt(1, 20));
+      }
+      quorum.runForMillis(50);
+      voters.forEach(node -> node.machine.crash());
+      for (int index = 1; index < voters.size(); index++) {
+        SimulatedDisk disk = voters.get(index).machine.getDisk();
+        switch (random.nextInt(4)) {
+          case 0 -> disk.wipe();
+          case 1 -> damageFile(disk, "entries.log", random);
+          default -> disk.restoreSnapshot(images.get(index));
+        }
+      }
+      Collections.shuffle(voters, random);
+      for (SimulatedNode node : voters) {
+        node.startProcess();
+        quorum.runForMillis(random.nextInt(1500));
+      }
+      quorum.commitEntries(3);
+      quorum.waitForConvergence();
+      assertThat(quorum.getEventCount("elected_by_genesis")).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void doesNotCommitWithUnverifiedVoter() {
+    var quorum = startQuorum(7, 3, 0);
+    SimulatedNode leader = quorum.waitForLeader();
+    quorum.getFollowers(leader).getFirst().machine.pause();
+    quorum.getFollowers(leader).getLast().restartProcess();
+    long endOffset = quorum.checker.getCommittedEndOffset();
+    leader.appendEntry(quorum.createPayload());
+    quorum.runForMillis(3000);
+    assertThat(quorum.checker.getCommittedEndOffset()).isEqualTo(endOffset);
+    assertThat(quorum.findLeader()).isNull();
+  }
+
+  /** The candidate forgets that it won, and asks a voter that never heard of that epoch. */
+  @Test
+  void choosesHigherEpochAfterForgottenVictory() {
+    var quorum = startQuorum(8, 3, 3);
+    SimulatedNode uninformed = quorum.waitForLeader();
+    SimulatedNode forgetful = quorum.getFollowers(uninformed).getFirst();
+    SimulatedDisk.Snapshot image = forgetful.machine.getDisk().takeSnapshot();
+    uninformed.machine.crash();
+    quorum.simulator.waitUntil(
+        "an election is won", () -> quorum.getEventCount("elected_by_verified_majority") == 1);
+    quorum.voters.forEach(node -> node.machine.crash());
+    forgetful.machine.getDisk().restoreSnapshot(image);
+    forgetful.startProcess();
+    uninformed.startProcess();
+    assertThat(quorum.waitForLeader().epoch).isGreaterThan(1000);
+    quorum.getFollowers(uninformed).getLast().startProcess();
+    quorum.commitEntries(1);
+    quorum.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"entries.log", "snapshot-", "quorum-state"})
+  void repairsDamagedFileFromPeers(String fileName) {
+    for (long seed = 0; seed < 10; seed++) {
+      var quorum = startQuorum(seed, 3, 1, SMALL_LIMITS);
+      quorum.commitEntries(50);
+      quorum.runForMillis(200);
+      for (SimulatedNode node : List.of(quorum.waitForLeader(), quorum.observers.getFirst())) {
+        node.machine.crash();
+        damageFile(node.machine.getDisk(), fileName, quorum.simulator.createRandom());
+        node.startProcess();
+      }
+      quorum.commitEntries(1);
+      quorum.waitForConvergence();
+      assertThat(quorum.getEventCount("log_damaged")).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void electsVoterWithLongestLogThatLostItsStateFile() {
+    var quorum = startQuorum(13, 3, 0);
+    SimulatedNode leader = quorum.waitForLeader();
+    quorum.getFollowers(leader).forEach(node -> node.machine.crash());
+    leader.appendEntry(quorum.createPayload());
+    quorum.runForMillis(10);
+    leader.machine.crash();
+    damageFile(leader.machine.getDisk(), "quorum-state", quorum.simulator.createRandom());
+    quorum.voters.forEach(SimulatedNode::startProcess);
+    assertThat(quorum.waitForLeader()).isSameAs(leader);
+  }
+
+  @Test
+  void refusesToStartOnlyVoterWithDamagedLog() {
+    var quorum = startQuorum(9, 1, 0);
+    SimulatedNode node = quorum.waitForLeader();
+    node.machine.crash();
+    damageFile(node.machine.getDisk(), "entries.log", quorum.simulator.createRandom());
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(node::startProcess)
+          .isInstanceOf(StartupException.class)
+          .hasMessageContaining("damaged");
+    }
+  }
+
+  @Test
+  void createsClusterOnlyWithEveryVoter() {
+    var quorum = new SimulatedQuorum(new Simulator(10), "node", 5, 1, Map.of());
+    quorum.getNodes().subList(1, 6).forEach(SimulatedNode::startProcess);
+    quorum.runForMillis(3000);
+    assertThat(quorum.voters.getLast().state.clusterId).isNull();
+    quorum.voters.getFirst().startProcess();
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(100));
+  }
+
+  @Test
+  void createsNoNewClusterFromWipedMajority() {
+    var quorum = startQuorum(11, 5, 3);
+    quorum.voters.forEach(node -> node.machine.crash());
+    for (SimulatedNode node : quorum.voters.subList(0, 3)) {
+      node.machine.getDisk().wipe();
+      node.startProcess();
+    }
+    quorum.runForMillis(3000);
+    assertThat(quorum.findLeader()).isNull();
+    quorum.voters.subList(3, 5).forEach(SimulatedNode::startProcess);
+    quorum.commitEntries(1);
+    quorum.waitForConvergence();
+    assertThat(quorum.getEventCount("elected_by_genesis")).isEqualTo(1);
+  }
+
+  @Test
+  void haltsOnlyNodesWithDiskOfAnotherCluster() {
+    var quorum = startQuorum(12, 3, 3);
+    var other = new SimulatedQuorum(quorum.simulator, "other", 3, 1, Map.of());
+    other.startNodes();
+    other.waitForLeader().resignLeadership(Voter.NO_LEADER);
+    other.runForMillis(200);
+    int epoch = quorum.checker.getLatestEpoch();
+    List<SimulatedNode> misplaced =
+        List.of(
+            quorum.getFollowers(quorum.waitForLeader()).getFirst(), quorum.observers.getFirst());
+    quorum.simulator.allowHalts(halt -> getMachines(misplaced).contains(halt.machine()));
+    for (SimulatedNode node : misplaced) {
+      node.machine.crash();
+      node.machine
+          .getDisk()
+          .restoreSnapshot(
+              (node.voter != null ? other.voters : other.observers)
+                  .getFirst()
+                  .machine
+                  .getDisk()
+                  .takeSnapshot());
+      node.checker = other.checker;
+      node.startProcess();
+    }
+    quorum.runForMillis(1000);
+    quorum.commitEntries(1);
+
+    assertThat(quorum.checker.getLatestEpoch()).isEqualTo(epoch);
+    assertThat(quorum.simulator.getHalts())
+        .hasSize(2)
+        .allSatisfy(
+            halt ->
+                assertThat(halt.cause())
+                    .isInstanceOf(StartupException.class)
+                    .hasMessageContainingAll(
+                        quorum.waitForLeader().state.clusterId.toString(),
+                        other.waitForLeader().state.clusterId.toString()));
+  }
+
+  /** Flips a bit in, or truncates, each file whose path contains {@code fileName}. */
+  static void damageFile(SimulatedDisk disk, String fileName, RandomGenerator random) {
+    for (String path : disk.listPaths()) {
+      if (path.contains(fileName) && disk.getSizeBytes(path) > 0) {
+        long position = random.nextLong(disk.getSizeBytes(path));
+        if (random.nextBoolean()) {
+          disk.flipBit(path, position);
+        } else {
+          disk.truncateFile(path, position);
+        }
+      }
+    }
+  }
+}
