@@ -35,7 +35,6 @@ public final class FetchHandler {
         new PendingFetch.Shared(
             loop,
             new LeaderLookup(services),
-            services.replicas(),
             new Deadlines(loop),
             new DiskReadBudget(loop, services.settings().get(RequestSettings.MAX_DISK_READ_BYTES)));
   }

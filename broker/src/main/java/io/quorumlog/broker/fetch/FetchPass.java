@@ -2,7 +2,6 @@ package io.quorumlog.broker.fetch;
 
 import io.quorumlog.broker.request.LeaderHint;
 import io.quorumlog.broker.request.LeaderLookup;
-import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.LogSlice;
@@ -28,7 +27,6 @@ final class FetchPass {
   private final FetchSession session;
   private final LeaderLookup leaders;
   private final int maxBytes;
-  private final boolean isolated;
   private @Nullable List<DiskReads.Target> diskTargets;
   private int recordBytes;
 
@@ -37,18 +35,11 @@ final class FetchPass {
    */
   private boolean urgent;
 
-  /** {@code isolated} refuses every partition that another broker may lead by now. */
-  FetchPass(
-      PendingFetch fetch,
-      FetchSession session,
-      LeaderLookup leaders,
-      int maxBytes,
-      boolean isolated) {
+  FetchPass(PendingFetch fetch, FetchSession session, LeaderLookup leaders, int maxBytes) {
     this.fetch = fetch;
     this.session = session;
     this.leaders = leaders;
     this.maxBytes = maxBytes;
-    this.isolated = isolated;
   }
 
   /**
@@ -107,10 +98,6 @@ final class FetchPass {
       return true;
     }
     ReadableLog log = leader.getLog();
-    if (isolated && hasOtherElectableReplica(leader)) {
-      addError(partition, Errors.NOT_LEADER_OR_FOLLOWER, null);
-      return true;
-    }
     if (!checkPosition(partition, leader)) {
       return true;
     }
@@ -227,12 +214,6 @@ final class FetchPass {
     recordBytes += records.getSizeBytes();
     results.add(PartitionResult.ofRecords(partition, log, records));
     return false;
-  }
-
-  private boolean hasOtherElectableReplica(Replica leader) {
-    PartitionState state = leaders.getImage().getPartition(leader.getPartitionId());
-    return state == null
-        || Integer.bitCount(state.isrMask() | state.elrMask() | state.unverifiedMask()) > 1;
   }
 
   private void addError(SessionPartition partition, Errors error, @Nullable LeaderHint hint) {

@@ -72,14 +72,13 @@ final class FetchSession {
   }
 
   void markReady(SessionPartition partition) {
-    enqueuePartition(partition);
+    if (!partition.queued) {
+      partition.queued = true;
+      readyPartitions.addLast(partition);
+    }
     if (pendingFetch != null) {
       pendingFetch.wakeUp();
     }
-  }
-
-  void enqueueAllPartitions() {
-    partitions.values().forEach(this::enqueuePartition);
   }
 
   /** Answers a request that the client has superseded. */
@@ -92,12 +91,5 @@ final class FetchSession {
   void close() {
     finishPendingFetch();
     partitions.values().forEach(SessionPartition::unsubscribe);
-  }
-
-  private void enqueuePartition(SessionPartition partition) {
-    if (!partition.queued) {
-      partition.queued = true;
-      readyPartitions.addLast(partition);
-    }
   }
 }

@@ -3,7 +3,6 @@ package io.quorumlog.broker.fetch;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.protocol.RequestContext;
-import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingFetch extends Deadlines.Entry {
   /** The objects that all fetches of a broker share. */
   record Shared(
-      EventLoop loop,
-      LeaderLookup leaders,
-      Replicas replicas,
-      Deadlines deadlines,
-      DiskReadBudget diskReadBudget) {}
+      EventLoop loop, LeaderLookup leaders, Deadlines deadlines, DiskReadBudget diskReadBudget) {}
 
   private final Shared shared;
   private final FetchSession session;
@@ -26,7 +21,6 @@ final class PendingFetch extends Deadlines.Entry {
   private @Nullable FetchEvidence evidence;
   private boolean wakeUpScheduled;
   private boolean waitEnded;
-  private boolean isolated;
   private boolean finished;
 
   PendingFetch(
@@ -95,30 +89,13 @@ final class PendingFetch extends Deadlines.Entry {
     }
     FetchPass pass = runPass();
     pass.startDiskReads();
-    if (!isGatheringEvidence()) {
-      if (pass.isSufficient(minBytes)) {
-        sendResponse(pass);
-        return;
-      }
-      if (waitEnded) {
-        sendResponse(
-            pass.isSufficient(1) || !shared.replicas().isIsolated() ? pass : runIsolatedPass());
-        return;
-      }
+    if (!isGatheringEvidence() && (waitEnded || pass.isSufficient(minBytes))) {
+      sendResponse(pass);
+      return;
     }
     // Partitions that stay in the queue subscribe only now, so a request that is answered at once
     // registers no listener.
     session.readyPartitions.forEach(SessionPartition::subscribe);
-  }
-
-  /**
-   * A cut-off leader gets no records and no notice of its successor. Empty responses would keep its
-   * consumers here for as long as the cut lasts.
-   */
-  private FetchPass runIsolatedPass() {
-    isolated = true;
-    session.enqueueAllPartitions();
-    return runPass();
   }
 
   private boolean isGatheringEvidence() {
@@ -126,7 +103,7 @@ final class PendingFetch extends Deadlines.Entry {
   }
 
   private FetchPass runPass() {
-    FetchPass pass = new FetchPass(this, session, shared.leaders(), maxBytes, isolated);
+    FetchPass pass = new FetchPass(this, session, shared.leaders(), maxBytes);
     pass.readPartitions();
     return pass;
   }

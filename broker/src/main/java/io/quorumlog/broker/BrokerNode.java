@@ -1,0 +1,172 @@
+package io.quorumlog.broker;
+
+import io.quorumlog.broker.admin.AdminApis;
+import io.quorumlog.broker.admin.AdminSettings;
+import io.quorumlog.broker.request.BrokerServices;
+import io.quorumlog.broker.request.RequestSettings;
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.common.config.Setting;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.controllerclient.ControllerSession;
+import io.quorumlog.controllerclient.QuorumSession;
+import io.quorumlog.controllerclient.SessionSettings;
+import io.quorumlog.coordinator.CoordinatorSettings;
+import io.quorumlog.coordinator.GroupCoordinator;
+import io.quorumlog.metadata.MetadataLoader;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.protocol.KafkaServer;
+import io.quorumlog.protocol.ProtocolSettings;
+import io.quorumlog.raft.Observer;
+import io.quorumlog.raft.RaftObserver;
+import io.quorumlog.raft.RaftSettings;
+import io.quorumlog.replication.ReplicaManager;
+import io.quorumlog.replication.Replicas;
+import io.quorumlog.replication.ReplicationSettings;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.Node;
+import io.quorumlog.runtime.NodeIdentity;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.storage.LogStore;
+import io.quorumlog.storage.StorageSettings;
+import io.quorumlog.storage.WalLogStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running broker. Its accessors may be used only on its event loop, or in the simulator. */
+public final class BrokerNode implements Node {
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerNode.class);
+
+  private static final Setting<Duration> SHUTDOWN_HINT_PERIOD =
+      Setting.ofMillis(
+          "controlled.shutdown.leader.hint.ms",
+          250,
+          0,
+          "How long a stopping broker keeps answering clients with the new leaders of its partitions.");
+
+  /** Every key that a broker accepts. */
+  public static final List<Setting<?>> SETTINGS =
+      Stream.<List<Setting<?>>>of(
+              NodeSettings.BROKER_SETTINGS,
+              List.of(SHUTDOWN_HINT_PERIOD),
+              ProtocolSettings.ALL,
+              RequestSettings.ALL,
+              AdminSettings.ALL,
+              CoordinatorSettings.ALL,
+              ReplicationSettings.ALL,
+              StorageSettings.ALL,
+              SessionSettings.ALL,
+              RaftSettings.ALL)
+          .flatMap(List::stream)
+          .distinct()
+          .toList();
+
+  private final int brokerId;
+  private final EventLoop loop;
+  private final LogStore store;
+  private final BrokerServices services;
+  private final KafkaServer server;
+  private final ClientGate clientGate;
+  private final long shutdownHintNanos;
+
+  /** The callers of {@link #shutDown} that wait for the broker to stop. */
+  private final List<Runnable> stopCallbacks = new ArrayList<>();
+
+  private boolean stopped;
+
+  private BrokerNode(NodeRuntime runtime, Settings settings) {
+    brokerId = settings.get(NodeSettings.NODE_ID);
+    shutdownHintNanos = settings.get(SHUTDOWN_HINT_PERIOD).toNanos();
+    loop = runtime.createEventLoop("broker");
+    Endpoint clientEndpoint = NodeSettings.getBindEndpoint(settings, NodeSettings.CLIENT_LISTENER);
+    ClientGate.checkBindable(loop, clientEndpoint);
+    NodeIdentity identity =
+        NodeIdentity.loadOrCreate(
+            runtime.getDisk(), NodeIdentity.Role.BROKER, brokerId, loop.getRandom());
+
+    store = WalLogStore.open(runtime, loop, settings);
+    MetadataLoader metadata = new MetadataLoader(loop);
+    Observer observer = RaftObserver.start(runtime, settings, identity, loop, metadata);
+    ControllerSession session =
+        new QuorumSession(runtime, loop, settings, identity, metadata, observer);
+    // Metadata listeners run in construction order, and all later ones rely on the replicas' roles.
+    Replicas replicas = new ReplicaManager(runtime, loop, settings, store, metadata, session);
+    services = new BrokerServices(runtime, loop, settings, metadata, session, replicas);
+
+    List<ApiBinding<?>> bindings = new ArrayList<>(PartitionApis.createBindings(services));
+    bindings.addAll(
+        new GroupCoordinator(runtime, loop, settings, metadata, replicas).getApiBindings());
+    bindings.addAll(
+        new AdminApis(runtime, loop, settings, metadata, session, replicas, SETTINGS)
+            .getApiBindings());
+    server = new KafkaServer(runtime, loop, settings, metadata::getClusterId, bindings);
+    clientGate = new ClientGate(services, server, clientEndpoint);
+    session.start(replicas);
+  }
+
+  /**
+   * Recovers the data directory, which blocks, and starts joining the cluster. Clients are served
+   * once the controllers have activated the broker.
+   *
+   * @throws StartupException if the configuration, a port or the data directory is unusable
+   */
+  public static BrokerNode start(NodeRuntime runtime, Settings settings) {
+    return new BrokerNode(runtime, settings);
+  }
+
+  public MetadataView getMetadataView() {
+    return services.metadata();
+  }
+
+  public Replicas getReplicas() {
+    return services.replicas();
+  }
+
+  /** Returns this process's broker epoch, or {@link ControllerSession#UNREGISTERED}. */
+  public long getBrokerEpoch() {
+    return services.session().getBrokerEpoch();
+  }
+
+  public boolean isServingClients() {
+    return clientGate.isOpen();
+  }
+
+  @Override
+  public void shutDown(Runnable onStopped) {
+    loop.execute(
+        () -> {
+          if (stopped) {
+            onStopped.run();
+            return;
+          }
+          stopCallbacks.add(onStopped);
+          if (stopCallbacks.size() == 1) {
+            LOG.info("Broker {} is handing over its leaderships", brokerId);
+            services.session().requestControlledShutdown(this::serveLeaderHints);
+          }
+        });
+  }
+
+  /**
+   * A client that is refused with a hint retries at once. One that loses its connection backs off
+   * first.
+   */
+  private void serveLeaderHints() {
+    loop.schedule(server.getConnectionCount() == 0 ? 0 : shutdownHintNanos, this::closeStorage);
+  }
+
+  private void closeStorage() {
+    clientGate.close();
+    store.close(
+        () -> {
+          LOG.info("Broker {} has stopped", brokerId);
+          stopped = true;
+          stopCallbacks.forEach(Runnable::run);
+        });
+  }
+}

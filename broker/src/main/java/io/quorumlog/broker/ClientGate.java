@@ -1,0 +1,98 @@
+package io.quorumlog.broker;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.broker.request.BrokerServices;
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.controllerclient.ControllerSession;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.protocol.KafkaServer;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.EventLoop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens the client port once this process's registration is applied and active.
+ *
+ * <p>Until then the local metadata may be arbitrarily old. A refused connection sends a client to
+ * another broker at once, whereas an accepted one would get stale answers or none.
+ */
+final class ClientGate {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientGate.class);
+
+  private enum State {
+    WAITING,
+    OPEN,
+    CLOSED
+  }
+
+  private final KafkaServer server;
+  private final ControllerSession session;
+  private final Endpoint endpoint;
+  private final int brokerId;
+  private State state = State.WAITING;
+
+  /**
+   * Must be created after the other metadata listeners, so that they are current when the port
+   * opens.
+   */
+  ClientGate(BrokerServices services, KafkaServer server, Endpoint endpoint) {
+    this.server = server;
+    this.endpoint = endpoint;
+    session = services.session();
+    brokerId = services.settings().get(NodeSettings.NODE_ID);
+    services.metadata().addListener(this::openIfActive);
+  }
+
+  /**
+   * Binds and releases {@code endpoint}, so that a port in use fails start-up before recovery and
+   * registration.
+   *
+   * @throws StartupException if the address cannot be bound
+   */
+  static void checkBindable(EventLoop loop, Endpoint endpoint) {
+    loop.getNetwork().listenForClients(endpoint, 1, ClientGate::refuseConnection).close();
+  }
+
+  boolean isOpen() {
+    return state == State.OPEN;
+  }
+
+  void close() {
+    state = State.CLOSED;
+    server.close();
+  }
+
+  private void openIfActive(MetadataDelta delta) {
+    if (state != State.WAITING) {
+      return;
+    }
+    BrokerRegistration registration = delta.image().getBroker(brokerId);
+    if (registration != null
+        && registration.brokerEpoch() == session.getBrokerEpoch()
+        && registration.state() == BrokerRegistration.State.ACTIVE) {
+      state = State.OPEN;
+      server.startListening(endpoint);
+      LOG.info(
+          "Broker {} serves clients on {}: brokerEpoch={}, metadataOffset={}",
+          brokerId,
+          endpoint,
+          registration.brokerEpoch(),
+          delta.image().getEndOffset());
+    }
+  }
+
+  private static ConnectionHandler refuseConnection(Connection connection) {
+    connection.close();
+    return new ConnectionHandler() {
+      @Override
+      public void handleFrame(ByteBuf frame) {}
+
+      @Override
+      public void handleClose(CloseReason reason) {}
+    };
+  }
+}

@@ -1,0 +1,26 @@
+package io.quorumlog.broker;
+
+import io.quorumlog.broker.fetch.FetchHandler;
+import io.quorumlog.broker.offsets.DeleteRecordsHandler;
+import io.quorumlog.broker.offsets.EpochEndHandler;
+import io.quorumlog.broker.offsets.ListOffsetsHandler;
+import io.quorumlog.broker.produce.ProduceHandler;
+import io.quorumlog.broker.produce.ProducerIdHandler;
+import io.quorumlog.broker.request.BrokerServices;
+import io.quorumlog.protocol.ApiBinding;
+import java.util.List;
+
+/** The APIs that read and write partitions. */
+final class PartitionApis {
+  private PartitionApis() {}
+
+  static List<ApiBinding<?>> createBindings(BrokerServices services) {
+    return List.of(
+        new ProduceHandler(services).getApiBinding(),
+        new ProducerIdHandler(services).getApiBinding(),
+        new FetchHandler(services).getApiBinding(),
+        new ListOffsetsHandler(services).getApiBinding(),
+        new EpochEndHandler(services).getApiBinding(),
+        new DeleteRecordsHandler(services).getApiBinding());
+  }
+}
