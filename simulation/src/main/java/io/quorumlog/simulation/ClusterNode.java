@@ -1,0 +1,120 @@
+package io.quorumlog.simulation;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.ClusterImages;
+import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.runtime.Node;
+import io.quorumlog.runtime.NodeIdentity;
+import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulation.check.History;
+import io.quorumlog.simulation.check.Observation;
+import java.util.Objects;
+import java.util.OptionalInt;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A controller or broker across its restarts. It reports the metadata that each incarnation applies
+ * to the history.
+ */
+public final class ClusterNode {
+  private final int nodeId;
+  private final NodeIdentity.Role role;
+  private final SimulatedMachine machine;
+  private final Settings settings;
+  private final History history;
+  private @Nullable Node node;
+  private OptionalInt activeEpoch = OptionalInt.empty();
+
+  ClusterNode(
+      int nodeId,
+      NodeIdentity.Role role,
+      SimulatedMachine machine,
+      Settings settings,
+      History history) {
+    this.nodeId = nodeId;
+    this.role = role;
+    this.machine = machine;
+    this.settings = settings;
+    this.history = history;
+  }
+
+  public int getId() {
+    return nodeId;
+  }
+
+  /** Returns the machine, on which faults are injected. */
+  public SimulatedMachine getMachine() {
+    return machine;
+  }
+
+  /** Starts a process over whatever the disk holds. */
+  public void start() {
+    node = null;
+    node =
+        machine.start(
+            runtime ->
+                role == NodeIdentity.Role.BROKER
+                    ? BrokerNode.start(runtime, settings)
+                    : ControllerNode.start(runtime, settings));
+    getMetadataView().addListener(this::recordDelta);
+  }
+
+  /** Begins a controlled shutdown, at the end of which the process exits. */
+  public void shutDown() {
+    Objects.requireNonNull(node).shutDown(machine::crash);
+  }
+
+  /** Returns the metadata of the running process, or of the last one. */
+  public ClusterImage getImage() {
+    return node == null ? ClusterImages.createEmpty() : getMetadataView().getImage();
+  }
+
+  /** Returns whether this is a running controller that considers itself active. */
+  public boolean isActiveController() {
+    return machine.isRunning()
+        && node instanceof ControllerNode controller
+        && controller.isActive();
+  }
+
+  @Override
+  public String toString() {
+    return machine.getHost();
+  }
+
+  void recordActivation() {
+    if (node instanceof ControllerNode controller
+        && !controller.getActiveEpoch().equals(activeEpoch)) {
+      activeEpoch = controller.getActiveEpoch();
+      activeEpoch.ifPresent(
+          leaderEpoch ->
+              history.recordObservation(new Observation.ControllerActivated(nodeId, leaderEpoch)));
+    }
+  }
+
+  private MetadataView getMetadataView() {
+    return node instanceof BrokerNode broker
+        ? broker.getMetadataView()
+        : ((ControllerNode) Objects.requireNonNull(node)).getMetadataView();
+  }
+
+  private void recordDelta(MetadataDelta delta) {
+    ClusterImage image = delta.image();
+    history.recordObservation(
+        new Observation.MetadataApplied(nodeId, image.getEndOffset(), image.computeHash()));
+    for (PartitionId partitionId : delta.changedPartitions()) {
+      TopicImage topic = Objects.requireNonNull(image.getTopic(partitionId.topicId()));
+      PartitionState state = topic.getPartition(partitionId.partitionIndex());
+      history.recordObservation(
+          new Observation.LeaderAssigned(
+              new TopicPartition(topic.getName(), partitionId.partitionIndex()),
+              state.leaderEpoch(),
+              state.leaderId()));
+    }
+  }
+}

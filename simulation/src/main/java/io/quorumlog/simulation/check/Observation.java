@@ -1,0 +1,73 @@
+package io.quorumlog.simulation.check;
+
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** Something that a client was told or a node did. Times are true simulated time. */
+public sealed interface Observation {
+  /** A record as a consumer sees it. Every produced value is unique. */
+  record StoredRecord(long offset, int leaderEpoch, String value) {}
+
+  /** A record's position among those of one idempotent producer in one partition. */
+  record ProducerSequence(long producerId, int sequence) {}
+
+  /**
+   * An acknowledged record.
+   *
+   * @param retried whether it had been sent before, so that another broker may have appended it
+   */
+  record Acknowledged(
+      TopicPartition partition,
+      long offset,
+      String value,
+      int brokerId,
+      boolean retried,
+      @Nullable ProducerSequence sequence,
+      long sendNanos,
+      long receiveNanos)
+      implements Observation {}
+
+  /** A successful fetch. The first batch may begin before {@code fetchOffset}. */
+  record Fetched(
+      TopicPartition partition, long fetchOffset, List<StoredRecord> records, long receiveNanos)
+      implements Observation {}
+
+  /** An answer to ListOffsets for the latest offset. */
+  record EndOffsetRead(TopicPartition partition, long endOffset, long sendNanos)
+      implements Observation {}
+
+  /** A whole partition, read after everything observed so far. */
+  record LogRead(TopicPartition partition, List<StoredRecord> records) implements Observation {}
+
+  /**
+   * A finished attempt to commit an offset that is unique in its group. Each group has one
+   * sequential client.
+   */
+  record OffsetCommitted(String groupId, long offset, boolean acknowledged)
+      implements Observation {}
+
+  /** An answer to OffsetFetch, which is -1 for no offset. */
+  record CommittedOffsetRead(String groupId, long offset) implements Observation {}
+
+  record MetadataApplied(int nodeId, long endOffset, long imageHash) implements Observation {}
+
+  record LeaderAssigned(TopicPartition partition, int leaderEpoch, int leaderId)
+      implements Observation {}
+
+  record ControllerActivated(int nodeId, int leaderEpoch) implements Observation {}
+
+  /** What a client knows of a topic after an admin request. Topic names are never reused. */
+  record TopicChanged(String topic, Existence existence) implements Observation {}
+
+  /** All topics of a converged cluster. */
+  record TopicsListed(Set<String> topics) implements Observation {}
+
+  /** Whether a topic must exist. */
+  enum Existence {
+    CREATED,
+    DELETED,
+    UNKNOWN
+  }
+}

@@ -1,0 +1,55 @@
+package io.quorumlog.simulation.client;
+
+import io.quorumlog.simulation.check.Observation;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.MemoryRecords;
+import org.apache.kafka.common.record.SimpleRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records that are sent together. The key carries each unique value, and the body is padding.
+ *
+ * @param firstSequence null unless the producer is idempotent
+ */
+public record ProducerBatch(
+    TopicPartition partition,
+    List<String> values,
+    int paddingBytes,
+    Acks acks,
+    Observation.@Nullable ProducerSequence firstSequence) {
+  MemoryRecords encode(long timestampMillis) {
+    SimpleRecord[] records =
+        values.stream()
+            .map(
+                value ->
+                    new SimpleRecord(
+                        timestampMillis, value.getBytes(StandardCharsets.UTF_8), createPadding()))
+            .toArray(SimpleRecord[]::new);
+    return firstSequence == null
+        ? MemoryRecords.withRecords(Compression.NONE, records)
+        : MemoryRecords.withIdempotentRecords(
+            Compression.NONE,
+            firstSequence.producerId(),
+            (short) 0,
+            firstSequence.sequence(),
+            records);
+  }
+
+  Observation.@Nullable ProducerSequence getSequence(int recordIndex) {
+    return firstSequence == null
+        ? null
+        : new Observation.ProducerSequence(
+            firstSequence.producerId(), firstSequence.sequence() + recordIndex);
+  }
+
+  /** Not zeros, which a lost sector would reproduce. */
+  private byte[] createPadding() {
+    byte[] padding = new byte[paddingBytes];
+    Arrays.fill(padding, (byte) 'p');
+    return padding;
+  }
+}

@@ -1,0 +1,373 @@
+package io.quorumlog.simulation.client;
+
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.simulated.SimulatedEventLoop;
+import io.quorumlog.simulated.Simulator;
+import io.quorumlog.simulation.check.History;
+import io.quorumlog.simulation.check.Observation;
+import io.quorumlog.simulation.check.Observation.Existence;
+import io.quorumlog.simulation.check.Observation.StoredRecord;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.MemoryRecords;
+
+// MESSAGES
+
+/**
+ * Sends each request to the broker that the caller names, without retries, and records every answer
+ * in the history.
+ */
+public final class SimulatedClient {
+  private static final int BROKER_TIMEOUT_MILLIS = 1000;
+  private static final int FETCH_WAIT_MILLIS = 100;
+
+  private final Simulator simulator;
+  private final History history;
+  private final SimulatedEventLoop loop;
+  private final BrokerConnections connections;
+
+  public SimulatedClient(
+      Simulator simulator,
+      History history,
+      SimulatedEventLoop loop,
+      NavigableMap<Integer, Endpoint> brokerEndpoints,
+      Duration requestTimeout) {
+    this.simulator = simulator;
+    this.history = history;
+    this.loop = loop;
+    this.connections = new BrokerConnections(loop, brokerEndpoints, requestTimeout);
+  }
+
+  /** Reports the base offset. {@code retried} says whether {@code batch} has been sent before. */
+  public void produceBatch(
+      int brokerId, ProducerBatch batch, boolean retried, Consumer<Outcome<Long>> callback) {
+    var request =
+        new ProduceRequestData()
+            .setAcks((short) (batch.acks() == Acks.ALL ? -1 : 1))
+            .setTimeoutMs(BROKER_TIMEOUT_MILLIS);
+    request
+        .topicData()
+        .add(
+            new ProduceRequestData.TopicProduceData()
+                .setName(batch.partition().topic())
+                .setPartitionData(
+                    List.of(
+                        new ProduceRequestData.PartitionProduceData()
+                            .setIndex(batch.partition().partition())
+                            .setRecords(batch.encode(loop.getWallClockMillis())))));
+    long sendNanos = simulator.getNanos();
+    exchange(
+        brokerId,
+        request,
+        11,
+        ProduceResponseData.class,
+        callback,
+        response -> {
+          var result = response.responses().iterator().next().partitionResponses().getFirst();
+          return Outcome.fromErrorCode(
+              result.errorCode(),
+              () -> {
+                for (int index = 0; index < batch.values().size(); index++) {
+                  history.recordObservation(
+                      new Observation.Acknowledged(
+                          batch.partition(),
+                          result.baseOffset() + index,
+                          batch.values().get(index),
+                          brokerId,
+                          retried,
+                          batch.getSequence(index),
+                          sendNanos,
+                          simulator.getNanos()));
+                }
+                return result.baseOffset();
+              });
+        });
+  }
+
+  /**
+   * Reports the records from {@code fetchOffset}. {@code leaderEpoch} is -1 to skip the broker's
+   * epoch check.
+   */
+  public void fetchRecords(
+      int brokerId,
+      TopicPartition partition,
+      int leaderEpoch,
+      long fetchOffset,
+      int maxBytes,
+      Consumer<Outcome<List<StoredRecord>>> callback) {
+    var request =
+        new FetchRequestData()
+            .setMaxWaitMs(FETCH_WAIT_MILLIS)
+            .setMinBytes(1)
+            .setMaxBytes(maxBytes)
+            .setTopics(
+                List.of(
+                    new FetchRequestData.FetchTopic()
+                        .setTopic(partition.topic())
+                        .setPartitions(
+                            List.of(
+                                new FetchRequestData.FetchPartition()
+                                    .setPartition(partition.partition())
+                                    .setCurrentLeaderEpoch(leaderEpoch)
+                                    .setFetchOffset(fetchOffset)
+                                    .setPartitionMaxBytes(maxBytes)))));
+    exchange(
+        brokerId,
+        request,
+        12,
+        FetchResponseData.class,
+        callback,
+        response -> {
+          var result = response.responses().getFirst().partitions().getFirst();
+          return Outcome.fromErrorCode(
+              result.errorCode(),
+              () -> {
+                List<StoredRecord> records =
+                    result.records() instanceof MemoryRecords batches
+                        ? decodeRecords(batches)
+                        : List.of();
+                history.recordObservation(
+                    new Observation.Fetched(partition, fetchOffset, records, simulator.getNanos()));
+                return records.stream().filter(stored -> stored.offset() >= fetchOffset).toList();
+              });
+        });
+  }
+
+  public void readEndOffset(
+      int brokerId, TopicPartition partition, Consumer<Outcome<Long>> callback) {
+    var request =
+        new ListOffsetsRequestData()
+            .setReplicaId(-1)
+            .setTopics(
+                List.of(
+                    new ListOffsetsRequestData.ListOffsetsTopic()
+                        .setName(partition.topic())
+                        .setPartitions(
+                            List.of(
+                                new ListOffsetsRequestData.ListOffsetsPartition()
+                                    .setPartitionIndex(partition.partition())
+                                    .setTimestamp(-1)))));
+    long sendNanos = simulator.getNanos();
+    exchange(
+        brokerId,
+        request,
+        7,
+        ListOffsetsResponseData.class,
+        callback,
+        response -> {
+          var result = response.topics().getFirst().partitions().getFirst();
+          return Outcome.fromErrorCode(
+              result.errorCode(),
+              () ->
+                  recordAndReturn(
+                      new Observation.EndOffsetRead(partition, result.offset(), sendNanos),
+                      result.offset()));
+        });
+  }
+
+  /** Reports the leader of {@code partition} as {@code brokerId} knows it. */
+  public void findLeader(
+      int brokerId, TopicPartition partition, Consumer<Outcome<Leader>> callback) {
+    var request =
+        new MetadataRequestData()
+            .setAllowAutoTopicCreation(false)
+            .setTopics(
+                List.of(new MetadataRequestData.MetadataRequestTopic().setName(partition.topic())));
+    exchange(
+        brokerId,
+        request,
+        12,
+        MetadataResponseData.class,
+        callback,
+        response ->
+            response.topics().iterator().next().partitions().stream()
+                .filter(entry -> entry.partitionIndex() == partition.partition())
+                .findFirst()
+                .map(
+                    entry ->
+                        Outcome.fromErrorCode(
+                            entry.errorCode(),
+                            () -> new Leader(entry.leaderId(), entry.leaderEpoch())))
+                .orElse(new Outcome<>(Errors.UNKNOWN_TOPIC_OR_PARTITION, null)));
+  }
+
+  /** Reports the coordinator of {@code groupId}, with the leader epoch -1. */
+  public void findCoordinator(int brokerId, String groupId, Consumer<Outcome<Leader>> callback) {
+    exchange(
+        brokerId,
+        new FindCoordinatorRequestData().setKey(groupId),
+        3,
+        FindCoordinatorResponseData.class,
+        callback,
+        response ->
+            Outcome.fromErrorCode(response.errorCode(), () -> new Leader(response.nodeId(), -1)));
+  }
+
+  public void createProducerId(int brokerId, Consumer<Outcome<Long>> callback) {
+    exchange(
+        brokerId,
+        new InitProducerIdRequestData().setTransactionalId(null),
+        4,
+        InitProducerIdResponseData.class,
+        callback,
+        response -> Outcome.fromErrorCode(response.errorCode(), response::producerId));
+  }
+
+  /** Commits without membership. A group must use one partition, and each offset once. */
+  public void commitOffset(
+      int brokerId,
+      String groupId,
+      TopicPartition partition,
+      long offset,
+      Consumer<Outcome<Long>> callback) {
+    var request =
+        new OffsetCommitRequestData()
+            .setGroupId(groupId)
+            .setTopics(
+                List.of(
+                    new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                        .setName(partition.topic())
+                        .setPartitions(
+                            List.of(
+                                new OffsetCommitRequestData.OffsetCommitRequestPartition()
+                                    .setPartitionIndex(partition.partition())
+                                    .setCommittedOffset(offset)))));
+    exchange(
+        brokerId,
+        request,
+        8,
+        OffsetCommitResponseData.class,
+        (Outcome<Long> outcome) ->
+            callback.accept(
+                recordAndReturn(
+                    new Observation.OffsetCommitted(groupId, offset, outcome.isSuccess()),
+                    outcome)),
+        response ->
+            Outcome.fromErrorCode(
+                response.topics().getFirst().partitions().getFirst().errorCode(), () -> offset));
+  }
+
+  public void readCommittedOffset(
+      int brokerId, String groupId, TopicPartition partition, Consumer<Outcome<Long>> callback) {
+    var request =
+        new OffsetFetchRequestData()
+            .setGroupId(groupId)
+            .setTopics(
+                List.of(
+                    new OffsetFetchRequestData.OffsetFetchRequestTopic()
+                        .setName(partition.topic())
+                        .setPartitionIndexes(List.of(partition.partition()))));
+    exchange(
+        brokerId,
+        request,
+        7,
+        OffsetFetchResponseData.class,
+        callback,
+        response -> {
+          if (response.errorCode() != Errors.NONE.code()) {
+            return new Outcome<>(Errors.forCode(response.errorCode()), null);
+          }
+          var result = response.topics().getFirst().partitions().getFirst();
+          return Outcome.fromErrorCode(
+              result.errorCode(),
+              () ->
+                  recordAndReturn(
+                      new Observation.CommittedOffsetRead(groupId, result.committedOffset()),
+                      result.committedOffset()));
+        });
+  }
+
+  public void createTopic(
+      int brokerId,
+      CreateTopicsRequestData.CreatableTopic topic,
+      Consumer<Outcome<String>> callback) {
+    var request = new CreateTopicsRequestData().setTimeoutMs(BROKER_TIMEOUT_MILLIS);
+    request.topics().add(topic.duplicate());
+    exchange(
+        brokerId,
+        request,
+        7,
+        CreateTopicsResponseData.class,
+        callback,
+        response ->
+            Outcome.fromErrorCode(
+                response.topics().iterator().next().errorCode(),
+                () ->
+                    recordAndReturn(
+                        new Observation.TopicChanged(topic.name(), Existence.CREATED),
+                        topic.name())));
+  }
+
+  public void deleteTopic(int brokerId, String topic, Consumer<Outcome<String>> callback) {
+    history.recordObservation(new Observation.TopicChanged(topic, Existence.UNKNOWN));
+    var request =
+        new DeleteTopicsRequestData()
+            .setTimeoutMs(BROKER_TIMEOUT_MILLIS)
+            .setTopicNames(List.of(topic));
+    exchange(
+        brokerId,
+        request,
+        5,
+        DeleteTopicsResponseData.class,
+        callback,
+        response ->
+            Outcome.fromErrorCode(
+                response.responses().iterator().next().errorCode(),
+                () ->
+                    recordAndReturn(
+                        new Observation.TopicChanged(topic, Existence.DELETED), topic)));
+  }
+
+  private <R extends ApiMessage, T> void exchange(
+      int brokerId,
+      ApiMessage request,
+      int version,
+      Class<R> responseType,
+      Consumer<Outcome<T>> callback,
+      Function<R, Outcome<T>> interpreter) {
+    connections.sendRequest(
+        brokerId,
+        request,
+        version,
+        responseType,
+        response -> {
+          Outcome<T> outcome =
+              response.map(interpreter).orElse(new Outcome<>(Errors.NETWORK_EXCEPTION, null));
+          simulator.countEvent(
+              "client." + ApiKeys.forId(request.apiKey()).name + "." + outcome.error());
+          callback.accept(outcome);
+        });
+  }
+
+  private <T> T recordAndReturn(Observation observation, T result) {
+    history.recordObservation(observation);
+    return result;
+  }
+
+  private static List<StoredRecord> decodeRecords(MemoryRecords batches) {
+    List<StoredRecord> records = new ArrayList<>();
+    for (var batch : batches.batches()) {
+      batch.ensureValid();
+      batch.forEach(
+          stored ->
+              records.add(
+                  new StoredRecord(
+                      stored.offset(),
+                      batch.partitionLeaderEpoch(),
+                      StandardCharsets.UTF_8.decode(stored.key()).toString())));
+    }
+    return records;
+  }
+
+  /** The broker to which requests should go. */
+  public record Leader(int brokerId, int leaderEpoch) {}
+}

@@ -1,0 +1,54 @@
+package io.quorumlog.simulation.run;
+
+import io.quorumlog.simulation.SimulatedCluster;
+import io.quorumlog.simulation.client.Outcome;
+import io.quorumlog.simulation.client.SimulatedClient.Leader;
+import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Follows a partition, sometimes rereads its backlog, and asks for its end offset. */
+final class ConsumerWorkload extends Workload {
+  private final TopicPartition partition;
+  private long position;
+
+  /** Never decreases, as in Kafka's consumer (KIP-320). */
+  private int leaderEpoch;
+
+  ConsumerWorkload(SimulatedCluster cluster, TopicPartition partition) {
+    super("consumer-" + partition, cluster);
+    this.partition = partition;
+  }
+
+  @Override
+  void findTarget(int brokerId, Consumer<Outcome<Leader>> callback) {
+    client.findLeader(brokerId, partition, callback);
+  }
+
+  @Override
+  void startOperation(Leader target) {
+    if (random.nextInt(3) == 0) {
+      client.readEndOffset(target.brokerId(), partition, this::finishOperation);
+      return;
+    }
+    leaderEpoch = Math.max(leaderEpoch, target.leaderEpoch());
+    long fetchOffset = random.nextInt(6) == 0 ? random.nextLong(position + 1) : position;
+    client.fetchRecords(
+        target.brokerId(),
+        partition,
+        leaderEpoch,
+        fetchOffset,
+        random.nextInt(1, 16_384),
+        outcome -> {
+          if (outcome.error() == Errors.OFFSET_OUT_OF_RANGE) {
+            throw new AssertionError(
+                "broker %d would reset a consumer of %s at the valid offset %d in leaderEpoch=%d"
+                    .formatted(target.brokerId(), partition, fetchOffset, leaderEpoch));
+          }
+          if (outcome.isSuccess()) {
+            position = Math.max(position, fetchOffset + outcome.getResult().size());
+          }
+          finishOperation(outcome);
+        });
+  }
+}

@@ -1,0 +1,35 @@
+package io.quorumlog.simulation.run;
+
+import java.util.EnumSet;
+import java.util.List;
+
+/**
+ * A family of faults. A run draws a subset of its profile, because leaving faults out reaches
+ * states that a mix of all never does (swarm testing).
+ */
+enum FaultProfile {
+  NONE,
+  PROCESS,
+  NETWORK,
+  POWER,
+  DISK,
+  ALL;
+
+  List<Fault> listFaults() {
+    return switch (this) {
+      case NONE -> List.of();
+      case PROCESS -> List.copyOf(EnumSet.range(Fault.CRASH, Fault.CLOCK_DRIFT));
+      case NETWORK -> List.copyOf(EnumSet.range(Fault.ISOLATION, Fault.DELAY_SPIKES));
+      case POWER -> List.copyOf(EnumSet.range(Fault.POWER_LOSS, Fault.DISK_ERROR));
+      case DISK -> List.copyOf(EnumSet.range(Fault.POWER_LOSS_OF_MANY, Fault.FILE_TRUNCATION));
+      case ALL -> List.of(Fault.values());
+    };
+  }
+
+  /** Half of all seeds use every kind of fault. */
+  static FaultProfile selectForSeed(long seed) {
+    return seed % 2 == 0
+        ? ALL
+        : List.of(PROCESS, NETWORK, POWER, DISK).get(Math.floorMod(seed / 2, 4));
+  }
+}
