@@ -1,8 +1,6 @@
 package io.quorumlog.replication;
 
-import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.wire.MalformedMessageException;
-import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.PartitionLog;
 
 /** The follower's side of a session: truncates as the leader's epochs require, then appends. */
@@ -84,7 +82,8 @@ final class FollowerState {
       return;
     }
     if (entry.batches.isReadable()) {
-      appendBatches(entry.batches);
+      log.appendBatches(entry.batches);
+      context.scheduler.countAppend();
     }
     if (log.getEndOffset() >= caughtUpOffset) {
       caughtUpOffset = Long.MAX_VALUE;
@@ -105,17 +104,5 @@ final class FollowerState {
     link.sendControl(
         new ControlMessage.Close(
             sessionId, replica.getKnownEpoch(), link.getReceivedSequence(), faulty));
-  }
-
-  private void appendBatches(ByteBuf batches) {
-    long baseOffset = batches.getLong(batches.readerIndex() + BatchHeader.BASE_OFFSET);
-    if (baseOffset < log.getEndOffset()) {
-      // The log is empty and starts inside this batch. The entry's start offset is applied again
-      // below.
-      replica.resetLog(baseOffset);
-      caughtUpOffset = caughtUpOffset == Long.MAX_VALUE ? baseOffset : caughtUpOffset;
-    }
-    log.appendBatches(batches);
-    context.scheduler.countAppend();
   }
 }

@@ -183,7 +183,13 @@ final class PartitionReplica implements Replica {
   void resetLog(long startOffset) {
     closeDeposedLeader();
     rebuilding |= log.getDamage() == PartitionLog.Damage.UNREADABLE_RANGE;
+    int caughtUpEpoch = log.getCaughtUpEpoch();
     log.resetTo(startOffset);
+    if (log.getDamage() == PartitionLog.Damage.NONE) {
+      // Only records that the leader has deleted are gone, so the log must not rank lower in an
+      // election.
+      log.setCaughtUpEpoch(caughtUpEpoch);
+    }
     context.runtime.countEvent("replication.log_reset");
     listeners.notifyListeners(Listener::handleRoleChange, this);
   }

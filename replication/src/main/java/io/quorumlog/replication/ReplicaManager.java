@@ -119,6 +119,7 @@ public final class ReplicaManager implements Replicas {
     if (brokerEpoch != ControllerSession.UNREGISTERED) {
       deleteUnassignedLogs(image);
       applyPartitions(image.listPartitionsOfBroker(context.brokerId), image);
+      context.store.acknowledgeLostSyncedData();
       LOG.info("Opened {} replicas with brokerEpoch={}", context.replicas.size(), brokerEpoch);
     }
   }

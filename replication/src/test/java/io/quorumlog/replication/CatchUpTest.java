@@ -1,0 +1,192 @@
+package io.quorumlog.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.simulated.SimulatedDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** Followers that are behind, behind the log start, or damaged. */
+class CatchUpTest {
+  private final TestCluster cluster =
+      new TestCluster(
+          4,
+          3,
+          Map.of(
+              "log.cache.bytes",
+              "1048576",
+              "log.cache.retention.ms",
+              "0",
+              "log.checkpoint.bytes",
+              "262144",
+              "log.checkpoint.interval.ms",
+              "1000"));
+  private final PartitionId partition = cluster.createPartition(1, 2, 3);
+
+  @Test
+  void rejoinsAllPartitionsUnderLoadWithoutStallingAppends() {
+    List<PartitionId> partitions =
+        cluster.createTopic(
+            IntStream.range(0, 1_500)
+                .mapToObj(index -> new int[] {1 + index % 2, 2 - index % 2, 3})
+                .toList());
+    cluster.crashAndFence(3);
+    cluster.runMillis(10);
+    runLoad(partitions, 2_000);
+    cluster.restartBroker(3);
+
+    assertThat(runLoad(partitions, 1_000)).isLessThan(Duration.ofMillis(30));
+    assertThat(partitions).allMatch(partitionId -> cluster.getIsr(partitionId).size() == 3);
+    assertThat(cluster.getEventCount("catch_up_disk_read")).isPositive();
+    assertThat(cluster.getEventCount("shrink_proposed")).isZero();
+  }
+
+  @Test
+  void admitsSlowestFollowerOfBusyPartition() {
+    cluster.crashAndFence(3);
+    cluster.restartBroker(3);
+    cluster.getMachine(3).getDisk().setSyncLatency(Duration.ofMillis(15), Duration.ofMillis(15));
+
+    runLoad(List.of(partition), 500);
+    assertThat(cluster.controller.getState(partition).isrMask()).isEqualTo(0b111);
+  }
+
+  @Test
+  void sharesSyncsUnderLoad() {
+    List<PartitionId> partitions =
+        cluster.createTopic(
+            IntStream.range(0, 300)
+                .mapToObj(
+                    index -> new int[] {1 + index % 3, 1 + (index + 1) % 3, 1 + (index + 2) % 3})
+                .toList());
+    runLoad(partitions, 300);
+    long syncCount = cluster.getMachine(1).getDisk().getSyncCount();
+
+    assertThat(runLoad(partitions, 1_000)).isLessThan(Duration.ofMillis(15));
+    assertThat(cluster.getMachine(1).getDisk().getSyncCount() - syncCount).isLessThan(500);
+  }
+
+  @Test
+  void resetsFollowerBehindStartOffsetInsideBatch() {
+    cluster.appendValues(partition, 10);
+    cluster.crashAndFence(3);
+    cluster.appendValues(partition, 11);
+    cluster.startAppend(1, partition, TestBatches.createBatch(12, -1, -1, 5, 0)).waitForResult();
+    assertThat(deleteRecordsBefore(8)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    assertThat(deleteRecordsBefore(4)).isEqualTo(Errors.NONE);
+    assertThat(cluster.getBroker(2).getLog(partition).getStartOffset()).isEqualTo(4);
+
+    cluster.restartBroker(3);
+    cluster.assertReplicasHold(partition, 12);
+    assertThat(cluster.getBroker(3).getLog(partition).getStartOffset()).isEqualTo(4);
+  }
+
+  @Test
+  void repairsDamagedLeaderAfterHandover() {
+    long[] values = appendToSegments();
+    damageSegments(1);
+
+    cluster.simulator.waitUntil(
+        "the leadership moves", () -> cluster.controller.getState(partition).leaderId() != 1);
+    cluster.assertReplicasHold(partition, values);
+    assertThat(cluster.getBroker(1).replicas().describeReplica(partition).damaged()).isFalse();
+  }
+
+  @Test
+  void keepsDamagedFollowersLogWhileLeadersCopyIsDamagedToo() {
+    long[] values = appendToSegments();
+    cluster.crashAndFence(3);
+    flipBitsInSegments(1);
+    damageSegments(2);
+    cluster.runMillis(3_000);
+
+    assertThat(cluster.getIsr(partition)).containsExactly(1);
+    assertThat(cluster.getBroker(2).getLog(partition).getEndOffset()).isEqualTo(values.length);
+    assertThat(cluster.getEventCount("log_reset")).isZero();
+  }
+
+  @Test
+  void keepsCommittedRecordsThatLeaderLacks() {
+    cluster.appendValues(partition, 10, 11);
+    cluster.runMillis(100);
+    cluster.crashAndFence(1);
+    cluster.getMachine(1).getDisk().wipe();
+    cluster.cutLinks(1, 2, 3);
+    cluster.restartBroker(1);
+    cluster.controller.changePartition(partition, 1, 1);
+    cluster.simulator.getNetwork().heal();
+    cluster.runMillis(3_000);
+
+    assertThat(cluster.getIsr(partition)).containsExactly(1);
+    assertThat(cluster.readBatches(2, partition)).hasSize(2);
+    assertThat(cluster.getEventCount("leader_refused")).isPositive();
+  }
+
+  private Errors deleteRecordsBefore(long offset) {
+    return cluster
+        .<Errors>callReplica(
+            1,
+            partition,
+            (replica, pending) -> replica.deleteRecordsBefore(offset, pending::complete))
+        .waitForResult();
+  }
+
+  /** Appends more than the cache holds, and waits for a checkpoint. */
+  private long[] appendToSegments() {
+    long[] values = new long[200];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = index;
+      cluster
+          .startAppend(1, partition, TestBatches.createBatch(index, -1, -1, 1, 10_000))
+          .waitForResult();
+    }
+    cluster.runMillis(3_000);
+    return values;
+  }
+
+  /** Damages the log, and reads it so that the broker notices. */
+  private void damageSegments(int brokerId) {
+    flipBitsInSegments(brokerId);
+    assertThat(cluster.readBatches(brokerId, partition)).hasSizeLessThan(200);
+  }
+
+  private void flipBitsInSegments(int brokerId) {
+    SimulatedDisk disk = cluster.getMachine(brokerId).getDisk();
+    disk.listPaths().stream()
+        .filter(path -> path.contains("segment"))
+        .forEach(path -> disk.flipBit(path, disk.getSizeBytes(path) / 2));
+  }
+
+  /** Appends 10 batches per millisecond, requires success, and returns the longest latency. */
+  private Duration runLoad(List<PartitionId> partitions, int durationMillis) {
+    List<Long> latenciesNanos = new ArrayList<>();
+    int appendCount = durationMillis * 10;
+    for (int index = 0; index < appendCount; index++) {
+      PartitionId partitionId = partitions.get(index % partitions.size());
+      TestBroker leader = cluster.getBroker(cluster.controller.getState(partitionId).leaderId());
+      long startNanos = cluster.simulator.getNanos();
+      leader
+          .loop()
+          .execute(
+              () ->
+                  leader
+                      .getReplica(partitionId)
+                      .appendBatch(
+                          TestBatches.createBatch(0),
+                          (error, _, _) -> {
+                            assertThat(error).isEqualTo(Errors.NONE);
+                            latenciesNanos.add(cluster.simulator.getNanos() - startNanos);
+                          }));
+      cluster.simulator.runFor(Duration.ofNanos(100_000));
+    }
+    cluster.simulator.waitUntil("all appends complete", () -> latenciesNanos.size() == appendCount);
+    return Duration.ofNanos(Collections.max(latenciesNanos));
+  }
+}
