@@ -28,6 +28,8 @@
     <module>replication</module>
     <module>coordinator</module>
     <module>broker</module>
+    <module>launcher</module>
+    <module>verify</module>
     <module>cli</module>
     <module>simulation</module>
     <module>system-tests</module>
@@ -101,6 +103,16 @@
       <dependency>
         <groupId>io.quorumlog</groupId>
         <artifactId>quorumlog-broker</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.quorumlog</groupId>
+        <artifactId>quorumlog-launcher</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.quorumlog</groupId>
+        <artifactId>quorumlog-verify</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

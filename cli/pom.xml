@@ -11,11 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>io.quorumlog</groupId>
-      <artifactId>quorumlog-broker</artifactId>
+      <artifactId>quorumlog-launcher</artifactId>
     </dependency>
     <dependency>
       <groupId>io.quorumlog</groupId>
-      <artifactId>quorumlog-controller</artifactId>
+      <artifactId>quorumlog-verify</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -25,9 +25,32 @@
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
     </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- bin/quorumlog runs the jars in target/lib. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <outputDirectory>${project.build.directory}/lib</outputDirectory>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,0 +1,114 @@
+package io.quorumlog.cli;
+
+import io.quorumlog.common.StartupException;
+import io.quorumlog.launcher.ClusterDirectory;
+import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import io.quorumlog.launcher.ClusterProcesses;
+import io.quorumlog.launcher.JsonFiles;
+import io.quorumlog.launcher.NodeProbe;
+import io.quorumlog.launcher.NodeRole;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code cluster} commands. */
+@Command(
+    name = "cluster",
+    description = "Runs a cluster's nodes on this machine, each as its own process.",
+    subcommands = ClusterStartCommand.class)
+final class ClusterCommand {
+  /**
+   * One row of {@code cluster status}. The state is stopped, running (but not answering) or
+   * serving.
+   */
+  record NodeStatus(
+      int id, NodeRole role, String state, long pid, String address, @Nullable String rack) {}
+
+  @Command(
+      name = "start-node",
+      description = "Starts one stopped node, and returns once its process exists.")
+  void startNode(
+      @Mixin DirectoryOption option,
+      @Parameters(paramLabel = "NODE_ID", description = "An id that 'cluster status' lists.")
+          int nodeId)
+      throws IOException {
+    ClusterDirectory directory = option.getDirectory();
+    List<NodeEntry> spawned =
+        new ClusterProcesses(directory)
+            .spawnNodes(List.of(directory.readManifest().getNode(nodeId)));
+    if (spawned.isEmpty()) {
+      throw new StartupException("node %d is already running".formatted(nodeId));
+    }
+    System.out.printf(
+        "Started %s %d with pid %d.%n",
+        spawned.getFirst().role(), nodeId, spawned.getFirst().pid());
+  }
+
+  @Command(name = "stop-node", description = "Stops one node with a controlled shutdown.")
+  void stopNode(
+      @Mixin DirectoryOption option,
+      @Parameters(paramLabel = "NODE_ID", description = "An id that 'cluster status' lists.")
+          int nodeId)
+      throws InterruptedException {
+    ClusterDirectory directory = option.getDirectory();
+    new ClusterProcesses(directory).stopNodes(List.of(directory.readManifest().getNode(nodeId)));
+    System.out.printf("Node %d is stopped.%n", nodeId);
+  }
+
+  @Command(name = "stop", description = "Stops all nodes and keeps their data.")
+  void stopCluster(@Mixin DirectoryOption option) throws InterruptedException {
+    new ClusterProcesses(option.getDirectory()).stopCluster();
+    System.out.println("The cluster is stopped.");
+  }
+
+  @Command(
+      name = "status",
+      description = "Shows each node's state. The exit status is 0 only if all serve.")
+  int printStatus(
+      @Mixin DirectoryOption option,
+      @Option(names = "--json", description = "Prints JSON instead of a table.") boolean json)
+      throws IOException {
+    ClusterDirectory directory = option.getDirectory();
+    ClusterProcesses processes = new ClusterProcesses(directory);
+    List<NodeStatus> rows = new ArrayList<>();
+    for (NodeEntry node : directory.readManifest().nodes()) {
+      String state =
+          !processes.isRunning(node)
+              ? "stopped"
+              : NodeProbe.isAnswering(node) ? "serving" : "running";
+      rows.add(
+          new NodeStatus(
+              node.id(),
+              node.role(),
+              state,
+              node.pid(),
+              node.getEndpoint().toString(),
+              node.rack()));
+    }
+    if (json) {
+      System.out.println(JsonFiles.formatValue(rows));
+    } else {
+      printRow("ID", "ROLE", "STATE", "PID", "ADDRESS", "RACK");
+      rows.forEach(
+          row ->
+              printRow(
+                  row.id(),
+                  row.role(),
+                  row.state(),
+                  row.pid(),
+                  row.address(),
+                  Objects.requireNonNullElse(row.rack(), "-")));
+    }
+    return rows.stream().allMatch(row -> row.state().equals("serving")) ? 0 : 1;
+  }
+
+  private static void printRow(Object... cells) {
+    System.out.printf("%-6s %-11s %-8s %-8s %-22s %s%n", cells);
+  }
+}

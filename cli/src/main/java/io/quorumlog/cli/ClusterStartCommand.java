@@ -1,0 +1,174 @@
+package io.quorumlog.cli;
+
+import io.quorumlog.common.StartupException;
+import io.quorumlog.launcher.ClusterDirectory;
+import io.quorumlog.launcher.ClusterManifest;
+import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import io.quorumlog.launcher.ClusterProcesses;
+import io.quorumlog.launcher.JsonFiles;
+import io.quorumlog.launcher.NodePlan;
+import io.quorumlog.launcher.NodeRole;
+import io.quorumlog.launcher.Topology;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Creates or resumes a cluster directory and starts its nodes. */
+@Command(
+    name = "start",
+    description =
+        "Creates a cluster in DIR, or resumes the one that is there, and returns when every node serves.")
+final class ClusterStartCommand implements Callable<Integer> {
+  private static final int DEFAULT_NODE_COUNT = 3;
+  private static final int DEFAULT_BASE_PORT = 9092;
+
+  @Mixin private DirectoryOption directoryOption = new DirectoryOption();
+
+  @Option(
+      names = "--controllers",
+      paramLabel = "N",
+      description = "The number of controllers (default: 3).")
+  private @Nullable Integer controllerCount;
+
+  @Option(
+      names = "--brokers",
+      paramLabel = "M",
+      description = "The number of brokers (default: 3).")
+  private @Nullable Integer brokerCount;
+
+  @Option(
+      names = "--racks",
+      paramLabel = "R",
+      description = "The number of racks over which brokers are spread (default: 3).")
+  private @Nullable Integer rackCount;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "The first of 2M+N consecutive ports (default: 9092).")
+  private @Nullable Integer basePort;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description =
+          "Sets a configuration key on every node that has it. The value is kept for later starts.")
+  private Map<String, String> overrides = new LinkedHashMap<>();
+
+  @Option(
+      names = "--topology",
+      paramLabel = "FILE",
+      description =
+          "A JSON file that lists the machines of a cluster. Run the command on all of them at once.")
+  private @Nullable Path topologyFile;
+
+  @Option(
+      names = "--host",
+      paramLabel = "NAME",
+      description = "This machine's name in the topology.")
+  private @Nullable String hostName;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to wait until every node serves (default: ${DEFAULT-VALUE}).")
+  private int timeoutSeconds = 180;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterDirectory directory = directoryOption.getDirectory();
+    if (directory.containsCluster()) {
+      checkSameShape(directory);
+      if (!overrides.isEmpty()) {
+        directory.reconfigureCluster(overrides);
+      }
+    } else {
+      Topology topology = createTopology(DEFAULT_NODE_COUNT, DEFAULT_NODE_COUNT);
+      directory.createCluster(
+          topology.planNodes(
+              Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT),
+              Objects.requireNonNullElse(rackCount, DEFAULT_NODE_COUNT)),
+          this::isLocal,
+          overrides);
+    }
+    new ClusterProcesses(directory).startCluster(Duration.ofSeconds(timeoutSeconds));
+    ClusterManifest manifest = directory.readManifest();
+    System.out.printf(
+        "%d controllers and %d brokers serve from %s.%nbootstrap.servers=%s%n",
+        manifest.listNodes(NodeRole.CONTROLLER).size(),
+        manifest.listNodes(NodeRole.BROKER).size(),
+        directory.path(),
+        manifest.bootstrapServers());
+    return 0;
+  }
+
+  private Topology createTopology(int defaultControllerCount, int defaultBrokerCount) {
+    if ((topologyFile == null) != (hostName == null)) {
+      throw new StartupException("--topology and --host must be given together");
+    }
+    if (topologyFile == null) {
+      return Topology.createLocal(
+          Objects.requireNonNullElse(controllerCount, defaultControllerCount),
+          Objects.requireNonNullElse(brokerCount, defaultBrokerCount));
+    }
+    if (controllerCount != null || brokerCount != null) {
+      throw new StartupException(
+          "--controllers and --brokers cannot be combined with --topology, which gives the counts");
+    }
+    return JsonFiles.readValue(topologyFile, Topology.class);
+  }
+
+  private boolean isLocal(NodePlan node) {
+    return hostName == null || node.host().equals(hostName);
+  }
+
+  /**
+   * Refuses options that describe another cluster than the one in {@code directory}. Omitted
+   * options take its values.
+   */
+  private void checkSameShape(ClusterDirectory directory) {
+    if (Stream.of(controllerCount, brokerCount, rackCount, basePort, topologyFile, hostName)
+        .allMatch(Objects::isNull)) {
+      return;
+    }
+    ClusterManifest existing = directory.readManifest();
+    List<NodeEntry> brokers = existing.listNodes(NodeRole.BROKER);
+    int existingControllerCount = existing.listNodes(NodeRole.CONTROLLER).size();
+    int existingBasePort = existing.nodes().stream().mapToInt(NodeEntry::port).min().orElseThrow();
+    int existingRackCount =
+        Math.max(1, (int) brokers.stream().map(NodeEntry::rack).distinct().count());
+    Topology topology = createTopology(existingControllerCount, brokers.size());
+    ClusterManifest requested =
+        directory.planManifest(
+            topology.planNodes(
+                Objects.requireNonNullElse(basePort, existingBasePort),
+                Objects.requireNonNullElse(
+                    rackCount, topologyFile == null ? existingRackCount : DEFAULT_NODE_COUNT)),
+            this::isLocal);
+    if (!requested
+        .nodes()
+        .equals(
+            existing.nodes().stream()
+                .map(node -> node.withProcess(0, directory.getDataDirectory(node.id())))
+                .toList())) {
+      throw new StartupException(
+          "%s holds a different cluster (%d controllers, %d brokers, %d racks, base port %d): omit those options to resume it, or choose another --dir"
+              .formatted(
+                  directory.path(),
+                  existingControllerCount,
+                  brokers.size(),
+                  existingRackCount,
+                  existingBasePort));
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.quorumlog.cli;
+
+import ch.qos.logback.classic.AsyncAppender;
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.spi.Configurator;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
+import ch.qos.logback.core.spi.ContextAwareBase;
+import java.nio.charset.StandardCharsets;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Configures Logback in code, which starts faster than XML. {@code QUORUMLOG_LOG_LEVEL} sets the
+ * level, and {@code -Dlogback.configurationFile} replaces this configuration.
+ */
+public final class LoggingConfigurator extends ContextAwareBase implements Configurator {
+  private static final int QUEUE_CAPACITY = 8192;
+
+  @Override
+  public ExecutionStatus configure(LoggerContext loggerContext) {
+    if (System.getProperty("logback.configurationFile") != null) {
+      return ExecutionStatus.INVOKE_NEXT_IF_ANY;
+    }
+    var encoder = new LayoutWrappingEncoder<ILoggingEvent>();
+    encoder.setLayout(new SingleLineLayout());
+    encoder.setCharset(StandardCharsets.UTF_8);
+    var console = new ConsoleAppender<ILoggingEvent>();
+    console.setContext(loggerContext);
+    console.setTarget("System.err");
+    console.setEncoder(encoder);
+    console.start();
+
+    // A stalled log file must not stall an event loop, so a full queue drops lines.
+    var queue = new AsyncAppender();
+    queue.setContext(loggerContext);
+    queue.setName("log-writer");
+    queue.setQueueSize(QUEUE_CAPACITY);
+    queue.setNeverBlock(true);
+    queue.addAppender(console);
+    queue.start();
+
+    var root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
+    root.setLevel(Level.WARN);
+    root.addAppender(queue);
+    loggerContext
+        .getLogger("io.quorumlog")
+        .setLevel(Level.toLevel(System.getenv("QUORUMLOG_LOG_LEVEL"), Level.INFO));
+    // The stock clients inside the demo warn about every connection to a node that it has killed.
+    loggerContext.getLogger("org.apache.kafka").setLevel(Level.ERROR);
+    return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+  }
+
+  /** Writes the queued lines and stops logging. Called before the process exits. */
+  static void flushLogs() {
+    ((LoggerContext) LoggerFactory.getILoggerFactory()).stop();
+  }
+}

@@ -1,0 +1,168 @@
+package io.quorumlog.launcher;
+
+import io.quorumlog.common.StartupException;
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The files of a launched cluster: {@code cluster.json}, and for each node its configuration, log
+ * and data directory.
+ */
+public record ClusterDirectory(Path path) {
+  /** Bootstrap lists stay short, because a client needs only one live broker. */
+  private static final int MAX_BOOTSTRAP_SERVER_COUNT = 24;
+
+  public ClusterDirectory {
+    path = path.toAbsolutePath().normalize();
+  }
+
+  public boolean containsCluster() {
+    return Files.exists(getManifestFile());
+  }
+
+  public ClusterManifest readManifest() {
+    if (!containsCluster()) {
+      throw new StartupException("no cluster in %s: cluster.json is missing".formatted(path));
+    }
+    return JsonFiles.readValue(getManifestFile(), ClusterManifest.class);
+  }
+
+  void writeManifest(ClusterManifest manifest) throws IOException {
+    JsonFiles.writeValue(getManifestFile(), manifest);
+  }
+
+  public Path getConfigFile(int nodeId) {
+    return getNodeDirectory(nodeId).resolve("node.properties");
+  }
+
+  public Path getLogFile(int nodeId) {
+    return getNodeDirectory(nodeId).resolve("node.log");
+  }
+
+  public Path getDataDirectory(int nodeId) {
+    return getNodeDirectory(nodeId).resolve("data");
+  }
+
+  /** Excludes other launcher processes from this directory until the result is closed. */
+  Closeable lockDirectory() throws IOException {
+    FileChannel channel =
+        FileChannel.open(
+            path.resolve("launcher.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    channel.lock();
+    return channel;
+  }
+
+  /** Returns the manifest of the nodes of {@code cluster} that {@code isLocal} selects. */
+  public ClusterManifest planManifest(List<NodePlan> cluster, Predicate<NodePlan> isLocal) {
+    List<NodeEntry> entries =
+        cluster.stream()
+            .filter(isLocal)
+            .map(
+                node ->
+                    new NodeEntry(
+                        node.id(),
+                        node.role(),
+                        0,
+                        node.host(),
+                        node.port(),
+                        node.rack(),
+                        getDataDirectory(node.id()).toString()))
+            .toList();
+    if (entries.isEmpty()) {
+      throw new StartupException("the topology has no node on the host that --host names");
+    }
+    List<NodePlan> brokers =
+        cluster.stream().filter(node -> node.role() == NodeRole.BROKER).toList();
+    int serverCount = Math.min(brokers.size(), MAX_BOOTSTRAP_SERVER_COUNT);
+    String bootstrapServers =
+        IntStream.range(0, serverCount)
+            .mapToObj(
+                index -> brokers.get(index * brokers.size() / serverCount).getEndpoint().toString())
+            .collect(Collectors.joining(","));
+    return new ClusterManifest(ClusterManifest.FORMAT_VERSION, bootstrapServers, entries);
+  }
+
+  /**
+   * Writes the configuration files and the manifest of a new cluster. Invalid {@code overrides}
+   * leave no file.
+   */
+  public void createCluster(
+      List<NodePlan> cluster, Predicate<NodePlan> isLocal, Map<String, String> overrides)
+      throws IOException {
+    ClusterManifest manifest = planManifest(cluster, isLocal);
+    Map<Integer, Map<String, String>> valuesByNode = new TreeMap<>();
+    cluster.stream()
+        .filter(isLocal)
+        .forEach(node -> valuesByNode.put(node.id(), node.createSettings(cluster)));
+    writeConfigFiles(manifest, valuesByNode, overrides);
+    writeManifest(manifest);
+  }
+
+  /**
+   * Applies {@code overrides} to the configuration files of an existing cluster. They take effect
+   * at each node's next start.
+   */
+  public void reconfigureCluster(Map<String, String> overrides) throws IOException {
+    ClusterManifest manifest = readManifest();
+    Map<Integer, Map<String, String>> valuesByNode = new TreeMap<>();
+    manifest
+        .nodes()
+        .forEach(
+            node ->
+                valuesByNode.put(node.id(), PropertiesFiles.readValues(getConfigFile(node.id()))));
+    writeConfigFiles(manifest, valuesByNode, overrides);
+  }
+
+  private void writeConfigFiles(
+      ClusterManifest manifest,
+      Map<Integer, Map<String, String>> valuesByNode,
+      Map<String, String> overrides)
+      throws IOException {
+    for (String key : overrides.keySet()) {
+      if (NodeSettings.BROKER_SETTINGS.stream().anyMatch(setting -> setting.key().equals(key))) {
+        throw new StartupException(
+            "--set %s is not allowed: the launcher chooses that value for each node"
+                .formatted(key));
+      }
+      if (Arrays.stream(NodeRole.values()).noneMatch(role -> role.acceptsKey(key))) {
+        throw new StartupException("unknown configuration key '%s'".formatted(key));
+      }
+    }
+    for (NodeEntry node : manifest.nodes()) {
+      Map<String, String> values = Objects.requireNonNull(valuesByNode.get(node.id()));
+      overrides.entrySet().stream()
+          .filter(entry -> node.role().acceptsKey(entry.getKey()))
+          .forEach(entry -> values.put(entry.getKey(), entry.getValue()));
+      // Relative to the node's directory, which is the working directory of its process, so that
+      // the cluster can be moved.
+      values.put(NodeSettings.LOG_DIRS.key(), getDataDirectory(node.id()).getFileName().toString());
+      node.role().validateSettings(values);
+    }
+    for (Map.Entry<Integer, Map<String, String>> entry : valuesByNode.entrySet()) {
+      Files.createDirectories(getDataDirectory(entry.getKey()));
+      PropertiesFiles.writeValues(getConfigFile(entry.getKey()), entry.getValue());
+    }
+  }
+
+  Path getNodeDirectory(int nodeId) {
+    return path.resolve("node-" + nodeId);
+  }
+
+  private Path getManifestFile() {
+    return path.resolve("cluster.json");
+  }
+}

@@ -1,0 +1,165 @@
+package io.quorumlog.launcher;
+
+import io.quorumlog.common.StartupException;
+import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import java.io.Closeable;
+import java.io.File;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Starts and stops the node processes of a {@link ClusterDirectory}. */
+public final class ClusterProcesses {
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(35);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  private final ClusterDirectory directory;
+  private final Function<NodeEntry, List<String>> commandPrefix;
+
+  public ClusterProcesses(ClusterDirectory directory) {
+    this(directory, _ -> List.of());
+  }
+
+  /**
+   * Starts each node through the program that {@code commandPrefix} gives, which must replace
+   * itself with its arguments.
+   */
+  public ClusterProcesses(
+      ClusterDirectory directory, Function<NodeEntry, List<String>> commandPrefix) {
+    this.directory = directory;
+    this.commandPrefix = commandPrefix;
+  }
+
+  /** Returns the path of the script that started this process. */
+  public static String getLauncherPath() {
+    return Objects.requireNonNull(
+        System.getProperty("quorumlog.launcher"),
+        "the system property quorumlog.launcher must name bin/quorumlog");
+  }
+
+  /** Spawns those of {@code nodes} that are not running, and returns them with their new pids. */
+  public List<NodeEntry> spawnNodes(List<NodeEntry> nodes) throws IOException {
+    List<NodeEntry> spawned = new ArrayList<>();
+    try (Closeable _ = directory.lockDirectory()) {
+      ClusterManifest manifest = directory.readManifest();
+      try {
+        for (NodeEntry node : nodes) {
+          if (!isRunning(manifest.getNode(node.id()))) {
+            spawned.add(spawnNode(node));
+            manifest = manifest.withNode(spawned.getLast());
+          }
+        }
+      } finally {
+        directory.writeManifest(manifest);
+      }
+    }
+    return spawned;
+  }
+
+  /**
+   * Starts every stopped node and waits until all serve. If that fails, stops the nodes that it
+   * started.
+   */
+  public void startCluster(Duration timeout) throws IOException, InterruptedException {
+    List<NodeEntry> spawned = spawnNodes(directory.readManifest().nodes());
+    try {
+      new ReadinessWaiter(directory, this).waitUntilReady(timeout);
+    } catch (StartupException e) {
+      killNodes(spawned);
+      throw e;
+    }
+  }
+
+  /** Stops the brokers while the controllers can still record it, then the controllers. */
+  public void stopCluster() throws InterruptedException {
+    ClusterManifest manifest = directory.readManifest();
+    stopNodes(manifest.listNodes(NodeRole.BROKER));
+    stopNodes(manifest.listNodes(NodeRole.CONTROLLER));
+  }
+
+  /** Sends SIGTERM and waits, then kills any node that has not exited in time. */
+  public void stopNodes(List<NodeEntry> nodes) throws InterruptedException {
+    signalAndWait(nodes, ProcessHandle::destroy);
+    killNodes(nodes);
+  }
+
+  /** Sends SIGKILL and waits until the ports and locks are released. */
+  public void killNodes(List<NodeEntry> nodes) throws InterruptedException {
+    signalAndWait(nodes, ProcessHandle::destroyForcibly);
+  }
+
+  public boolean isRunning(NodeEntry node) {
+    return findProcess(node).isPresent();
+  }
+
+  private NodeEntry spawnNode(NodeEntry node) throws IOException {
+    List<String> command = new ArrayList<>(commandPrefix.apply(node));
+    command.addAll(
+        List.of(
+            getLauncherPath(),
+            node.role().toString(),
+            "--config",
+            directory.getConfigFile(node.id()).toRealPath().toString()));
+    Process process =
+        new ProcessBuilder(command)
+            .directory(directory.getNodeDirectory(node.id()).toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(
+                ProcessBuilder.Redirect.appendTo(directory.getLogFile(node.id()).toFile()))
+            .start();
+    process.getOutputStream().close();
+    return node.withProcess(process.pid(), directory.getDataDirectory(node.id()));
+  }
+
+  /**
+   * A pid can be reused, so a process counts only if its arguments name the node's configuration
+   * file.
+   */
+  private Optional<ProcessHandle> findProcess(NodeEntry node) {
+    String configPath;
+    try {
+      configPath = directory.getConfigFile(node.id()).toRealPath().toString();
+    } catch (IOException e) {
+      throw new StartupException(
+          "cannot resolve the configuration file of node %d: %s".formatted(node.id(), e), e);
+    }
+    // The arguments are unreadable for an instant while the launcher script replaces itself with
+    // the JVM.
+    return ProcessHandle.of(node.pid())
+        .filter(
+            process ->
+                process
+                    .info()
+                    .commandLine()
+                    .map(line -> line.endsWith(configPath))
+                    .orElseGet(
+                        () -> process.parent().equals(Optional.of(ProcessHandle.current()))));
+  }
+
+  private void signalAndWait(List<NodeEntry> nodes, Consumer<ProcessHandle> signal)
+      throws InterruptedException {
+    List<ProcessHandle> processes =
+        nodes.stream().flatMap(node -> findProcess(node).stream()).toList();
+    processes.forEach(signal);
+    long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    while (!processes.stream().allMatch(ClusterProcesses::hasExited)
+        && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /**
+   * In a container without an init process, nothing reaps an exited node. It remains as a single
+   * thread without arguments.
+   */
+  private static boolean hasExited(ProcessHandle process) {
+    String[] threadIds = new File("/proc/" + process.pid() + "/task").list();
+    return !process.isAlive()
+        || (threadIds != null && threadIds.length == 1 && process.info().commandLine().isEmpty());
+  }
+}

@@ -1,0 +1,54 @@
+package io.quorumlog.launcher;
+
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.config.NodeSettings;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The identity and addresses of one node of a {@link Topology}.
+ *
+ * @param port the client port of a broker, or the only port of a controller
+ */
+public record NodePlan(
+    int id, NodeRole role, String host, int port, int internalPort, @Nullable String rack) {
+  private static final int DEFAULT_REPLICATION_FACTOR = 3;
+
+  public Endpoint getEndpoint() {
+    return new Endpoint(host, port);
+  }
+
+  /** Returns this node's configuration in {@code cluster}, apart from its data directory. */
+  SortedMap<String, String> createSettings(List<NodePlan> cluster) {
+    SortedMap<String, String> values = new TreeMap<>();
+    values.put(NodeSettings.NODE_ID.key(), Integer.toString(id));
+    values.put(
+        NodeSettings.VOTERS.key(),
+        cluster.stream()
+            .filter(node -> node.role == NodeRole.CONTROLLER)
+            .map(node -> node.id + "@" + node.getEndpoint())
+            .collect(Collectors.joining(",")));
+    if (role == NodeRole.BROKER) {
+      values.put(NodeSettings.RACK.key(), Objects.requireNonNull(rack));
+      values.put(
+          NodeSettings.LISTENERS.key(),
+          "%s://%s,%s://%s"
+              .formatted(
+                  NodeSettings.CLIENT_LISTENER,
+                  getEndpoint(),
+                  NodeSettings.INTERNAL_LISTENER,
+                  new Endpoint(host, internalPort)));
+    } else {
+      long brokerCount = cluster.stream().filter(node -> node.role == NodeRole.BROKER).count();
+      String replicationFactor = Long.toString(Math.min(DEFAULT_REPLICATION_FACTOR, brokerCount));
+      values.put("cluster.initial.broker.count", Long.toString(brokerCount));
+      values.put("offsets.topic.replication.factor", replicationFactor);
+      values.put("default.replication.factor", replicationFactor);
+    }
+    return values;
+  }
+}

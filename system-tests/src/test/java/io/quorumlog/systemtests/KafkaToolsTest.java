@@ -1,0 +1,81 @@
+package io.quorumlog.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.launcher.Topology;
+import org.junit.jupiter.api.Test;
+
+/** Apache Kafka's command-line tools, unchanged. */
+class KafkaToolsTest extends SharedClusterTest {
+  @Test
+  void managesTopicsAndTheirConfiguration() throws Exception {
+    runTool(
+        "TopicCommand",
+        "--create --topic parcels --partitions 2 --replication-factor 3 --config retention.ms=60000000");
+    runTool("TopicCommand", "--alter --topic parcels --partitions 5");
+    runTool("ConfigCommand", "--alter --topic parcels --add-config max.message.bytes=5000");
+
+    assertThat(runTool("TopicCommand", "--describe --topic parcels"))
+        .contains(
+            "PartitionCount: 5",
+            "ReplicationFactor: 3",
+            "retention.ms=60000000",
+            "max.message.bytes=5000");
+    runTool("TopicCommand", "--delete --topic parcels");
+    assertThat(runTool("TopicCommand", "--list"))
+        .contains("__consumer_offsets")
+        .doesNotContain("parcels");
+  }
+
+  @Test
+  void producesConsumesAndManagesGroup() throws Exception {
+    Clients.createTopic(cluster, "console", 1);
+    Commands.runKafkaTool(
+            "alpha\nbeta\ngamma\n",
+            "ConsoleProducer",
+            "--bootstrap-server",
+            cluster.getBootstrapServers(),
+            "--topic",
+            "console")
+        .getSuccessfulOutput();
+
+    assertThat(
+            runTool(
+                    "consumer.ConsoleConsumer",
+                    "--topic console --group readers --from-beginning --max-messages 3")
+                .lines())
+        .containsSubsequence("alpha", "beta", "gamma");
+    assertThat(runTool("consumer.group.ConsumerGroupCommand", "--describe --group readers"))
+        .containsPattern("readers +console +0 +3 +3 +0");
+
+    runTool(
+        "consumer.group.ConsumerGroupCommand",
+        "--reset-offsets --group readers --topic console --to-offset 2 --execute");
+    assertThat(
+            runTool("consumer.ConsoleConsumer", "--topic console --group readers --max-messages 1")
+                .lines())
+        .contains("gamma")
+        .doesNotContain("alpha");
+
+    assertThat(runTool("consumer.group.ConsumerGroupCommand", "--list")).contains("readers");
+    runTool("consumer.group.ConsumerGroupCommand", "--delete --group readers");
+    assertThat(runTool("consumer.group.ConsumerGroupCommand", "--list")).doesNotContain("readers");
+  }
+
+  @Test
+  void describesQuorum() throws Exception {
+    assertThat(runTool("MetadataQuorumCommand", "describe --status"))
+        .containsPattern("LeaderId: +" + Topology.FIRST_CONTROLLER_ID);
+    assertThat(
+            runTool("MetadataQuorumCommand", "describe --replication")
+                .lines()
+                .filter(line -> line.contains("Observer")))
+        .hasSize(3);
+  }
+
+  private static String runTool(String toolName, String arguments) throws Exception {
+    String allArguments = "--bootstrap-server " + cluster.getBootstrapServers() + " " + arguments;
+    return Commands.runKafkaTool("", toolName, (Object[]) allArguments.split(" ", -1))
+        .getSuccessfulOutput();
+  }
+}

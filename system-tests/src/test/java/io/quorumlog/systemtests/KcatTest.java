@@ -1,0 +1,65 @@
+package io.quorumlog.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** librdkafka, through kcat. Skipped where kcat is not installed, except in CI. */
+class KcatTest extends SharedClusterTest {
+  @BeforeAll
+  static void requireKcat() throws Exception {
+    assumeTrue(
+        System.getenv("CI") != null
+            || Commands.runProgram("", List.of("sh", "-c", "command -v kcat")).exitStatus() == 0,
+        "kcat is not installed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+  void producesAndConsumesInGroup(String codec) throws Exception {
+    String topic = "kcat-" + codec;
+    Clients.createTopic(cluster, topic, 1);
+    List<String> values =
+        IntStream.range(0, 1000).mapToObj(index -> "compressible-value-" + index).toList();
+
+    runKcat(
+        String.join("\n", values), "-P", "-t", topic, "-z", codec, "-X", "enable.idempotence=true");
+
+    assertThat(
+            runKcat(
+                    "",
+                    "-G",
+                    "group-" + codec,
+                    "-X",
+                    "auto.offset.reset=earliest",
+                    "-e",
+                    "-q",
+                    topic)
+                .lines())
+        .isEqualTo(values);
+    assertThat(
+            runKcat(
+                "", "-G", "group-" + codec, "-X", "auto.offset.reset=earliest", "-e", "-q", topic))
+        .isEmpty();
+    assertThat(Clients.readValues(cluster, topic)).isEqualTo(values);
+  }
+
+  @Test
+  void listsMetadata() throws Exception {
+    Clients.createTopic(cluster, "listed", 2);
+    assertThat(runKcat("", "-L", "-t", "listed"))
+        .contains("3 brokers:", "topic \"listed\" with 2 partitions");
+  }
+
+  private static String runKcat(String input, Object... arguments) throws Exception {
+    return Commands.runProgram(
+            input, List.of("kcat", "-b", cluster.getBootstrapServers()), arguments)
+        .getSuccessfulOutput();
+  }
+}

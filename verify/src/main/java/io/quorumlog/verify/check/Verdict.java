@@ -1,0 +1,45 @@
+package io.quorumlog.verify.check;
+
+import io.quorumlog.verify.history.History;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The result of checking one promise.
+ *
+ * @param exercised whether the history contains the situation that the promise is about
+ * @param evidence what was checked, with counts
+ */
+public record Verdict(String promise, boolean exercised, String evidence, List<String> violations) {
+  private static final int MAX_PRINTED_VIOLATION_COUNT = 5;
+
+  /**
+   * Checks every promise. A controller failover that takes longer than {@code failoverBound} is a
+   * violation.
+   */
+  public static List<Verdict> checkHistory(History history, Duration failoverBound) {
+    FinalLogs logs = new FinalLogs(history);
+    return List.of(
+        DurabilityCheck.check(history, logs),
+        LeadershipCheck.check(history, logs),
+        MetadataOrderCheck.check(history),
+        ControllerFaultCheck.checkFailover(history, failoverBound),
+        ControllerFaultCheck.checkMajorityLoss(history),
+        ReadCheck.check(history, logs),
+        CommittedOffsetCheck.check(history),
+        RecoveryCheck.check(history));
+  }
+
+  public String formatReport() {
+    String status = !violations.isEmpty() ? "VIOLATED" : exercised ? "HELD" : "NOT EXERCISED";
+    StringBuilder report =
+        new StringBuilder("%-13s %s%n%14s%s".formatted(status, promise, "", evidence));
+    violations.stream()
+        .limit(MAX_PRINTED_VIOLATION_COUNT)
+        .forEach(violation -> report.append("%n%14s- %s".formatted("", violation)));
+    if (violations.size() > MAX_PRINTED_VIOLATION_COUNT) {
+      report.append("%n%14s- %d violations in all".formatted("", violations.size()));
+    }
+    return report.toString();
+  }
+}

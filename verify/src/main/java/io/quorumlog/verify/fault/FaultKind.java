@@ -1,0 +1,114 @@
+package io.quorumlog.verify.fault;
+
+import io.quorumlog.launcher.NodeRole;
+import io.quorumlog.verify.history.Event;
+import java.io.IOException;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * The faults that a run injects, one at a time. Each stays within what docs/guarantees.md says the
+ * cluster survives.
+ */
+public enum FaultKind {
+  ISOLATE_BROKER(Event.Scope.BROKERS, 1, 0),
+  KILL_ACTIVE_CONTROLLER(Event.Scope.ACTIVE_CONTROLLER, 0, 1),
+  KILL_CONTROLLER_MAJORITY(Event.Scope.CONTROLLER_MAJORITY, 0, 0),
+  KILL_BROKER(Event.Scope.BROKERS, 1, 0),
+  WIPE_ONE_AND_ROLL_BACK_ONE_BROKER(Event.Scope.BROKERS, 2, 0),
+  PAUSE_BROKER(Event.Scope.BROKERS, 1, 0),
+  PAUSE_ACTIVE_CONTROLLER(Event.Scope.ACTIVE_CONTROLLER, 0, 1),
+  KILL_ALL_NODES(Event.Scope.MIXED, 0, 0),
+  TERMINATE_BROKER(Event.Scope.BROKERS, 1, 0),
+  CUT_BROKER_FROM_CONTROLLERS(Event.Scope.BROKERS, 1, 0),
+  CUT_BROKER_FROM_BROKERS(Event.Scope.BROKERS, 1, 0),
+  CUT_BROKER_ONE_WAY(Event.Scope.BROKERS, 1, 0),
+  ISOLATE_TWO_BROKERS_TOGETHER(Event.Scope.BROKERS, 2, 0),
+  WIPE_BROKER(Event.Scope.BROKERS, 1, 0),
+  ROLL_BACK_BROKER(Event.Scope.BROKERS, 1, 0),
+  DAMAGE_BROKER_FILES(Event.Scope.BROKERS, 1, 0),
+  ISOLATE_ACTIVE_CONTROLLER(Event.Scope.ACTIVE_CONTROLLER, 0, 1),
+  CUT_ACTIVE_CONTROLLER_FROM_VOTERS(Event.Scope.ACTIVE_CONTROLLER, 0, 1),
+  TERMINATE_ACTIVE_CONTROLLER(Event.Scope.ACTIVE_CONTROLLER, 0, 1),
+  WIPE_ACTIVE_CONTROLLER(Event.Scope.ACTIVE_CONTROLLER, 0, 1),
+  ROLL_BACK_ACTIVE_CONTROLLER(Event.Scope.ACTIVE_CONTROLLER, 0, 1),
+  DAMAGE_STANDBY_CONTROLLER_FILES(Event.Scope.STANDBY_CONTROLLER, 0, 1),
+  PAUSE_CONTROLLER_MAJORITY(Event.Scope.CONTROLLER_MAJORITY, 0, 0),
+  CUT_CONTROLLERS_FROM_EACH_OTHER(Event.Scope.CONTROLLER_MAJORITY, 0, 0),
+  KILL_BROKER_AND_ACTIVE_CONTROLLER(Event.Scope.MIXED, 1, 1),
+  ISOLATE_BROKER_WITH_ACTIVE_CONTROLLER(Event.Scope.MIXED, 1, 1),
+  KILL_ALL_NODES_AND_ROLL_BACK_ONE_OF_EACH(Event.Scope.MIXED, 1, 1),
+  CUT_RANDOM_LINKS(Event.Scope.MIXED, 0, 0);
+
+  final Event.Scope scope;
+  final int brokerCount;
+  final int controllerCount;
+
+  FaultKind(Event.Scope scope, int brokerCount, int controllerCount) {
+    this.scope = scope;
+    this.brokerCount = brokerCount;
+    this.controllerCount = controllerCount;
+  }
+
+  /** Returns the victims whose disks must be copied some time before the fault. */
+  List<Integer> listBackupIds(List<Integer> victimIds) {
+    return switch (this) {
+      case ROLL_BACK_BROKER,
+          ROLL_BACK_ACTIVE_CONTROLLER,
+          KILL_ALL_NODES_AND_ROLL_BACK_ONE_OF_EACH ->
+          victimIds;
+      case WIPE_ONE_AND_ROLL_BACK_ONE_BROKER -> List.of(victimIds.getLast());
+      default -> List.of();
+    };
+  }
+
+  void injectFault(FaultyCluster cluster, List<Integer> victimIds, Random random)
+      throws IOException, InterruptedException {
+    switch (this) {
+      case KILL_BROKER,
+          KILL_ACTIVE_CONTROLLER,
+          KILL_CONTROLLER_MAJORITY,
+          KILL_BROKER_AND_ACTIVE_CONTROLLER,
+          ROLL_BACK_BROKER,
+          ROLL_BACK_ACTIVE_CONTROLLER ->
+          cluster.killNodes(victimIds);
+      case KILL_ALL_NODES, KILL_ALL_NODES_AND_ROLL_BACK_ONE_OF_EACH ->
+          cluster.killNodes(cluster.listAllIds());
+      case TERMINATE_BROKER, TERMINATE_ACTIVE_CONTROLLER -> cluster.terminateNodes(victimIds);
+      case PAUSE_BROKER, PAUSE_ACTIVE_CONTROLLER, PAUSE_CONTROLLER_MAJORITY ->
+          cluster.pauseNodes(victimIds);
+      case ISOLATE_BROKER,
+          ISOLATE_TWO_BROKERS_TOGETHER,
+          ISOLATE_ACTIVE_CONTROLLER,
+          ISOLATE_BROKER_WITH_ACTIVE_CONTROLLER ->
+          cluster.isolateNodes(victimIds);
+      case CUT_BROKER_FROM_CONTROLLERS, CUT_ACTIVE_CONTROLLER_FROM_VOTERS ->
+          cluster.cutLinks(victimIds, cluster.listIds(NodeRole.CONTROLLER), false);
+      case CUT_CONTROLLERS_FROM_EACH_OTHER ->
+          cluster.cutLinks(
+              cluster.listIds(NodeRole.CONTROLLER), cluster.listIds(NodeRole.CONTROLLER), false);
+      case CUT_BROKER_FROM_BROKERS ->
+          cluster.cutLinks(victimIds, cluster.listIds(NodeRole.BROKER), false);
+      case CUT_BROKER_ONE_WAY -> cluster.cutLinks(cluster.listAllIds(), victimIds, true);
+      case WIPE_BROKER, WIPE_ACTIVE_CONTROLLER, WIPE_ONE_AND_ROLL_BACK_ONE_BROKER -> {
+        cluster.killNodes(victimIds);
+        cluster.wipeDisk(victimIds.getFirst());
+      }
+      case DAMAGE_BROKER_FILES, DAMAGE_STANDBY_CONTROLLER_FILES -> {
+        cluster.killNodes(victimIds);
+        cluster.flipBits(victimIds.getFirst(), random);
+      }
+      case CUT_RANDOM_LINKS -> {
+        for (int nodeId : cluster.listAllIds()) {
+          cluster.cutLinks(
+              List.of(nodeId),
+              cluster.listAllIds().stream().filter(_ -> random.nextInt(5) == 0).toList(),
+              true);
+        }
+      }
+    }
+    for (int nodeId : listBackupIds(victimIds)) {
+      cluster.rollBackDisk(nodeId);
+    }
+  }
+}

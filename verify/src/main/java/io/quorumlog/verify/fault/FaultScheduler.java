@@ -1,0 +1,147 @@
+package io.quorumlog.verify.fault;
+
+import io.quorumlog.launcher.NodeRole;
+import io.quorumlog.verify.history.Event;
+import io.quorumlog.verify.history.Event.FaultEpisode;
+import io.quorumlog.verify.history.Event.UnexpectedExit;
+import io.quorumlog.verify.history.History;
+import io.quorumlog.verify.load.Workload;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Injects faults one at a time, each into a cluster that has recovered from the last, and records
+ * the episodes.
+ */
+public final class FaultScheduler {
+  private static final Duration BACKUP_AGE = Duration.ofMillis(1500);
+  private static final Duration CHANGE_INTERVAL = Duration.ofMillis(40);
+  private static final int CHANGE_COUNT_PER_FAILOVER = 5;
+  private static final int MIN_HOLD_MILLIS = 200;
+  private static final int MAX_HOLD_MILLIS = 3000;
+
+  private final FaultyCluster cluster;
+  private final ClusterHealth health;
+  private final Workload workload;
+  private final History history;
+  private final Random random;
+  private final Duration failoverBound;
+  private final Duration outageDuration;
+
+  public FaultScheduler(
+      FaultyCluster cluster,
+      ClusterHealth health,
+      Workload workload,
+      History history,
+      long seed,
+      Duration failoverBound,
+      Duration outageDuration) {
+    this.cluster = cluster;
+    this.health = health;
+    this.workload = workload;
+    this.history = history;
+    this.random = new Random(seed);
+    this.failoverBound = failoverBound;
+    this.outageDuration = outageDuration;
+  }
+
+  /**
+   * Runs {@code kinds} in their order, then in shuffled rounds, until {@code faultCount} have run
+   * or the cluster does not recover.
+   */
+  public void runFaults(
+      List<FaultKind> kinds, int faultCount, Consumer<FaultEpisode> progressListener)
+      throws IOException, InterruptedException {
+    List<FaultKind> round = new ArrayList<>(kinds);
+    for (int index = 0; index < faultCount; index++) {
+      if (index > 0 && index % round.size() == 0) {
+        Collections.shuffle(round, random);
+      }
+      FaultEpisode episode = runEpisode(round.get(index % round.size()));
+      history.addEvent(episode);
+      progressListener.accept(episode);
+      if (episode.recoveredMicros() < 0) {
+        return;
+      }
+    }
+  }
+
+  private FaultEpisode runEpisode(FaultKind kind) throws IOException, InterruptedException {
+    List<Integer> victimIds = selectVictims(kind);
+    if (!kind.listBackupIds(victimIds).isEmpty()) {
+      for (int nodeId : kind.listBackupIds(victimIds)) {
+        cluster.backUpDisk(nodeId);
+      }
+      Thread.sleep(BACKUP_AGE);
+      health.waitUntilHealthy();
+    }
+    long startMicros = history.getMicros();
+    kind.injectFault(cluster, victimIds, random);
+    long injectedMicros = history.getMicros();
+    holdFault(kind.scope);
+    recordExits();
+    long undoneMicros = history.getMicros();
+    cluster.undoFaults();
+    boolean recovered = health.waitUntilHealthy();
+    recordExits();
+    return new FaultEpisode(
+        kind.name(),
+        kind.scope,
+        victimIds,
+        startMicros,
+        injectedMicros,
+        undoneMicros,
+        recovered ? history.getMicros() : -1);
+  }
+
+  private void holdFault(Event.Scope scope) throws InterruptedException {
+    switch (scope) {
+      case ACTIVE_CONTROLLER -> {
+        // Brokers hold a change until a controller serves, so a few suffice to time the failover.
+        for (int count = 0; count < CHANGE_COUNT_PER_FAILOVER; count++) {
+          workload.requestMetadataChange();
+          Thread.sleep(CHANGE_INTERVAL);
+        }
+        Thread.sleep(failoverBound.plusSeconds(1));
+      }
+      case CONTROLLER_MAJORITY -> {
+        Thread.sleep(outageDuration.dividedBy(2));
+        workload.startNewClients();
+        Thread.sleep(outageDuration.dividedBy(2));
+      }
+      case BROKERS, STANDBY_CONTROLLER, MIXED ->
+          Thread.sleep(random.nextInt(MIN_HOLD_MILLIS, MAX_HOLD_MILLIS));
+    }
+  }
+
+  private List<Integer> selectVictims(FaultKind kind) throws InterruptedException {
+    List<Integer> brokerIds = new ArrayList<>(cluster.listIds(NodeRole.BROKER));
+    List<Integer> controllerIds = new ArrayList<>(cluster.listIds(NodeRole.CONTROLLER));
+    Collections.shuffle(brokerIds, random);
+    Collections.shuffle(controllerIds, random);
+    if (kind.scope == Event.Scope.CONTROLLER_MAJORITY) {
+      return List.copyOf(controllerIds.subList(0, controllerIds.size() / 2 + 1));
+    }
+    int activeId = health.getActiveControllerId();
+    controllerIds.sort(
+        Comparator.comparing(
+            nodeId -> (nodeId == activeId) == (kind.scope == Event.Scope.STANDBY_CONTROLLER)));
+    return Stream.concat(
+            brokerIds.stream().limit(kind.brokerCount),
+            controllerIds.stream().limit(kind.controllerCount))
+        .toList();
+  }
+
+  private void recordExits() {
+    cluster
+        .listExitedIds()
+        .forEach(nodeId -> history.addEvent(new UnexpectedExit(history.getMicros(), nodeId)));
+  }
+}

@@ -1,0 +1,212 @@
+package io.quorumlog.verify.fault;
+
+import io.quorumlog.launcher.ClusterDirectory;
+import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import io.quorumlog.launcher.ClusterProcesses;
+import io.quorumlog.launcher.Directories;
+import io.quorumlog.launcher.NodeRole;
+import io.quorumlog.launcher.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A launched cluster with one namespace per node, and the primitive faults that can be applied to
+ * it and undone.
+ */
+public final class FaultyCluster {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final int PORT = 9092;
+  private static final int RACK_COUNT = 3;
+
+  private final ClusterDirectory directory;
+  private final ClusterProcesses processes;
+  private final List<NamespaceNetwork.Link> blockedLinks = new ArrayList<>();
+  private final Set<Integer> pausedIds = new TreeSet<>();
+  private final Set<Integer> stoppedIds = new TreeSet<>();
+
+  /** Creates the namespaces and starts the cluster. */
+  public FaultyCluster(
+      Path path, int controllerCount, int brokerCount, Map<String, String> overrides)
+      throws IOException, InterruptedException {
+    directory = new ClusterDirectory(path);
+    processes =
+        new ClusterProcesses(directory, node -> NamespaceNetwork.getHostCommand(node.host()));
+    Topology topology =
+        new Topology(
+            IntStream.range(0, controllerCount + brokerCount)
+                .mapToObj(
+                    index ->
+                        new Topology.Host(
+                            NamespaceNetwork.getHost(index),
+                            null,
+                            index < controllerCount ? 1 : 0,
+                            index < controllerCount ? 0 : 1))
+                .toList());
+    NamespaceNetwork.createHosts(topology.hosts().size());
+    directory.createCluster(topology.planNodes(PORT, RACK_COUNT), _ -> true, overrides);
+    processes.startCluster(START_TIMEOUT);
+  }
+
+  public String getBootstrapServers() {
+    return directory.readManifest().bootstrapServers();
+  }
+
+  /** Kills all nodes. Their logs stay, and their data too if {@code keepData}. */
+  public void destroyCluster(boolean keepData) throws IOException, InterruptedException {
+    killNodes(listAllIds());
+    for (int nodeId : keepData ? List.<Integer>of() : listAllIds()) {
+      wipeDisk(nodeId);
+    }
+  }
+
+  List<Integer> listIds(NodeRole role) {
+    return directory.readManifest().listNodes(role).stream().map(NodeEntry::id).toList();
+  }
+
+  List<Integer> listAllIds() {
+    return directory.readManifest().nodes().stream().map(NodeEntry::id).toList();
+  }
+
+  /** Returns the nodes that are not running although no fault stopped them. */
+  List<Integer> listExitedIds() {
+    return directory.readManifest().nodes().stream()
+        .filter(node -> !stoppedIds.contains(node.id()) && !processes.isRunning(node))
+        .map(NodeEntry::id)
+        .toList();
+  }
+
+  void killNodes(List<Integer> nodeIds) throws InterruptedException {
+    stoppedIds.addAll(nodeIds);
+    processes.killNodes(getNodes(nodeIds));
+  }
+
+  void terminateNodes(List<Integer> nodeIds) throws InterruptedException {
+    stoppedIds.addAll(nodeIds);
+    processes.stopNodes(getNodes(nodeIds));
+  }
+
+  void pauseNodes(List<Integer> nodeIds) throws IOException, InterruptedException {
+    pausedIds.addAll(nodeIds);
+    sendSignal("STOP", nodeIds);
+  }
+
+  /**
+   * Drops the packets from each of {@code sourceIds} to each of {@code targetIds}, and in the other
+   * direction too unless {@code oneWay}.
+   */
+  void cutLinks(List<Integer> sourceIds, List<Integer> targetIds, boolean oneWay)
+      throws IOException, InterruptedException {
+    for (NodeEntry source : getNodes(sourceIds)) {
+      for (NodeEntry target : getNodes(targetIds)) {
+        blockedLinks.add(new NamespaceNetwork.Link(source.host(), target.host()));
+        if (!oneWay) {
+          blockedLinks.add(new NamespaceNetwork.Link(target.host(), source.host()));
+        }
+      }
+    }
+    NamespaceNetwork.blockLinks(blockedLinks);
+  }
+
+  /** Cuts {@code nodeIds} off from all other nodes, but not from each other or from clients. */
+  void isolateNodes(List<Integer> nodeIds) throws IOException, InterruptedException {
+    cutLinks(
+        nodeIds, listAllIds().stream().filter(nodeId -> !nodeIds.contains(nodeId)).toList(), false);
+  }
+
+  /** Deletes the data of a stopped node. */
+  void wipeDisk(int nodeId) throws IOException {
+    Directories.deleteRecursively(directory.getDataDirectory(nodeId));
+  }
+
+  /**
+   * Copies the data of a running node, which is paused meanwhile so that the copy is an image of
+   * one instant.
+   */
+  void backUpDisk(int nodeId) throws IOException, InterruptedException {
+    sendSignal("STOP", List.of(nodeId));
+    Programs.runProgram(
+        "",
+        "cp",
+        "-a",
+        "--sparse=always",
+        directory.getDataDirectory(nodeId).toString(),
+        getBackupDirectory(nodeId).toString());
+    sendSignal("CONT", List.of(nodeId));
+  }
+
+  /** Replaces the data of a stopped node with its backup. */
+  void rollBackDisk(int nodeId) throws IOException {
+    wipeDisk(nodeId);
+    Files.move(getBackupDirectory(nodeId), directory.getDataDirectory(nodeId));
+  }
+
+  /**
+   * Flips one bit in the written part of half of the files in the subdirectories of a stopped node,
+   * which hold its logs.
+   */
+  void flipBits(int nodeId, RandomGenerator random) throws IOException {
+    Path dataDirectory = directory.getDataDirectory(nodeId);
+    try (Stream<Path> files = Files.walk(dataDirectory)) {
+      for (Path file :
+          files
+              .filter(path -> Files.isRegularFile(path) && !dataDirectory.equals(path.getParent()))
+              .sorted()
+              .toList()) {
+        byte[] contents = Files.readAllBytes(file);
+        int writtenLength = contents.length;
+        while (writtenLength > 0 && contents[writtenLength - 1] == 0) {
+          writtenLength--;
+        }
+        if (writtenLength > 0 && random.nextBoolean()) {
+          contents[random.nextInt(writtenLength)] ^= 1;
+          Files.write(file, contents);
+        }
+      }
+    }
+  }
+
+  /** Heals the network, resumes the paused nodes and starts the stopped ones. */
+  void undoFaults() throws IOException, InterruptedException {
+    blockedLinks.clear();
+    NamespaceNetwork.blockLinks(blockedLinks);
+    pausedIds.removeAll(stoppedIds);
+    sendSignal("CONT", List.copyOf(pausedIds));
+    pausedIds.clear();
+    processes.spawnNodes(directory.readManifest().nodes());
+    stoppedIds.clear();
+  }
+
+  private List<NodeEntry> getNodes(List<Integer> nodeIds) {
+    return nodeIds.stream().map(directory.readManifest()::getNode).toList();
+  }
+
+  private Path getBackupDirectory(int nodeId) {
+    return directory.getDataDirectory(nodeId).resolveSibling("backup");
+  }
+
+  private void sendSignal(String signalName, List<Integer> nodeIds)
+      throws IOException, InterruptedException {
+    if (!nodeIds.isEmpty()) {
+      Programs.runProgram(
+          "",
+          "sh",
+          "-c",
+          "kill -s "
+              + signalName
+              + getNodes(nodeIds).stream()
+                  .map(node -> " " + node.pid())
+                  .collect(Collectors.joining()));
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.quorumlog.verify.load;
+
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.launcher.BrokerConnection;
+import io.quorumlog.verify.history.Event;
+import io.quorumlog.verify.history.Event.ClientStart;
+import io.quorumlog.verify.history.Event.FinalPhase;
+import io.quorumlog.verify.history.History;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.KafkaException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs all clients of a run, and reads the final state when they have stopped. */
+public final class Workload {
+  private static final Logger LOG = LoggerFactory.getLogger(Workload.class);
+  private static final int OFFSET_GROUP_COUNT = 6;
+  private static final int MEMBER_COUNT = 2;
+  private static final int RECORDS_PER_BURST = 4;
+  private static final Duration BURST_INTERVAL = Duration.ofMillis(10);
+  private static final Duration MARKER_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CLIENT_START_TIMEOUT = Duration.ofSeconds(60);
+
+  private final LoadContext context;
+  private final List<DirectMetadataClient> metadataClients = new ArrayList<>();
+  private final String group;
+  private final AtomicInteger markerCount = new AtomicInteger();
+  private final List<Future<?>> markerCreations = Collections.synchronizedList(new ArrayList<>());
+
+  /** Creates the test topic and starts the clients. */
+  public Workload(
+      History history, String bootstrapServers, SortedMap<Integer, Endpoint> brokers, Admin admin)
+      throws InterruptedException, ExecutionException {
+    context =
+        new LoadContext(
+            history,
+            bootstrapServers,
+            brokers,
+            "verify-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX));
+    group = context.topic + "-readers";
+    admin
+        .createTopics(List.of(new NewTopic(context.topic, LoadContext.PARTITION_COUNT, (short) 3)))
+        .all()
+        .get();
+    for (int partition = 0; partition < LoadContext.PARTITION_COUNT; partition++) {
+      AtomicLong knownEndOffset = new AtomicLong();
+      for (int brokerId : brokers.keySet()) {
+        new DirectPartitionClient(context, brokerId, partition, knownEndOffset).start();
+      }
+    }
+    IntStream.range(0, OFFSET_GROUP_COUNT)
+        .forEach(
+            index -> new DirectOffsetClient(context, context.topic + "-offsets-" + index).start());
+    brokers
+        .keySet()
+        .forEach(brokerId -> metadataClients.add(new DirectMetadataClient(context, brokerId)));
+    metadataClients.forEach(DirectMetadataClient::startReading);
+    context.startClient(() -> {}, MARKER_INTERVAL, this::requestMetadataChange);
+    for (String compressionType : List.of("none", "lz4", "zstd")) {
+      StockWriter writer = new StockWriter(context, compressionType);
+      context.startClient(
+          writer,
+          BURST_INTERVAL,
+          () -> IntStream.range(0, RECORDS_PER_BURST).forEach(_ -> writer.sendRecord()));
+    }
+    for (int member = 0; member < MEMBER_COUNT; member++) {
+      StockReader reader = StockReader.joinGroup(context, group);
+      context.startClient(reader, Duration.ZERO, reader::pollRecords);
+    }
+  }
+
+  /** Sends one metadata change to the next broker in turn, without waiting for it. */
+  public void requestMetadataChange() {
+    int markerId = markerCount.incrementAndGet();
+    markerCreations.add(
+        context.startTask(
+            () -> {
+              metadataClients.get(markerId % metadataClients.size()).createMarker(markerId);
+              return true;
+            }));
+  }
+
+  /** Starts a new producer and a new consumer group, and records whether both work. */
+  public void startNewClients() throws InterruptedException {
+    long startMicros = context.history.getMicros();
+    boolean succeeded;
+    try (StockWriter writer = new StockWriter(context, "none")) {
+      succeeded =
+          writer.sendRecord().get(CLIENT_START_TIMEOUT.toSeconds(), TimeUnit.SECONDS).outcome()
+                  == Event.Outcome.ACKNOWLEDGED
+              && StockReader.startNewGroup(context, group + "-" + startMicros);
+    } catch (ExecutionException | TimeoutException | KafkaException e) {
+      LOG.warn("A new producer or group failed", e);
+      succeeded = false;
+    }
+    context.history.addEvent(new ClientStart(startMicros, context.history.getMicros(), succeeded));
+  }
+
+  /** Stops the clients and waits for their outstanding requests. */
+  public void stopClients() throws InterruptedException, ExecutionException {
+    context.stopClients();
+    for (Future<?> creation : markerCreations) {
+      creation.get();
+    }
+  }
+
+  /**
+   * Lets the group finish, then records the final logs and each broker's metadata. The history has
+   * a {@link FinalPhase} only if all that succeeds.
+   */
+  public void readFinalState() {
+    long startMicros = context.history.getMicros();
+    try (StockReader member = StockReader.joinGroup(context, group);
+        StockReader logReader = StockReader.assignAllPartitions(context)) {
+      if (!member.readToEnd() || !logReader.readToEnd()) {
+        return;
+      }
+      for (int brokerId : context.brokers.keySet()) {
+        try (BrokerConnection connection = context.createConnection(brokerId)) {
+          new DirectMetadataClient(context, brokerId).readMetadata(connection);
+        }
+      }
+      context.history.addEvent(new FinalPhase(startMicros, List.of(group)));
+    } catch (IOException | KafkaException e) {
+      LOG.warn("Cannot read the final state", e);
+    }
+  }
+}
