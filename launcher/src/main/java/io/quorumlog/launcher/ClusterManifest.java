@@ -1,5 +1,6 @@
 package io.quorumlog.launcher;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import java.nio.file.Path;
@@ -36,6 +37,7 @@ public record ClusterManifest(int formatVersion, String bootstrapServers, List<N
       int port,
       @Nullable String rack,
       String dataDir) {
+    @JsonIgnore
     public Endpoint getEndpoint() {
       return new Endpoint(host, port);
     }

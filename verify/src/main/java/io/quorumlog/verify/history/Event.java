@@ -1,5 +1,6 @@
 package io.quorumlog.verify.history;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 
@@ -38,6 +39,7 @@ public sealed interface Event {
       implements Event {
     public static final int STOCK_CLIENT = -1;
 
+    @JsonIgnore
     public int getWriterId() {
       return (int) (value >>> Integer.SIZE);
     }
