@@ -7,7 +7,8 @@ import java.util.List;
  * A leader's compare-and-set of a partition's ISR.
  *
  * @param isr the proposed members. An added member must be active with exactly the given broker
- *     epoch (KIP-903). A set without the leader hands the leadership to one of its members.
+ *     epoch (KIP-903). A set without the leader hands the leadership to one of its members. An
+ *     empty set resigns, and the controller then elects by comparing the replicas.
  */
 public record IsrProposal(
     PartitionId partitionId, int leaderEpoch, int partitionEpoch, List<Member> isr) {

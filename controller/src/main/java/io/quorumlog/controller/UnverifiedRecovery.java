@@ -41,6 +41,7 @@ final class UnverifiedRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(UnverifiedRecovery.class);
   private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MAX_PARTITIONS_PER_TASK = 10_000;
 
   private record Answer(long brokerEpoch, ReplicaPosition position) {}
@@ -72,6 +73,7 @@ final class UnverifiedRecovery {
 
   private final Set<Integer> probedBrokerIds = new HashSet<>();
   private boolean examinationScheduled;
+  private long nextWarningNanos;
 
   UnverifiedRecovery(
       NodeRuntime runtime,
@@ -134,9 +136,9 @@ final class UnverifiedRecovery {
     }
     if (!elections.isEmpty()) {
       LOGGER.info(
-          "Electing the most complete replica in {} partitions whose candidates have restarted",
+          "Electing leaders in {} partitions with an empty ISR, after comparing their replicas",
           elections.size());
-      runtime.countEvent("controller.unverified_election");
+      runtime.countEvent("controller.recovery_election");
       pipeline.appendRecords(RecoveryRule.planElections(pipeline.getImage(), elections));
     }
     if (!waitingPartitions.isEmpty()) {
@@ -175,12 +177,29 @@ final class UnverifiedRecovery {
     if (!(RecoveryRule.evaluateAnswers(state, positions, registeredMask)
         instanceof Outcome.Electable electable)) {
       recovery.deadlineNanos = 0;
-    } else if (electable.allAnswered()
+      if (!positions.contains(null)) {
+        reportLostPartition(partitionId, state, positions);
+      }
+    } else if (!electable.isProvisional()
         || (recovery.deadlineNanos != 0 && loop.getNanos() >= recovery.deadlineNanos)) {
       elections.add(new Election(partitionId, electable.leaderId()));
     } else if (recovery.deadlineNanos == 0) {
       recovery.deadlineNanos = loop.getNanos() + waitNanos;
       waitingPartitions.add(partitionId);
+    }
+  }
+
+  private void reportLostPartition(
+      PartitionId partitionId, PartitionState state, List<@Nullable ReplicaPosition> positions) {
+    runtime.countEvent("controller.partition_without_candidate");
+    if (loop.getNanos() >= nextWarningNanos) {
+      nextWarningNanos = loop.getNanos() + WARNING_INTERVAL_NANOS;
+      LOGGER.error(
+          "Partition {} stays without a leader because every replica that held all committed records is wiped, rolled back or damaged: {}, {}. {} partitions have no leader",
+          partitionId,
+          state,
+          positions,
+          tracker.getLeaderlessPartitions().size());
     }
   }
 

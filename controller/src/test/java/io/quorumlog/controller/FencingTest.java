@@ -6,11 +6,14 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.BrokerRegistration.State;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.simulated.SimulatedMachine;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -80,6 +83,22 @@ class FencingTest {
           controller ->
               cluster.simulator.getNetwork().resetConnections(controller, broker.machine));
       cluster.runForMillis(70);
+    }
+    assertThat(cluster.getFencingCount()).isZero();
+  }
+
+  @Test
+  void fencesNobodyUnderRandomPausesAndRetransmissionDelays() {
+    var cluster = new ControlPlane(13, 5, 6);
+    cluster.simulator.getNetwork().setDelaySpikes(0.01, Duration.ofMillis(220));
+    RandomGenerator random = cluster.simulator.createRandom();
+    List<SimulatedMachine> machines = cluster.simulator.getMachines();
+    for (int round = 0; round < 400; round++) {
+      SimulatedMachine machine = machines.get(random.nextInt(machines.size()));
+      machine.pause();
+      cluster.runForMillis(200);
+      machine.resume();
+      cluster.runForMillis(random.nextInt(60, 400));
     }
     assertThat(cluster.getFencingCount()).isZero();
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.controllerclient.IsrProposal.Outcome;
+import io.quorumlog.controllerclient.LocalReplicas;
 import io.quorumlog.metadata.BrokerRegistration.State;
 import io.quorumlog.metadata.PartitionState;
 import java.time.Duration;
@@ -128,11 +129,22 @@ class IsrProposalTest {
     sendProposal(leader.createProposal(partitionId, 1));
 
     leader.machine.crash();
-    cluster.waitForState(1, State.FENCED, 10);
+    cluster.waitUntil(
+        "the eligible replica leads", 20, () -> cluster.getPartition(partitionId).leaderId() == 2);
 
     PartitionState state = cluster.getPartition(partitionId);
-    assertThat(state.leaderId()).isEqualTo(2);
+
     assertThat(state.selectReplicas(state.elrMask())).containsExactly(1);
+  }
+
+  @Test
+  void electsUndamagedReplicaWhenLeaderResigns() {
+    leader.position = new LocalReplicas.ReplicaPosition(0, 10, true);
+
+    assertThat(sendProposal(leader.createProposal(partitionId))).isEqualTo(Outcome.COMMITTED);
+
+    cluster.waitUntil(
+        "another replica leads", 20, () -> cluster.getPartition(partitionId).leaderId() > 1);
   }
 
   private Outcome sendProposal(IsrProposal proposal) {

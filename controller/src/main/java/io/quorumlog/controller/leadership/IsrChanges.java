@@ -61,7 +61,7 @@ public final class IsrChanges {
     }
     changedPartitions.add(partitionId);
     int isrMask = computeEligibleMask(state, proposal);
-    if (isrMask == 0) {
+    if (isrMask == 0 && !proposal.isr().isEmpty()) {
       // An ineligible member can become eligible, and then a delayed duplicate would commit after
       // the
       // leader has stopped counting that member. Consuming the partition epoch rules that out.
@@ -78,7 +78,7 @@ public final class IsrChanges {
     return Outcome.COMMITTED;
   }
 
-  /** Returns the proposed ISR, or 0 if it is empty or has an ineligible member. */
+  /** Returns the proposed ISR, or 0 if it has an ineligible member. */
   private int computeEligibleMask(PartitionState state, IsrProposal proposal) {
     int isrMask = 0;
     for (IsrProposal.Member member : proposal.isr()) {

@@ -22,8 +22,8 @@ final class PartitionTransitions {
   }
 
   /**
-   * Removes the replicas outside {@code activeMask} from the ISR, and elects a verified leader if
-   * one is needed and available.
+   * Removes the replicas outside {@code activeMask} from the ISR, and replaces the leader if it is
+   * one of them. With an empty ISR, {@link RecoveryRule} takes over.
    */
   static PartitionChange restrictToActive(
       int partitionIndex,
@@ -34,13 +34,7 @@ final class PartitionTransitions {
     int isrMask = state.isrMask() & activeMask;
     int leaderId = state.leaderId();
     if ((isrMask & state.getReplicaBit(leaderId)) == 0) {
-      if (isrMask != 0) {
-        leaderId = selector.selectLeader(state, isrMask);
-      } else {
-        leaderId =
-            selector.selectLeader(state, state.elrMask() & ~state.unverifiedMask() & activeMask);
-        isrMask = state.getReplicaBit(leaderId);
-      }
+      leaderId = selector.selectLeader(state, isrMask);
     }
     return changeIsr(partitionIndex, state, minIsr, leaderId, isrMask);
   }

@@ -11,7 +11,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the leader of a partition that has no verified candidate available.
+ * Chooses the leader of a partition that has an empty ISR.
  *
  * <p>Logs are ordered by (caught-up epoch, end offset), and a log that is not behind a complete one
  * is complete. So the best of the answering replicas, candidate or not, is safe as soon as one of
@@ -30,10 +30,10 @@ public final class RecoveryRule {
     /**
      * {@code leaderId} may lead.
      *
-     * @param allAnswered false if a missing replica should be waited for briefly, because it would
+     * @param isProvisional whether a missing replica should be waited for briefly, because it would
      *     cover a further disk fault
      */
-    record Electable(int leaderId, boolean allAnswered) implements Outcome {}
+    record Electable(int leaderId, boolean isProvisional) implements Outcome {}
   }
 
   /** The chosen leader of a partition. */
@@ -69,6 +69,13 @@ public final class RecoveryRule {
         }
       }
     }
+    // A verified ELR member needs no comparison. It is asked only because it may be rebuilding a
+    // damaged log.
+    int verifiedMask = intactMask & state.elrMask() & ~state.unverifiedMask();
+    if (verifiedMask != 0) {
+      return new Outcome.Electable(
+          state.selectReplicas(verifiedMask)[0], /* isProvisional= */ false);
+    }
     int candidateMask = state.elrMask() | state.unverifiedMask();
     int intactCandidateCount = Integer.bitCount(intactMask & candidateMask);
     if (best == null || intactCandidateCount == 0) {
@@ -81,7 +88,7 @@ public final class RecoveryRule {
         (intactMask & state.elrMask()) != 0
             ? allCandidatesAnswered || intactCandidateCount >= 2
             : allCandidatesAnswered && !isAnyAhead(positions, best);
-    return isSafe ? new Outcome.Electable(leaderId, missingMask == 0) : new Outcome.Blocked();
+    return isSafe ? new Outcome.Electable(leaderId, missingMask != 0) : new Outcome.Blocked();
   }
 
   /**

@@ -289,7 +289,7 @@ final class PartitionModel {
     }
     if (RecoveryRule.evaluateAnswers(getState(), positions, (1 << brokers.size()) - 1)
             instanceof RecoveryRule.Outcome.Electable electable
-        && (electable.allAnswered() || electsWithMissingReplicas)) {
+        && (!electable.isProvisional() || electsWithMissingReplicas)) {
       recoveryCount++;
       applyRecords(
           RecoveryRule.planElections(

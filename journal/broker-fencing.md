@@ -1,0 +1,50 @@
+# When a broker is fenced
+
+## Problem
+
+A dead broker must lose its leaderships in well under a second, and no controller fault may move one. KRaft has one
+signal, a heartbeat timeout at the active controller, so it has to choose between the two.
+
+## Decision
+
+Brokers send a heartbeat every 50 ms to every controller. A controller records it on an event loop that does nothing
+else. Fencing needs one of three kinds of evidence (`FencingPolicy`):
+
+| Evidence | Condition |
+|---|---|
+| Crash | No heartbeat connection is open, and the broker's internal port refuses a connection or answers with another incarnation id. |
+| Silence | A majority of the controllers has heard nothing for 350 ms and no answering controller has heard anything. In addition, most brokers have been heard for the last 1.5 s, or most of the broker's heard peers cannot reach it, or another process with its id is heard. |
+| Stall | The heartbeats say that the main loop or a WAL sync has made no progress for 2 s, and at least half of the brokers are healthy. |
+
+Silence is measured on a clock that stops when the heartbeat loop misses its ticks (`ObservedClock`), so a paused
+controller counts at most 50 ms of its pause. A verdict carries the leader epoch in which it was made and is dropped
+in any other.
+
+## Options considered
+
+- **Heartbeats from the broker's main loop** would vouch for it directly, but a cold JVM's main loop stalls for longer
+  than the session. Heartbeats have their own thread instead, and report the main loop's stall, which has its own,
+  longer timeout. For 3 s after registration the session timeout is 1.5 s, because the whole process may be starved.
+- **The active controller alone judges silence.** Then a cut between it and one broker, which is a controller fault,
+  moves leaders. It asks the standbys from 175 ms of silence on, so their answers are there at 350 ms. This also
+  covers a TCP retransmission delay on one of the five connections. If a standby hears over a tenth more brokers for
+  1.5 s, the active controller resigns to it.
+- **"Fence if most brokers are heard", evaluated at the moment.** When a cut between the controllers and the fleet
+  heals, brokers reconnect over about a second, and the last ones would be fenced. The majority must have been heard
+  for 1.5 s. Peer reports bypass that wait.
+- **Answering every heartbeat** wakes an idle broker 100 times a second. A controller answers when its status has
+  changed and otherwise every third heartbeat. It pushes a leader change at once, which is how brokers leave a frozen
+  controller without a timeout of their own.
+
+## Registration
+
+A registration is a compare-and-set on the previous broker epoch, so a delayed request of an earlier process changes
+nothing. A process with the same directory id and internal endpoint replaces its predecessor at once: it holds that
+directory's lock and that port. Any other must wait until the predecessor is fenced, and halts after 10 s. A process
+registers once and halts if it is replaced, so two processes cannot keep displacing each other.
+
+## Bugs found
+
+- When all disks stalled together, the broker whose heartbeat said so first could be fenced, because the others still
+  looked healthy. A stall must now be reported for 175 ms. Found while writing the scenario test.
+- With two better connected standbys, the controller resigned twice. Found by the scenario test.
