@@ -1,0 +1,199 @@
+package io.quorumlog.broker;
+
+import io.quorumlog.broker.request.BrokerServices;
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.controllerclient.ControllerSession;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.MetadataBatches;
+import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.metadata.MetadataLoader;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.MetadataRecord.*;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.protocol.KafkaServer;
+import io.quorumlog.protocol.KafkaUuids;
+import io.quorumlog.replication.Replicas;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.simulated.SimulatedEventLoop;
+import io.quorumlog.simulated.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
+
+/**
+ * Broker 1's client port, request handlers and metadata on the simulated runtime, over stub
+ * replicas and a stub controller session.
+ */
+final class BrokerFixture {
+  static final String TOPIC = "orders";
+  static final Endpoint ENDPOINT = new Endpoint("broker1", 9092);
+
+  final Simulator simulator;
+  final EventLoop loop;
+  final SimulatedEventLoop clientLoop;
+  final TestClient client;
+  boolean quorumReachable = true;
+  long brokerEpoch = 1;
+
+  private final MetadataLoader metadata;
+  private final Map<PartitionId, StubReplica> replicas = new HashMap<>();
+
+  /** Committed records that the broker applies only when a barrier asks for them. */
+  private final List<MetadataRecord> unappliedRecords = new ArrayList<>();
+
+  /** Starts the broker with {@link #TOPIC}, whose {@code partitionCount} partitions it leads. */
+  BrokerFixture(long seed, int partitionCount, Map<String, String> settingValues) {
+    simulator = new Simulator(seed);
+    NodeRuntime runtime = simulator.addMachine(ENDPOINT.host()).startProcess();
+    loop = runtime.createEventLoop("broker");
+    clientLoop = simulator.addMachine("client").startProcess().createEventLoop("client");
+    metadata = new MetadataLoader(loop);
+    metadata.addListener(this::updateReplicas);
+    Settings settings = new Settings(settingValues).withValue("node.id", "1");
+    BrokerServices services =
+        new BrokerServices(
+            runtime,
+            loop,
+            settings,
+            metadata,
+            StubProxies.createStub(
+                ControllerSession.class,
+                Map.of(
+                    "getBrokerEpoch",
+                    _ -> brokerEpoch,
+                    "waitForCurrentMetadata",
+                    this::startBarrier)),
+            StubProxies.createStub(
+                Replicas.class,
+                Map.of("getReplica", arguments -> replicas.get((PartitionId) arguments[0]))));
+    var _ =
+        new ClientGate(
+            services,
+            new KafkaServer(
+                runtime, loop, settings, () -> null, PartitionApis.createBindings(services)),
+            ENDPOINT);
+    applyRecords(List.of(createRegistration(1), createRegistration(2)));
+    applyRecords(createTopicRecords(TOPIC, partitionCount, Map.of()));
+    client = connectClient();
+  }
+
+  static UUID getTopicId(String name) {
+    return new UUID(7, name.hashCode());
+  }
+
+  static Uuid getKafkaTopicId(String name) {
+    return KafkaUuids.convertToKafka(getTopicId(name));
+  }
+
+  static List<MetadataRecord> createTopicRecords(
+      String name, int partitionCount, Map<String, String> config) {
+    return List.of(
+        new CreateTopic(getTopicId(name), name, config),
+        new AddPartitions(
+            getTopicId(name),
+            Collections.nCopies(partitionCount, new NewPartition(new int[] {1, 2}, 1, 0b11))));
+  }
+
+  static List<MetadataRecord> createElectionRecords(int partitionIndex, int leaderId) {
+    return List.of(
+        new ChangePartitions(
+            getTopicId(TOPIC),
+            List.of(new PartitionChange(partitionIndex, leaderId, true, 0b11, 0, 0))));
+  }
+
+  TestClient connectClient() {
+    return new TestClient(simulator, clientLoop, ENDPOINT);
+  }
+
+  StubReplica getReplica(int partitionIndex) {
+    return getReplica(TOPIC, partitionIndex);
+  }
+
+  StubReplica getReplica(String topicName, int partitionIndex) {
+    return replicas.get(new PartitionId(getTopicId(topicName), partitionIndex));
+  }
+
+  void applyRecords(List<MetadataRecord> records) {
+    runOnBroker(() -> applyOnLoop(records));
+  }
+
+  void commitWithoutApplying(List<MetadataRecord> records) {
+    unappliedRecords.addAll(records);
+  }
+
+  void runOnBroker(Runnable task) {
+    AtomicBoolean finished = new AtomicBoolean();
+    loop.execute(
+        () -> {
+          task.run();
+          finished.set(true);
+        });
+    simulator.waitUntil("the task has run", finished::get);
+  }
+
+  void runForMillis(long durationMillis) {
+    simulator.runFor(Duration.ofMillis(durationMillis));
+  }
+
+  private void applyOnLoop(List<MetadataRecord> records) {
+    metadata.applyEntry(metadata.getImage().getEndOffset(), MetadataBatches.encode(records));
+  }
+
+  // The proxy passes the Consumer<Boolean> of waitForCurrentMetadata as an Object.
+  @SuppressWarnings("unchecked")
+  private Object startBarrier(Object[] arguments) {
+    Consumer<Boolean> callback = (Consumer<Boolean>) arguments[1];
+    if (!quorumReachable) {
+      callback.accept(false);
+      return null;
+    }
+    return loop.schedule(
+        20_000_000,
+        () -> {
+          applyOnLoop(List.copyOf(unappliedRecords));
+          unappliedRecords.clear();
+          callback.accept(true);
+        });
+  }
+
+  private void updateReplicas(MetadataDelta delta) {
+    for (PartitionId partitionId : delta.changedPartitions()) {
+      PartitionState state = delta.image().getPartition(partitionId);
+      replicas
+          .computeIfAbsent(partitionId, id -> new StubReplica(loop, id))
+          .setRole(state.leaderId() == 1, state.leaderEpoch());
+    }
+    for (UUID topicId : delta.deletedTopicIds()) {
+      for (int index = 0;
+          index < delta.previousImage().getTopic(topicId).getPartitionCount();
+          index++) {
+        replicas.remove(new PartitionId(topicId, index)).setRole(false, -1);
+      }
+    }
+  }
+
+  private static MetadataRecord createRegistration(int brokerId) {
+    return new RegisterBroker(
+        new BrokerRegistration(
+            brokerId,
+            brokerId,
+            new UUID(1, brokerId),
+            new UUID(2, brokerId),
+            new Endpoint("broker" + brokerId, 9092),
+            new Endpoint("broker" + brokerId, 9192),
+            "rack" + brokerId,
+            BrokerRegistration.State.ACTIVE,
+            0,
+            false));
+  }
+}

@@ -1,0 +1,269 @@
+package io.quorumlog.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.simulated.SimulatedEventLoop;
+import io.quorumlog.simulated.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.*;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class KafkaServerTest {
+  private static final Endpoint ENDPOINT = new Endpoint("broker", 9092);
+  private static final UUID CLUSTER_ID = new UUID(5, 6);
+
+  private final Simulator simulator = new Simulator(1);
+  private final NodeRuntime runtime = simulator.addMachine("broker").startProcess();
+  private final EventLoop loop = runtime.createEventLoop("broker");
+  private final SimulatedEventLoop clientLoop =
+      simulator.addMachine("client").startProcess().createEventLoop("client");
+
+  /** The Heartbeat requests that the handler has received and left incomplete. */
+  private final List<RequestContext> contexts = new ArrayList<>();
+
+  private Consumer<RequestContext> handler = contexts::add;
+
+  @BeforeEach
+  void startServer() {
+    Settings settings =
+        new Settings(
+            Map.of(
+                "node.id",
+                "1",
+                "connection.max.in.flight.requests",
+                "4",
+                "connection.max.buffered.response.bytes",
+                "16000",
+                "connections.max.idle.ms",
+                "8000",
+                "socket.request.max.bytes",
+                "4096",
+                "max.connections",
+                "3"));
+    new KafkaServer(
+            runtime,
+            loop,
+            settings,
+            () -> CLUSTER_ID,
+            List.of(
+                new ApiBinding<>(
+                    ApiKeys.HEARTBEAT,
+                    1,
+                    4,
+                    HeartbeatRequestData.class,
+                    (_, context) -> handler.accept(context)),
+                new ApiBinding<>(
+                    ApiKeys.PRODUCE,
+                    3,
+                    10,
+                    ProduceRequestData.class,
+                    (_, context) -> context.completeWithoutResponse())))
+        .startListening(ENDPOINT);
+  }
+
+  @Test
+  void sendsResponsesInRequestOrder() {
+    Client client = new Client();
+    client.sendHeartbeats(2);
+    client.sendRequest(new ProduceRequestData(), 9);
+    client.sendHeartbeats(1);
+    completeRequest(2, 0);
+    completeRequest(1, 0);
+    assertThat(client.frames).isEmpty();
+
+    completeRequest(0, 0);
+    assertThat(client.frames).extracting(frame -> frame.getInt(0)).containsExactly(0, 1, 3);
+    assertThat(contexts).allMatch(context -> context.getClientId().equals("client-id"));
+  }
+
+  @Test
+  void stopsReadingAtInFlightLimit() {
+    new Client().sendHeartbeats(10);
+    assertThat(contexts).hasSize(4);
+    completeRequest(0, 0);
+    assertThat(contexts).hasSize(5);
+  }
+
+  @Test
+  void stopsReadingWhileResponsesAreBuffered() {
+    Client client = new Client();
+    client.sendHeartbeats(2);
+    completeRequest(1, 2000);
+    client.sendHeartbeats(1);
+    assertThat(contexts).hasSize(2);
+    completeRequest(0, 0);
+    assertThat(contexts).hasSize(3);
+  }
+
+  @Test
+  void closesConnectionWhoseBufferedResponsesExceedLimit() {
+    Client client = new Client();
+    client.sendHeartbeats(3);
+    completeRequest(1, 20_000);
+    assertThat(client.closed).isFalse();
+    completeRequest(2, 20_000);
+    assertThat(client.closed).isTrue();
+    assertThat(contexts.getFirst().isConnected()).isFalse();
+    completeRequest(0, 0);
+    assertThat(client.frames).isEmpty();
+  }
+
+  @Test
+  void answersUnknownApiVersionsVersionInVersionZeroAndStaysOpen() {
+    Client client = new Client();
+    client.sendBytes(
+        Unpooled.buffer().writeShort(ApiKeys.API_VERSIONS.id).writeShort(99).writeInt(77));
+    client.sendRequest(new ApiVersionsRequestData(), 3);
+
+    var fallback =
+        (ApiVersionsResponseData)
+            ClientCodec.decodeResponse(client.frames.get(0), ApiKeys.API_VERSIONS, (short) 0, 77);
+    assertThat(fallback.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
+    assertThat(fallback.apiKeys().find(ApiKeys.API_VERSIONS.id).maxVersion()).isEqualTo((short) 5);
+    var response =
+        (ApiVersionsResponseData)
+            ClientCodec.decodeResponse(client.frames.get(1), ApiKeys.API_VERSIONS, (short) 3, 0);
+    assertThat(response.apiKeys())
+        .extracting(api -> api.apiKey() + ":" + api.minVersion() + "-" + api.maxVersion())
+        .containsExactly("0:0-10", "12:1-4", "18:0-5");
+  }
+
+  @Test
+  void asksMisdirectedClientToRebootstrap() {
+    Client client = new Client();
+    String clusterId = KafkaUuids.convertToKafka(CLUSTER_ID).toString();
+    client.sendRequest(new ApiVersionsRequestData().setClusterId(clusterId).setNodeId(1), 5);
+    client.sendRequest(new ApiVersionsRequestData().setClusterId(clusterId).setNodeId(2), 5);
+    client.sendRequest(new ApiVersionsRequestData().setClusterId("other").setNodeId(1), 5);
+
+    assertThat(client.frames)
+        .extracting(frame -> Errors.forCode(frame.getShort(Integer.BYTES)))
+        .containsExactly(Errors.NONE, Errors.REBOOTSTRAP_REQUIRED, Errors.REBOOTSTRAP_REQUIRED);
+  }
+
+  @Test
+  void closesOnlyTheConnectionThatSentInvalidInput() {
+    Client healthy = new Client();
+    List<ByteBuf> frames =
+        List.of(
+            Unpooled.buffer(),
+            Unpooled.buffer().writeZero(5000),
+            createHeader(-1, 0),
+            createHeader(ApiKeys.FETCH.id, 4),
+            createHeader(ApiKeys.PRODUCE.id, 2).writeZero(10),
+            createHeader(ApiKeys.HEARTBEAT.id, 1).writeShort(100),
+            createHeader(ApiKeys.PRODUCE.id, 3)
+                .writeShort(-1)
+                .writeZero(6)
+                .writeInt(Integer.MAX_VALUE));
+    for (ByteBuf frame : frames) {
+      Client client = new Client();
+      client.sendBytes(frame);
+      assertThat(client.closed).as("frame %d", frames.indexOf(frame)).isTrue();
+    }
+    healthy.sendHeartbeats(1);
+    assertThat(contexts).hasSize(1);
+  }
+
+  @Test
+  void containsHandlerFailureButHaltsOnInvariantViolation() {
+    handler =
+        _ -> {
+          throw new IllegalStateException("injected");
+        };
+    Client client = new Client();
+    client.sendHeartbeats(1);
+    assertThat(client.closed).isTrue();
+
+    handler =
+        _ -> {
+          throw new InvariantViolationException("injected");
+        };
+    simulator.allowHalts(_ -> true);
+    new Client().sendHeartbeats(1);
+    assertThat(simulator.getHalts()).hasSize(1);
+  }
+
+  @Test
+  void expiresIdleConnectionButNotOneThatWaitsForResponse() {
+    Client idle = new Client();
+    Client waiting = new Client();
+    waiting.sendHeartbeats(1);
+    simulator.runFor(Duration.ofSeconds(7));
+    assertThat(idle.closed).isFalse();
+    simulator.runFor(Duration.ofSeconds(4));
+    assertThat(idle.closed).isTrue();
+    assertThat(waiting.closed).isFalse();
+  }
+
+  @Test
+  void closesConnectionsBeyondLimit() {
+    List<Client> clients = List.of(new Client(), new Client(), new Client(), new Client());
+    simulator.runFor(Duration.ofMillis(100));
+    assertThat(clients).filteredOn(client -> client.closed).hasSize(1);
+  }
+
+  private static ByteBuf createHeader(int apiKeyId, int version) {
+    return Unpooled.buffer().writeShort(apiKeyId).writeShort(version).writeInt(0).writeShort(-1);
+  }
+
+  private void completeRequest(int index, int bodyBytes) {
+    loop.execute(
+        () -> contexts.get(index).sendEncodedResponse(output -> output.writeZero(bodyBytes)));
+    simulator.runFor(Duration.ofMillis(100));
+  }
+
+  private final class Client implements ConnectionHandler {
+    final List<ByteBuf> frames = new ArrayList<>();
+    boolean closed;
+    private final Connection connection = clientLoop.connectAsClient(ENDPOINT, this);
+    private int nextCorrelationId;
+
+    void sendHeartbeats(int count) {
+      for (int index = 0; index < count; index++) {
+        sendRequest(new HeartbeatRequestData(), 4);
+      }
+    }
+
+    void sendRequest(ApiMessage request, int version) {
+      ByteBuf frame = Unpooled.buffer();
+      ClientCodec.encodeRequest(frame, request, (short) version, nextCorrelationId++, "client-id");
+      sendBytes(frame);
+    }
+
+    void sendBytes(ByteBuf frame) {
+      clientLoop.execute(
+          () -> connection.sendFrame(output -> output.writeBytes(frame.duplicate())));
+      simulator.runFor(Duration.ofMillis(100));
+    }
+
+    @Override
+    public void handleFrame(ByteBuf frame) {
+      frames.add(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(frame)));
+    }
+
+    @Override
+    public void handleClose(CloseReason reason) {
+      closed = true;
+    }
+  }
+}
