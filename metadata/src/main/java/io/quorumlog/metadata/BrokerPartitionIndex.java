@@ -1,9 +1,9 @@
 package io.quorumlog.metadata;
 
 import io.quorumlog.common.PartitionId;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -20,7 +20,15 @@ final class BrokerPartitionIndex {
 
   private static final int MERGED_BLOCK_SIZE = 64;
 
-  private record ChunkId(UUID topicId, int chunkIndex) {}
+  /** The slot finds the topic without a map lookup; the id detects that the slot was reused. */
+  private record ChunkId(UUID topicId, int topicSlot, int chunkIndex)
+      implements Comparable<ChunkId> {
+    @Override
+    public int compareTo(ChunkId other) {
+      int topicOrder = topicId.compareTo(other.topicId);
+      return topicOrder != 0 ? topicOrder : Integer.compare(chunkIndex, other.chunkIndex);
+    }
+  }
 
   private record Block(List<ChunkId> chunkIds, @Nullable Block previous) {}
 
@@ -47,7 +55,7 @@ final class BrokerPartitionIndex {
   }
 
   /** Returns the partitions of {@code brokerId} in {@code topics}, in ascending order. */
-  List<PartitionId> listPartitions(int brokerId, HashTrie<UUID, ColumnarTopic> topics) {
+  List<PartitionId> listPartitions(int brokerId, TopicTable topics) {
     List<PartitionId> partitionIds = new ArrayList<>();
     for (ChunkId chunkId :
         listLiveChunks(entriesByBroker.getOrDefault(brokerId, Entries.NONE), topics)) {
@@ -63,10 +71,8 @@ final class BrokerPartitionIndex {
     return partitionIds;
   }
 
-  private static List<ChunkId> listLiveChunks(
-      Entries entries, HashTrie<UUID, ColumnarTopic> topics) {
-    Set<ChunkId> chunkIds =
-        new TreeSet<>(Comparator.comparing(ChunkId::topicId).thenComparingInt(ChunkId::chunkIndex));
+  private static List<ChunkId> listLiveChunks(Entries entries, TopicTable topics) {
+    Set<ChunkId> chunkIds = new TreeSet<>();
     for (Block block = entries.lastBlock; block != null; block = block.previous) {
       for (ChunkId chunkId : block.chunkIds) {
         if (findChunk(chunkId, topics).getRowCount() > 0) {
@@ -77,9 +83,11 @@ final class BrokerPartitionIndex {
     return List.copyOf(chunkIds);
   }
 
-  private static PartitionChunk findChunk(ChunkId chunkId, HashTrie<UUID, ColumnarTopic> topics) {
-    ColumnarTopic topic = topics.get(chunkId.topicId);
-    return topic == null || chunkId.chunkIndex >= topic.getChunkCount()
+  private static PartitionChunk findChunk(ChunkId chunkId, TopicTable topics) {
+    ColumnarTopic topic = topics.getTopicInSlot(chunkId.topicSlot);
+    return topic == null
+            || !topic.getId().equals(chunkId.topicId)
+            || chunkId.chunkIndex >= topic.getChunkCount()
         ? PartitionChunk.EMPTY
         : topic.getChunk(chunkId.chunkIndex);
   }
@@ -89,26 +97,34 @@ final class BrokerPartitionIndex {
     private final BrokerPartitionIndex previous;
     private final Int2ObjectOpenHashMap<List<ChunkId>> addedByBroker =
         new Int2ObjectOpenHashMap<>();
-    private final Int2ObjectOpenHashMap<List<ChunkId>> removedByBroker =
-        new Int2ObjectOpenHashMap<>();
+    private final Int2IntOpenHashMap removedCountsByBroker = new Int2IntOpenHashMap();
 
     Editor(BrokerPartitionIndex previous) {
       this.previous = previous;
     }
 
     /** Indexes the partitions of {@code topic} from {@code firstPartitionIndex} on. */
-    void addPartitions(ColumnarTopic topic, int firstPartitionIndex) {
-      if (firstPartitionIndex < topic.getPartitionCount()) {
-        collectChunkIds(topic, firstPartitionIndex / PartitionChunk.CAPACITY, addedByBroker);
+    void addPartitions(ColumnarTopic topic, int topicSlot, int firstPartitionIndex) {
+      for (int chunkIndex = firstPartitionIndex / PartitionChunk.CAPACITY;
+          chunkIndex < topic.getChunkCount();
+          chunkIndex++) {
+        var chunkId = new ChunkId(topic.getId(), topicSlot, chunkIndex);
+        for (int brokerId : topic.getChunk(chunkIndex).listBrokerIds()) {
+          addedByBroker.computeIfAbsent(brokerId, (int _) -> new ArrayList<>()).add(chunkId);
+        }
       }
     }
 
     void removeTopic(ColumnarTopic topic) {
-      collectChunkIds(topic, 0, removedByBroker);
+      for (int chunkIndex = 0; chunkIndex < topic.getChunkCount(); chunkIndex++) {
+        for (int brokerId : topic.getChunk(chunkIndex).listBrokerIds()) {
+          removedCountsByBroker.addTo(brokerId, 1);
+        }
+      }
     }
 
-    BrokerPartitionIndex buildIndex(HashTrie<UUID, ColumnarTopic> topics) {
-      if (addedByBroker.isEmpty() && removedByBroker.isEmpty()) {
+    BrokerPartitionIndex buildIndex(TopicTable topics) {
+      if (addedByBroker.isEmpty() && removedCountsByBroker.isEmpty()) {
         return previous;
       }
       Int2ObjectOpenHashMap<Entries> result = previous.entriesByBroker.clone();
@@ -118,40 +134,18 @@ final class BrokerPartitionIndex {
             brokerId,
             result.getOrDefault(brokerId, Entries.NONE).appendChunkIds(added.getValue(), 0));
       }
-      for (var removed : removedByBroker.int2ObjectEntrySet()) {
+      for (var removed : removedCountsByBroker.int2IntEntrySet()) {
         int brokerId = removed.getIntKey();
         Entries entries =
             result
                 .getOrDefault(brokerId, Entries.NONE)
-                .appendChunkIds(List.of(), removed.getValue().size());
+                .appendChunkIds(List.of(), removed.getIntValue());
         if (entries.obsoleteCount > entries.entryCount / 2) {
           entries = Entries.NONE.appendChunkIds(listLiveChunks(entries, topics), 0);
         }
         result.put(brokerId, entries);
       }
       return new BrokerPartitionIndex(result);
-    }
-
-    private static void collectChunkIds(
-        ColumnarTopic topic,
-        int firstChunkIndex,
-        Int2ObjectOpenHashMap<List<ChunkId>> chunkIdsByBroker) {
-      for (int chunkIndex = firstChunkIndex; chunkIndex < topic.getChunkCount(); chunkIndex++) {
-        var chunkId = new ChunkId(topic.getId(), chunkIndex);
-        topic
-            .getChunk(chunkIndex)
-            .forEachReplica(
-                brokerId -> {
-                  List<ChunkId> chunkIds = chunkIdsByBroker.get(brokerId);
-                  if (chunkIds == null) {
-                    chunkIds = new ArrayList<>();
-                    chunkIdsByBroker.put(brokerId, chunkIds);
-                  }
-                  if (chunkIds.isEmpty() || !chunkIds.getLast().equals(chunkId)) {
-                    chunkIds.add(chunkId);
-                  }
-                });
-      }
     }
   }
 }

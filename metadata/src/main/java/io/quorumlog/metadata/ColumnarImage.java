@@ -14,18 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ColumnarImage implements ClusterImage {
   static final ColumnarImage EMPTY =
-      new ColumnarImage(
-          0,
-          0,
-          new TreeMap<>(),
-          new HashTrie<>(ColumnarTopic::getId),
-          new HashTrie<>(ColumnarTopic::getName),
-          0,
-          BrokerPartitionIndex.EMPTY);
+      new ColumnarImage(0, 0, new TreeMap<>(), TopicTable.EMPTY, 0, BrokerPartitionIndex.EMPTY);
 
   final SortedMap<Integer, BrokerRegistration> brokers;
-  final HashTrie<UUID, ColumnarTopic> topicsById;
-  final HashTrie<String, ColumnarTopic> topicsByName;
+  final TopicTable topics;
   final BrokerPartitionIndex brokerIndex;
   private final long endOffset;
   private final long lastBrokerEpoch;
@@ -35,15 +27,13 @@ final class ColumnarImage implements ClusterImage {
       long endOffset,
       long lastBrokerEpoch,
       SortedMap<Integer, BrokerRegistration> brokers,
-      HashTrie<UUID, ColumnarTopic> topicsById,
-      HashTrie<String, ColumnarTopic> topicsByName,
+      TopicTable topics,
       int partitionCount,
       BrokerPartitionIndex brokerIndex) {
     this.endOffset = endOffset;
     this.lastBrokerEpoch = lastBrokerEpoch;
     this.brokers = brokers;
-    this.topicsById = topicsById;
-    this.topicsByName = topicsByName;
+    this.topics = topics;
     this.partitionCount = partitionCount;
     this.brokerIndex = brokerIndex;
   }
@@ -70,22 +60,22 @@ final class ColumnarImage implements ClusterImage {
 
   @Override
   public @Nullable TopicImage getTopic(UUID topicId) {
-    return topicsById.get(topicId);
+    return topics.getTopic(topicId);
   }
 
   @Override
   public @Nullable TopicImage getTopic(String name) {
-    return topicsByName.get(name);
+    return topics.getTopic(name);
   }
 
   @Override
   public Collection<TopicImage> getTopics() {
-    return Collections.unmodifiableCollection(topicsByName);
+    return Collections.unmodifiableCollection(topics);
   }
 
   @Override
   public @Nullable PartitionState getPartition(PartitionId partitionId) {
-    TopicImage topic = topicsById.get(partitionId.topicId());
+    TopicImage topic = topics.getTopic(partitionId.topicId());
     int partitionIndex = partitionId.partitionIndex();
     return topic == null || partitionIndex < 0 || partitionIndex >= topic.getPartitionCount()
         ? null
@@ -99,7 +89,7 @@ final class ColumnarImage implements ClusterImage {
 
   @Override
   public List<PartitionId> listPartitionsOfBroker(int brokerId) {
-    return brokerIndex.listPartitions(brokerId, topicsById);
+    return brokerIndex.listPartitions(brokerId, topics);
   }
 
   @Override

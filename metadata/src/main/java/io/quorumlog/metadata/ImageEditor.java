@@ -13,13 +13,12 @@ import io.quorumlog.metadata.MetadataRecord.RegisterBroker;
 import io.quorumlog.metadata.MetadataRecord.SetTopicConfig;
 import io.quorumlog.metadata.MetadataRecord.UnregisterBroker;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +33,9 @@ final class ImageEditor {
   private final SortedMap<UUID, ColumnarTopic> deletedTopics = new TreeMap<>();
   private long lastBrokerEpoch;
 
-  private record TopicEdit(TopicEditor editor, Set<Integer> changedPartitionIndexes) {
-    TopicEdit(TopicEditor editor) {
-      this(editor, new TreeSet<>());
-    }
-  }
+  /** {@code previousTopic} is null if this batch creates the topic. */
+  private record TopicEdit(
+      @Nullable ColumnarTopic previousTopic, TopicEditor editor, BitSet changedPartitionIndexes) {}
 
   ImageEditor(ColumnarImage previous) {
     this.previous = previous;
@@ -63,7 +60,7 @@ final class ImageEditor {
         TopicEdit edit = editTopic(topicId);
         for (PartitionChange change : changes) {
           edit.editor.changePartition(change);
-          edit.changedPartitionIndexes.add(change.partitionIndex());
+          edit.changedPartitionIndexes.set(change.partitionIndex());
         }
       }
     }
@@ -76,22 +73,17 @@ final class ImageEditor {
     List<UUID> reconfiguredTopicIds = new ArrayList<>();
     for (TopicEdit edit : editedTopics.values()) {
       ColumnarTopic topic = edit.editor.buildTopic();
-      ColumnarTopic previousTopic = previous.topicsById.get(topic.getId());
+      ColumnarTopic previousTopic = edit.previousTopic;
       int previousPartitionCount = previousTopic == null ? 0 : previousTopic.getPartitionCount();
-      for (int partitionIndex : edit.changedPartitionIndexes) {
-        if (partitionIndex < previousPartitionCount) {
-          changedPartitions.add(new PartitionId(topic.getId(), partitionIndex));
-        }
-      }
-      for (int partitionIndex = previousPartitionCount;
-          partitionIndex < topic.getPartitionCount();
-          partitionIndex++) {
-        changedPartitions.add(new PartitionId(topic.getId(), partitionIndex));
+      BitSet indexes = edit.changedPartitionIndexes;
+      indexes.set(previousPartitionCount, topic.getPartitionCount());
+      for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+        changedPartitions.add(new PartitionId(topic.getId(), index));
       }
       if (previousTopic != null && !previousTopic.getConfig().equals(topic.getConfig())) {
         reconfiguredTopicIds.add(topic.getId());
       }
-      topics.putTopic(topic);
+      topics.putTopic(topic, previousPartitionCount);
     }
     editedBrokers
         .entrySet()
@@ -150,7 +142,10 @@ final class ImageEditor {
     }
     editedTopics.put(
         topicId,
-        new TopicEdit(new TopicEditor(topicId, creation.name(), creation.configOverrides())));
+        new TopicEdit(
+            null,
+            new TopicEditor(topicId, creation.name(), creation.configOverrides()),
+            new BitSet()));
   }
 
   private void addPartitions(AddPartitions addition) {
@@ -164,7 +159,7 @@ final class ImageEditor {
   }
 
   private void deleteTopic(UUID topicId) {
-    ColumnarTopic topic = previous.topicsById.get(topicId);
+    ColumnarTopic topic = previous.topics.getTopic(topicId);
     boolean wasEdited = editedTopics.remove(topicId) != null;
     if (topic == null ? !wasEdited : deletedTopics.put(topicId, topic) != null) {
       throw createViolation("deletes unknown topicId=" + topicId);
@@ -174,11 +169,11 @@ final class ImageEditor {
   private TopicEdit editTopic(UUID topicId) {
     TopicEdit edit = editedTopics.get(topicId);
     if (edit == null) {
-      ColumnarTopic topic = previous.topicsById.get(topicId);
+      ColumnarTopic topic = previous.topics.getTopic(topicId);
       if (topic == null || deletedTopics.containsKey(topicId)) {
         throw createViolation("names unknown topicId=" + topicId);
       }
-      edit = new TopicEdit(new TopicEditor(topic));
+      edit = new TopicEdit(topic, new TopicEditor(topic), new BitSet());
       editedTopics.put(topicId, edit);
     }
     return edit;

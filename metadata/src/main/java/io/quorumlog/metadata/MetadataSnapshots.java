@@ -70,7 +70,8 @@ public final class MetadataSnapshots {
           previous.getTopic(topic.getId()) instanceof ColumnarTopic existing
                   && existing.hasSameContents(topic)
               ? existing
-              : topic);
+              : topic,
+          0);
     }
     if (input.isReadable()) {
       throw new MalformedMessageException(
@@ -97,10 +98,7 @@ public final class MetadataSnapshots {
   }
 
   private static void writePartition(PartitionState partition, ByteBuf output) {
-    Varints.writeLong(output, partition.replicas().length);
-    for (int brokerId : partition.replicas()) {
-      Varints.writeLong(output, brokerId);
-    }
+    MetadataBatches.writeReplicas(partition.replicas(), output);
     Varints.writeLong(output, partition.leaderId());
     Varints.writeLong(output, partition.leaderEpoch());
     Varints.writeLong(output, partition.partitionEpoch());
@@ -110,10 +108,7 @@ public final class MetadataSnapshots {
   }
 
   private static PartitionState readPartition(ByteBuf input) {
-    int[] replicas = new int[Varints.readLength(input)];
-    for (int index = 0; index < replicas.length; index++) {
-      replicas[index] = Varints.readInt(input);
-    }
+    int[] replicas = MetadataBatches.readReplicas(input);
     int leaderId = Varints.readInt(input);
     int leaderEpoch = Varints.readInt(input);
     int partitionEpoch = Varints.readInt(input);

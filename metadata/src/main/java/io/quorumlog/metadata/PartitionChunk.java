@@ -1,8 +1,9 @@
 package io.quorumlog.metadata;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntConsumer;
 
 /**
  * Up to {@link #CAPACITY} consecutive partitions of a topic, in two primitive arrays: 28 bytes for
@@ -110,13 +111,11 @@ final class PartitionChunk {
     return rowMask;
   }
 
-  /** Calls {@code action} with the broker id of every replica, so an id may repeat. */
-  void forEachReplica(IntConsumer action) {
-    for (int brokerId : replicas) {
-      if (brokerId != NO_REPLICA) {
-        action.accept(brokerId);
-      }
-    }
+  /** Returns each broker that has a replica in this chunk, once. */
+  int[] listBrokerIds() {
+    IntSet brokerIds = new IntOpenHashSet(replicas);
+    brokerIds.remove(NO_REPLICA);
+    return brokerIds.toIntArray();
   }
 
   boolean hasSameContents(PartitionChunk other) {

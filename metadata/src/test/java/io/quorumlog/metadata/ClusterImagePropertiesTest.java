@@ -3,6 +3,7 @@ package io.quorumlog.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.wire.WireCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -97,6 +98,16 @@ class ClusterImagePropertiesTest {
       }
       image = delta.image();
     }
+  }
+
+  @Property(tries = 100, shrinking = ShrinkingMode.OFF)
+  void batchEncodingEqualsTheOneDerivedFromTheRecordDeclarations(@ForAll long seed) {
+    record Batch(int version, List<MetadataRecord> records) {}
+    List<MetadataRecord> records = new RandomHistory(seed).generateBatch();
+    byte[] expected = WireCodec.forType(Batch.class).encodeToBytes(new Batch(1, records));
+
+    assertThat(MetadataBatches.encode(records)).isEqualTo(expected);
+    assertThat(MetadataBatches.encode(MetadataBatches.decode(expected))).isEqualTo(expected);
   }
 
   private static MetadataDelta applyPayload(ClusterImage image, byte[] payload) {

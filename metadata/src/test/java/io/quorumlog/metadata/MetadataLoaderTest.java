@@ -117,7 +117,7 @@ class MetadataLoaderTest {
 
     assertThatThrownBy(() -> loader.applyEntry(0, version2))
         .isInstanceOf(MalformedMessageException.class)
-        .hasMessageContaining("tag=2");
+        .hasMessageContaining("version=2");
     assertThatThrownBy(() -> loader.loadSnapshot(1, version2))
         .isInstanceOf(MalformedMessageException.class)
         .hasMessageContaining("tag=2");

@@ -88,7 +88,10 @@ final class AlterConfigsHandler {
       Runnable onComplete) {
     Translation<Resource, TopicConfiguration> translation =
         new Translation<>(
-            resources, this::convertResource, topics -> new ConfigureTopics(topics, validateOnly));
+            resources,
+            this::convertResource,
+            topic -> controller.getPartitionCount(topic.topicId()),
+            topics -> new ConfigureTopics(topics, validateOnly));
     controller.resolveAndForwardItems(
         translation,
         ControllerChannel.DEFAULT_TIMEOUT,

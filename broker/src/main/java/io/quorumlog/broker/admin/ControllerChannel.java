@@ -17,6 +17,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,16 @@ final class ControllerChannel {
 
   /** Leaves room in an internal frame, and for the records that the request yields. */
   private static final int MAX_REQUEST_BYTES = 8 << 20;
+
+  /**
+   * Every node applies a batch in one task of its event loop, and a broker whose loop stalls is
+   * fenced. A request is therefore forwarded in slices of about this many partitions, one at a
+   * time. A topic is never split.
+   */
+  private static final int SLICE_PARTITION_COUNT = 5_000;
+
+  /** The cost of a topic itself, in partitions. */
+  private static final int TOPIC_COST = 10;
 
   private static final TopicResult TIMED_OUT =
       TopicResult.createFailure(
@@ -46,10 +57,12 @@ final class ControllerChannel {
    *
    * @param itemConverter returns the forwarded form of an item, or null if the item needs no
    *     change; or throws the {@link ApiException} that refuses it
+   * @param partitionCounter estimates how many partitions a forwarded item affects
    */
   record Translation<T, F>(
       List<T> items,
       Function<T, @Nullable F> itemConverter,
+      ToIntFunction<F> partitionCounter,
       Function<List<F>, AdminRequest> requestFactory) {}
 
   ControllerChannel(
@@ -81,7 +94,7 @@ final class ControllerChannel {
   /** Forwards the items that convert, and reports one result for every item, in order. */
   <T, F> void forwardItems(
       Translation<T, F> translation, int timeoutMillis, Consumer<List<TopicResult>> callback) {
-    sendItems(translation, convertTimeout(timeoutMillis), callback);
+    sendItems(translation, computeDeadline(timeoutMillis), callback);
   }
 
   /**
@@ -91,19 +104,24 @@ final class ControllerChannel {
    */
   <T, F> void resolveAndForwardItems(
       Translation<T, F> translation, int timeoutMillis, Consumer<List<TopicResult>> callback) {
-    long timeoutNanos = convertTimeout(timeoutMillis);
-    long deadlineNanos = loop.getNanos() + timeoutNanos;
+    long deadlineNanos = computeDeadline(timeoutMillis);
     session.sendAdminRequest(
         AdminRequest.CODEC.encodeToBytes(new AdminRequest.Synchronize()),
-        timeoutNanos,
+        getRemainingNanos(deadlineNanos),
         response -> {
           if (response == null) {
             runtime.countEvent("admin.request_timed_out");
             callback.accept(Collections.nCopies(translation.items.size(), TIMED_OUT));
           } else {
-            sendItems(translation, Math.max(1, deadlineNanos - loop.getNanos()), callback);
+            sendItems(translation, deadlineNanos, callback);
           }
         });
+  }
+
+  /** Returns 0 for a topic that the local image lacks. */
+  int getPartitionCount(UUID topicId) {
+    TopicImage topic = view.getImage().getTopic(topicId);
+    return topic == null ? 0 : topic.getPartitionCount();
   }
 
   /** Returns a topic of the local image, or throws the exception for an unknown name. */
@@ -127,7 +145,7 @@ final class ControllerChannel {
   }
 
   private <T, F> void sendItems(
-      Translation<T, F> translation, long timeoutNanos, Consumer<List<TopicResult>> callback) {
+      Translation<T, F> translation, long deadlineNanos, Consumer<List<TopicResult>> callback) {
     List<TopicResult> results =
         new ArrayList<>(Collections.nCopies(translation.items.size(), TopicResult.SUCCESS));
     List<F> forwardedItems = new ArrayList<>();
@@ -143,15 +161,44 @@ final class ControllerChannel {
         results.set(index, TopicResult.createFailure(e));
       }
     }
-    sendRequest(
-        translation.requestFactory.apply(forwardedItems),
-        forwardedItems.size(),
-        timeoutNanos,
+    sendSlices(
+        translation,
+        forwardedItems,
+        new ArrayList<>(),
+        deadlineNanos,
         forwardedResults -> {
           for (int index = 0; index < forwardedIndexes.size(); index++) {
             results.set(forwardedIndexes.get(index), forwardedResults.get(index));
           }
           callback.accept(results);
+        });
+  }
+
+  /** Forwards the items after those that {@code results} already covers. */
+  private <F> void sendSlices(
+      Translation<?, F> translation,
+      List<F> items,
+      List<TopicResult> results,
+      long deadlineNanos,
+      Consumer<List<TopicResult>> callback) {
+    if (results.size() == items.size() || loop.getNanos() >= deadlineNanos) {
+      results.addAll(Collections.nCopies(items.size() - results.size(), TIMED_OUT));
+      callback.accept(results);
+      return;
+    }
+    int endIndex = results.size();
+    for (long cost = 0; endIndex < items.size() && cost < SLICE_PARTITION_COUNT; endIndex++) {
+      cost +=
+          TOPIC_COST + Math.max(0L, translation.partitionCounter.applyAsInt(items.get(endIndex)));
+    }
+    List<F> slice = items.subList(results.size(), endIndex);
+    sendRequest(
+        translation.requestFactory.apply(slice),
+        slice.size(),
+        getRemainingNanos(deadlineNanos),
+        sliceResults -> {
+          results.addAll(sliceResults);
+          sendSlices(translation, items, results, deadlineNanos, callback);
         });
   }
 
@@ -161,9 +208,7 @@ final class ControllerChannel {
       long timeoutNanos,
       Consumer<List<TopicResult>> callback) {
     byte[] bytes = AdminRequest.CODEC.encodeToBytes(request);
-    if (itemCount == 0) {
-      callback.accept(List.of());
-    } else if (bytes.length > MAX_REQUEST_BYTES) {
+    if (bytes.length > MAX_REQUEST_BYTES) {
       callback.accept(
           Collections.nCopies(
               itemCount,
@@ -187,9 +232,14 @@ final class ControllerChannel {
     }
   }
 
-  private long convertTimeout(int timeoutMillis) {
-    return timeoutMillis <= DEFAULT_TIMEOUT
-        ? defaultTimeoutNanos
-        : TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+  private long computeDeadline(int timeoutMillis) {
+    return loop.getNanos()
+        + (timeoutMillis <= DEFAULT_TIMEOUT
+            ? defaultTimeoutNanos
+            : TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
+  }
+
+  private long getRemainingNanos(long deadlineNanos) {
+    return Math.max(1, deadlineNanos - loop.getNanos());
   }
 }

@@ -28,7 +28,10 @@ final class CreatePartitionsHandler {
     List<CreatePartitionsTopic> topics = List.copyOf(request.topics());
     Translation<CreatePartitionsTopic, TopicGrowth> translation =
         new Translation<>(
-            topics, this::convertTopic, growths -> new GrowTopics(growths, request.validateOnly()));
+            topics,
+            this::convertTopic,
+            TopicGrowth::partitionCount,
+            growths -> new GrowTopics(growths, request.validateOnly()));
     controller.resolveAndForwardItems(
         translation,
         request.timeoutMs(),

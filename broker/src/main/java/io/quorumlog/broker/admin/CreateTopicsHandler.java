@@ -37,6 +37,7 @@ final class CreateTopicsHandler {
         new Translation<>(
             topics,
             this::convertTopic,
+            creation -> Math.max(creation.partitionCount(), creation.assignments().size()),
             creations -> new CreateTopics(creations, request.validateOnly()));
     controller.forwardItems(
         translation,

@@ -33,7 +33,8 @@ final class DeleteTopicsHandler {
       topics.add(new DeletableTopicResult().setName(topic.name()).setTopicId(topic.topicId()));
     }
     Translation<DeletableTopicResult, UUID> translation =
-        new Translation<>(topics, this::resolveTopic, DeleteTopics::new);
+        new Translation<>(
+            topics, this::resolveTopic, controller::getPartitionCount, DeleteTopics::new);
     controller.resolveAndForwardItems(
         translation,
         request.timeoutMs(),

@@ -111,6 +111,7 @@ final class MetadataHandler {
                     AdminRequest.USE_DEFAULT,
                     List.of(),
                     List.of()),
+            _ -> 1,
             topics -> new CreateTopics(topics, false));
     controller.forwardItems(
         translation,

@@ -91,6 +91,26 @@ class AdminApisTest {
   }
 
   @Test
+  void forwardsLargeCreationInSlicesAndKeepsTheOrderOfResults() {
+    broker.controller =
+        _ ->
+            broker.forwardedRequests.size() == 2
+                ? TopicResult.createFailure(Errors.POLICY_VIOLATION, "limit")
+                : TopicResult.SUCCESS;
+    var request = new CreateTopicsRequestData();
+    for (String name : List.of("a", "b", "c")) {
+      request.topics().add(new CreatableTopic().setName(name).setNumPartitions(5_000));
+    }
+
+    var topics = broker.sendRequest(request, 7, CreateTopicsResponseData.class).topics();
+
+    assertThat(broker.forwardedRequests).hasSize(3);
+    assertThat(topics)
+        .extracting(topic -> Errors.forCode(topic.errorCode()))
+        .containsExactly(Errors.NONE, Errors.POLICY_VIOLATION, Errors.NONE);
+  }
+
+  @Test
   void growsTopics() {
     var request = new CreatePartitionsRequestData();
     request

@@ -1,0 +1,150 @@
+package io.quorumlog.metadata;
+
+import io.quorumlog.common.InvariantViolationException;
+import java.util.AbstractCollection;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The topics of an image, by id and by name. Immutable. The two maps hold only a topic's slot in a
+ * paged array, so a broker loss, which replaces a thousand topics, copies a few pages and leaves
+ * the maps alone. Slots differ between nodes and determine no order.
+ */
+final class TopicTable extends AbstractCollection<ColumnarTopic> {
+  static final TopicTable EMPTY =
+      new TopicTable(
+          new HashTrie<>(TopicSlot::topicId),
+          new HashTrie<>(TopicSlot::name),
+          new ColumnarTopic[0][],
+          null);
+
+  private static final int SLOTS_PER_PAGE = 64;
+
+  private record TopicSlot(UUID topicId, String name, int slot) {}
+
+  /**
+   * A stack of the slots of deleted topics. While it is empty, the used slots are 0 to size - 1.
+   */
+  private record FreeSlot(int slot, @Nullable FreeSlot next) {}
+
+  private final HashTrie<UUID, TopicSlot> slotsById;
+  private final HashTrie<String, TopicSlot> slotsByName;
+  private final @Nullable ColumnarTopic[][] pages;
+  private final @Nullable FreeSlot freeSlots;
+
+  private TopicTable(
+      HashTrie<UUID, TopicSlot> slotsById,
+      HashTrie<String, TopicSlot> slotsByName,
+      @Nullable ColumnarTopic[][] pages,
+      @Nullable FreeSlot freeSlots) {
+    this.slotsById = slotsById;
+    this.slotsByName = slotsByName;
+    this.pages = pages;
+    this.freeSlots = freeSlots;
+  }
+
+  @Nullable ColumnarTopic getTopic(UUID topicId) {
+    TopicSlot entry = slotsById.get(topicId);
+    return entry == null ? null : getTopicInSlot(entry.slot);
+  }
+
+  @Nullable ColumnarTopic getTopic(String name) {
+    TopicSlot entry = slotsByName.get(name);
+    return entry == null ? null : getTopicInSlot(entry.slot);
+  }
+
+  @Nullable ColumnarTopic getTopicInSlot(int slot) {
+    return pages[slot / SLOTS_PER_PAGE][slot % SLOTS_PER_PAGE];
+  }
+
+  @Override
+  public int size() {
+    return slotsById.size();
+  }
+
+  @Override
+  public Iterator<ColumnarTopic> iterator() {
+    return slotsByName.stream()
+        .map(entry -> Objects.requireNonNull(getTopicInSlot(entry.slot)))
+        .iterator();
+  }
+
+  /** Builds the next version of a table. Each page is copied once, when first changed. */
+  static final class Editor {
+    private final TopicTable previous;
+    private HashTrie<UUID, TopicSlot> slotsById;
+    private HashTrie<String, TopicSlot> slotsByName;
+    private @Nullable ColumnarTopic[][] pages;
+    private @Nullable FreeSlot freeSlots;
+    private final BitSet copiedPages = new BitSet();
+
+    Editor(TopicTable previous) {
+      this.previous = previous;
+      slotsById = previous.slotsById;
+      slotsByName = previous.slotsByName;
+      pages = previous.pages;
+      freeSlots = previous.freeSlots;
+    }
+
+    /** Adds {@code topic} or replaces its previous version, and returns its slot. */
+    int putTopic(ColumnarTopic topic) {
+      TopicSlot entry = slotsById.get(topic.getId());
+      if (entry == null) {
+        entry = allocateSlot(topic);
+      }
+      setSlot(entry.slot, topic);
+      return entry.slot;
+    }
+
+    void removeTopic(ColumnarTopic topic) {
+      int slot = Objects.requireNonNull(slotsById.get(topic.getId())).slot;
+      slotsById = slotsById.withoutKey(topic.getId());
+      slotsByName = slotsByName.withoutKey(topic.getName());
+      freeSlots = new FreeSlot(slot, freeSlots);
+      setSlot(slot, null);
+    }
+
+    TopicTable buildTable() {
+      return copiedPages.isEmpty()
+          ? previous
+          : new TopicTable(slotsById, slotsByName, pages, freeSlots);
+    }
+
+    private TopicSlot allocateSlot(ColumnarTopic topic) {
+      TopicSlot conflicting = slotsByName.get(topic.getName());
+      if (conflicting != null) {
+        throw new InvariantViolationException(
+            "topic name %s has two ids: %s and %s"
+                .formatted(topic.getName(), conflicting.topicId, topic.getId()));
+      }
+      var entry =
+          new TopicSlot(
+              topic.getId(),
+              topic.getName(),
+              freeSlots == null ? slotsById.size() : freeSlots.slot);
+      freeSlots = freeSlots == null ? null : freeSlots.next;
+      slotsById = slotsById.withValue(entry);
+      slotsByName = slotsByName.withValue(entry);
+      return entry;
+    }
+
+    private void setSlot(int slot, @Nullable ColumnarTopic topic) {
+      int pageIndex = slot / SLOTS_PER_PAGE;
+      if (copiedPages.isEmpty() || pageIndex == pages.length) {
+        pages = Arrays.copyOf(pages, Math.max(pages.length, pageIndex + 1));
+      }
+      if (!copiedPages.get(pageIndex)) {
+        pages[pageIndex] =
+            pageIndex < previous.pages.length
+                ? pages[pageIndex].clone()
+                : new ColumnarTopic[SLOTS_PER_PAGE];
+        copiedPages.set(pageIndex);
+      }
+      pages[pageIndex][slot % SLOTS_PER_PAGE] = topic;
+    }
+  }
+}
