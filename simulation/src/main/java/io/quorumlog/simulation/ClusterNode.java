@@ -1,7 +1,9 @@
 package io.quorumlog.simulation;
 
+import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.controller.ControllerNode;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.ClusterImages;
 import io.quorumlog.metadata.MetadataDelta;

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
     description =
         "Runs seeded whole-cluster simulations under faults, and exits with 1 if any fails.")
 public final class SimulateCommand implements Callable<Integer> {
-  private static final class Seeds {
+  static final class Seeds {
     @Option(
         names = "--seed",
         paramLabel = "N",
