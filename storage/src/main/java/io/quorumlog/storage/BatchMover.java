@@ -42,15 +42,15 @@ final class BatchMover {
   private final List<WalFrame> frames;
   private final FrameReader reader;
   private final SegmentWriter writer;
-  private final ByteBuffer window;
   private final List<Copy> copies = new ArrayList<>();
+  private ByteBuffer window;
   private int windowBytes;
 
-  BatchMover(List<WalFrame> frames, FrameReader reader, SegmentWriter writer, ByteBuffer window) {
+  BatchMover(List<WalFrame> frames, FrameReader reader, SegmentWriter writer) {
     this.frames = frames;
     this.reader = reader;
     this.writer = writer;
-    this.window = window;
+    this.window = writer.getFreeSpace();
   }
 
   /**
@@ -66,8 +66,8 @@ final class BatchMover {
   }
 
   void flushWindow() throws IOException {
-    ByteBuffer target =
-        windowBytes <= window.capacity() ? window : ByteBuffer.allocate(windowBytes);
+    boolean fitsWindow = windowBytes <= window.capacity();
+    ByteBuffer target = fitsWindow ? window : ByteBuffer.allocate(windowBytes);
     readBatches(target);
     ByteBuffer view = target.duplicate();
     for (Copy copy : copies) {
@@ -79,7 +79,12 @@ final class BatchMover {
           view,
           copy.isDamaged);
     }
-    writer.writeBytes(target.slice(0, windowBytes));
+    if (fitsWindow) {
+      writer.commitFreeSpace(windowBytes);
+    } else {
+      writer.writeBytes(target);
+    }
+    window = writer.getFreeSpace();
     copies.clear();
     windowBytes = 0;
   }

@@ -62,7 +62,7 @@ final class CheckpointWriter {
     this.maxExtentCount = settings.get(StorageSettings.MAX_EXTENTS);
     this.producerExpirationMillis = settings.get(StorageSettings.PRODUCER_EXPIRATION).toMillis();
     this.readBuffer = ByteBuffer.allocateDirect(StorageSettings.getIoBufferBytes(settings));
-    this.window = ByteBuffer.allocateDirect(WINDOW_BUFFER_COUNT * readBuffer.capacity());
+    this.window = allocateAlignedBuffer(WINDOW_BUFFER_COUNT * readBuffer.capacity());
     this.previous = previous;
     this.state = state;
   }
@@ -146,6 +146,12 @@ final class CheckpointWriter {
         obsoleteGenerations);
   }
 
+  private static ByteBuffer allocateAlignedBuffer(int sizeBytes) {
+    return ByteBuffer.allocateDirect(sizeBytes + WalSector.PAGE_BYTES)
+        .alignedSlice(WalSector.PAGE_BYTES)
+        .slice(0, sizeBytes);
+  }
+
   private static int countCommittedBatches(LogState log) {
     return log.tail.findBatch(log.highWatermark);
   }
@@ -153,8 +159,8 @@ final class CheckpointWriter {
   private Segment writeSegment(
       int number, SortedMap<PartitionId, LogState> logs, List<WalFrame> frames, FrameReader reader)
       throws IOException {
-    try (SegmentWriter writer = new SegmentWriter(disk, number, indexIntervalBytes)) {
-      BatchMover mover = new BatchMover(frames, reader, writer, window);
+    try (SegmentWriter writer = new SegmentWriter(disk, number, indexIntervalBytes, window)) {
+      BatchMover mover = new BatchMover(frames, reader, writer);
       for (Map.Entry<PartitionId, LogState> entry : logs.entrySet()) {
         int committedCount = countCommittedBatches(entry.getValue());
         for (int index = 0; index < committedCount; index++) {

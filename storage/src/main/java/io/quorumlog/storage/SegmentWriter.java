@@ -11,16 +11,25 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one segment from batches that arrive sorted by partition and offset. Blocks. */
+/**
+ * Writes one segment from batches that arrive sorted by partition and offset. It writes whole pages
+ * from an aligned buffer, so that the file can bypass the page cache. Blocks.
+ */
 final class SegmentWriter implements Closeable {
-  /** Syncing in steps keeps a WAL sync from queueing behind a whole segment in the device. */
-  private static final int SYNC_INTERVAL_BYTES = 4 * 1024 * 1024;
+  /** Small writes and frequent syncs keep a WAL sync from queueing behind a whole segment. */
+  private static final int MAX_WRITE_BYTES = 1024 * 1024;
 
+  private static final int SYNC_INTERVAL_BYTES = 8 * MAX_WRITE_BYTES;
+
+  private final ByteBuffer window;
   private final DiskFile file;
   private final int checkpointNumber;
   private final int blockBytes;
   private final List<SegmentBlock> blocks = new ArrayList<>();
   private final CRC32C blockChecksum = new CRC32C();
+
+  /** The bytes at the start of the window that do not fill a page. */
+  private int bufferedBytes;
 
   private long writtenBytes;
   private long syncedBytes;
@@ -34,7 +43,9 @@ final class SegmentWriter implements Closeable {
   private long blockMaxTimestampMillis = Long.MIN_VALUE;
   private boolean isBlockDamaged;
 
-  SegmentWriter(Disk disk, int checkpointNumber, int blockBytes) throws IOException {
+  SegmentWriter(Disk disk, int checkpointNumber, int blockBytes, ByteBuffer window)
+      throws IOException {
+    this.window = window;
     this.file = disk.openFile(FileNames.getSegmentFileName(checkpointNumber));
     this.checkpointNumber = checkpointNumber;
     this.blockBytes = blockBytes;
@@ -42,7 +53,8 @@ final class SegmentWriter implements Closeable {
   }
 
   /**
-   * Indexes the next batch. Its bytes follow through {@link #writeBytes}.
+   * Indexes the next batch. Its bytes follow through {@link #commitFreeSpace} or {@link
+   * #writeBytes}.
    *
    * @param isDamaged whether the bytes could not be read; the block then gets a wrong checksum, so
    *     that readers fail instead of skipping offsets
@@ -64,13 +76,34 @@ final class SegmentWriter implements Closeable {
     isBlockDamaged |= isDamaged;
   }
 
-  void writeBytes(ByteBuffer bytes) throws IOException {
-    int length = bytes.remaining();
-    file.write(writtenBytes, bytes);
-    writtenBytes += length;
+  /** Returns the memory in which the caller may assemble the next bytes. */
+  ByteBuffer getFreeSpace() {
+    return window.slice(bufferedBytes, window.capacity() - bufferedBytes);
+  }
+
+  /** Appends the first {@code length} bytes of {@link #getFreeSpace}. */
+  void commitFreeSpace(int length) throws IOException {
+    int pageBytes = (bufferedBytes + length) / WalSector.PAGE_BYTES * WalSector.PAGE_BYTES;
+    for (int index = 0; index < pageBytes; index += MAX_WRITE_BYTES) {
+      file.write(
+          writtenBytes + index, window.slice(index, Math.min(MAX_WRITE_BYTES, pageBytes - index)));
+    }
+    writtenBytes += pageBytes;
+    bufferedBytes += length - pageBytes;
+    window.put(0, window, pageBytes, bufferedBytes);
     if (writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
       file.sync();
       syncedBytes = writtenBytes;
+    }
+  }
+
+  /** Appends a copy of all of {@code bytes}. */
+  void writeBytes(ByteBuffer bytes) throws IOException {
+    for (int index = 0; index < bytes.capacity(); ) {
+      int length = Math.min(bytes.capacity() - index, window.capacity() - bufferedBytes);
+      window.put(bufferedBytes, bytes, index, length);
+      commitFreeSpace(length);
+      index += length;
     }
   }
 
@@ -79,10 +112,11 @@ final class SegmentWriter implements Closeable {
     finishBlock();
     ByteBuffer index = ByteBuffer.allocate(blocks.size() * SegmentBlock.ENCODED_BYTES);
     blocks.forEach(block -> block.encode(index));
-    file.write(writtenBytes, index.flip());
+    writeBytes(index);
+    writeBytes(ByteBuffer.allocate(Math.floorMod(-bufferedBytes, WalSector.PAGE_BYTES)));
     file.sync();
     return new Segment(
-        checkpointNumber, checkpointNumber, checkpointNumber, writtenBytes, blocks.size());
+        checkpointNumber, checkpointNumber, checkpointNumber, blockFileOffset, blocks.size());
   }
 
   @Override

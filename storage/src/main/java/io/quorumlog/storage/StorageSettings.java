@@ -71,6 +71,20 @@ public final class StorageSettings {
           1,
           "How long a partition remembers an idempotent producer after its last batch.");
 
+  public static final Setting<Duration> SCRUB_INTERVAL =
+      Setting.ofMillis(
+          "log.scrub.interval.ms",
+          21_600_000,
+          1,
+          "The pause before each scrub pass, which reads all committed records to find damage.");
+  public static final Setting<Integer> SCRUB_BYTES_PER_SECOND =
+      Setting.ofInt(
+          "log.scrub.bytes.per.second",
+          4 * MIB,
+          KIB,
+          Integer.MAX_VALUE,
+          "The rate at which a scrub pass reads.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           WAL_FILE_BYTES,
@@ -81,7 +95,9 @@ public final class StorageSettings {
           INDEX_INTERVAL_BYTES,
           MAX_EXTENTS,
           MIN_FREE_BYTES,
-          PRODUCER_EXPIRATION);
+          PRODUCER_EXPIRATION,
+          SCRUB_INTERVAL,
+          SCRUB_BYTES_PER_SECOND);
 
   private StorageSettings() {}
 

@@ -30,6 +30,7 @@ public final class WalLogStore implements LogStore {
   private final ColdReader coldReader;
   private final Checkpointer checkpointer;
   private final DiskSpaceMonitor diskSpace;
+  private final Scrubber scrubber;
   private final boolean hasLostSyncedData;
   private final Map<PartitionId, WalPartitionLog> logs = new LinkedHashMap<>();
   private final List<WalPartitionLog> pendingHighWatermarks = new ArrayList<>();
@@ -66,6 +67,7 @@ public final class WalLogStore implements LogStore {
         .forEach(
             (partitionId, state) ->
                 logs.put(partitionId, new WalPartitionLog(this, wal, partitionId, state)));
+    this.scrubber = new Scrubber(loop, settings, logs);
     this.hasUnacknowledgedLoss = recovered.state().hasUnacknowledgedLoss;
     this.hasLostSyncedData =
         hasUnacknowledgedLoss
@@ -186,6 +188,7 @@ public final class WalLogStore implements LogStore {
   @Override
   public void close(Runnable onClosed) {
     diskSpace.close();
+    scrubber.close();
     checkpointer.close(
         () -> {
           appendPendingHighWatermarks();

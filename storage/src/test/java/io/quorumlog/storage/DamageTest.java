@@ -123,6 +123,18 @@ class DamageTest {
   }
 
   @Test
+  void findsDamageThatNoClientReads() {
+    harness.appendCheckpointed(1, 2, 100);
+    harness.appendCheckpointed(0, 3, 600_000);
+    harness.restartAfterPowerLoss();
+    harness.disk.flipBit(harness.listPaths(FileNames.SEGMENT_PREFIX).getLast(), 1_500_000);
+
+    harness.simulator.runFor(harness.settings.get(StorageSettings.SCRUB_INTERVAL).plusMinutes(10));
+
+    assertThat(harness.damageReports).containsExactly(StoreHarness.getPartitionId(0));
+  }
+
+  @Test
   void marksOnlyPartitionsOfMissingSegmentAtStartup() {
     harness.appendCheckpointed(0, 2, 100);
     List<TestBatch> intact = harness.appendCheckpointed(1, 2, 100);
