@@ -87,7 +87,7 @@ final class FollowerState {
     }
     if (log.getEndOffset() >= caughtUpOffset) {
       caughtUpOffset = Long.MAX_VALUE;
-      replica.recordCaughtUpEpoch(leaderEpoch);
+      log.setCaughtUpEpoch(leaderEpoch);
     }
     replica.advanceHighWatermark(Math.min(entry.highWatermark, log.getEndOffset()));
     long startOffset = Math.min(entry.startOffset, log.getHighWatermark());

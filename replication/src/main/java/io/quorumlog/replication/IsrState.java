@@ -17,9 +17,12 @@ final class IsrState {
   private int minIsr;
 
   /**
-   * The proposed ISR, or 0. Only a refusal or a later partition epoch clears it, because a proposal
-   * with any other outcome may have committed.
+   * Only a refusal or a later partition epoch clears it, because a proposal with any other outcome
+   * may have committed.
    */
+  private boolean proposalPending;
+
+  /** The ISR of the pending proposal, or 0 without one. */
   private int proposedMask;
 
   private long refusalNanos = LivenessClock.NEVER;
@@ -38,7 +41,7 @@ final class IsrState {
 
   void applyState(PartitionState newState, int newMinIsr) {
     if (newState.partitionEpoch() != state.partitionEpoch()) {
-      proposedMask = 0;
+      clearProposal();
     }
     state = newState;
     minIsr = newMinIsr;
@@ -48,7 +51,7 @@ final class IsrState {
     return Integer.bitCount(state.isrMask()) < minIsr;
   }
 
-  boolean hasFollowers() {
+  private boolean hasFollowers() {
     return (state.isrMask() & ~getLeaderBit()) != 0;
   }
 
@@ -86,8 +89,8 @@ final class IsrState {
     leader.advanceHighWatermark();
 
     int targetMask = (state.isrMask() & ~laggingMask) | joiningMask;
-    if (proposedMask != 0
-        || (targetMask == state.isrMask() && !(leader.isDamaged() && hasFollowers()))) {
+    boolean shouldResign = leader.isIncomplete() || (leader.isDamaged() && hasFollowers());
+    if (proposalPending || (targetMask == state.isrMask() && !shouldResign)) {
       return true;
     }
     if (!quorumReachable || isRecent(refusalNanos, context.config.getMonitorIntervalNanos())) {
@@ -96,7 +99,8 @@ final class IsrState {
     boolean mayHandOver =
         hasFollowers() && !isRecent(handoverRefusalNanos, context.config.getSetupTimeoutNanos());
     int healthyFollowerMask = state.isrMask() & ~laggingMask & ~getLeaderBit();
-    if (mayHandOver && leader.isDamaged() && healthyFollowerMask != 0) {
+    if (leader.isIncomplete() || (mayHandOver && leader.isDamaged() && healthyFollowerMask != 0)) {
+      // An empty ISR makes the controller compare the logs of all candidates.
       targetMask = healthyFollowerMask;
     } else if (mayHandOver && shortestSilenceNanos > context.config.stallTimeoutNanos() / 2) {
       // Either this broker is cut off or all followers failed. In the second case the controller
@@ -110,6 +114,7 @@ final class IsrState {
     if (targetMask == state.isrMask()) {
       return false;
     }
+    proposalPending = true;
     proposedMask = targetMask;
     batch.addProposal(this, createProposal(), state.isrMask() & ~targetMask, getLeaderBit());
     return true;
@@ -124,9 +129,14 @@ final class IsrState {
     if ((proposedMask & getLeaderBit()) == 0) {
       handoverRefusalNanos = refusalNanos;
     }
-    proposedMask = 0;
+    clearProposal();
     context.proposer.requestReview(leader);
     leader.advanceHighWatermark();
+  }
+
+  private void clearProposal() {
+    proposalPending = false;
+    proposedMask = 0;
   }
 
   private IsrProposal createProposal() {

@@ -67,11 +67,9 @@ final class LeaderState {
                   log.getCaughtUpEpoch(),
                   log.getLastEpoch()));
     }
-    // A controller elects a log with a lost tail, alone, only if it found no better one. It does
-    // not
-    // know of a rebuild.
-    if (replica.isRebuilding()
-        || (log.getDamage() == PartitionLog.Damage.LOST_TAIL && isr.hasFollowers())) {
+    // A controller does not know that an ELR member is being rebuilt. A sole replica has no better
+    // copy.
+    if (log.getDamage() == PartitionLog.Damage.LOST_TAIL && isr.getState().replicas().length > 1) {
       LOG.warn(
           "Partition {} does not serve leaderEpoch={}: its log may lack committed records",
           replica.getPartitionId(),
@@ -80,7 +78,7 @@ final class LeaderState {
     } else {
       mode = Mode.SERVING;
       takeoverOffset = log.getEndOffset();
-      replica.recordCaughtUpEpoch(leaderEpoch);
+      log.setCaughtUpEpoch(leaderEpoch);
       context.localSyncs.trackMutation(this);
     }
     updateFollowers();
@@ -119,8 +117,12 @@ final class LeaderState {
     return mode == Mode.DRAINING || mode == Mode.CLOSED;
   }
 
+  boolean isIncomplete() {
+    return mode == Mode.INCOMPLETE;
+  }
+
   boolean isDamaged() {
-    return mode == Mode.INCOMPLETE || log.getDamage() != PartitionLog.Damage.NONE;
+    return log.getDamage() != PartitionLog.Damage.NONE;
   }
 
   boolean isHighWatermarkCurrent() {

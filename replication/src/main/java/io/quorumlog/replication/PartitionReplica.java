@@ -35,9 +35,6 @@ final class PartitionReplica implements Replica {
   /** The previous leadership, which may still complete appends that were already replicated. */
   private @Nullable LeaderState deposedLeader;
 
-  /** Whether the log was discarded for repair and has not caught up since. */
-  private boolean rebuilding;
-
   private int lastRefusedEpoch = ReadableLog.NO_EPOCH;
   private int publishedEpoch;
   private boolean publishedLeader;
@@ -118,10 +115,6 @@ final class PartitionReplica implements Replica {
     return knownEpoch;
   }
 
-  boolean isRebuilding() {
-    return rebuilding;
-  }
-
   void applyState(PartitionState newState, int minIsr) {
     if (!Arrays.equals(newState.replicas(), state.replicas())) {
       context.peers.addSharedReplica(newState.replicas());
@@ -182,7 +175,7 @@ final class PartitionReplica implements Replica {
 
   void resetLog(long startOffset) {
     closeDeposedLeader();
-    rebuilding |= log.getDamage() == PartitionLog.Damage.UNREADABLE_RANGE;
+
     int caughtUpEpoch = log.getCaughtUpEpoch();
     log.resetTo(startOffset);
     if (log.getDamage() == PartitionLog.Damage.NONE) {
@@ -192,13 +185,6 @@ final class PartitionReplica implements Replica {
     }
     context.runtime.countEvent("replication.log_reset");
     listeners.notifyListeners(Listener::handleRoleChange, this);
-  }
-
-  void recordCaughtUpEpoch(int leaderEpoch) {
-    if (log.getCaughtUpEpoch() != leaderEpoch || log.getDamage() == PartitionLog.Damage.LOST_TAIL) {
-      log.setCaughtUpEpoch(leaderEpoch);
-    }
-    rebuilding = false;
   }
 
   /**

@@ -87,10 +87,8 @@ public final class ReplicaManager implements Replicas {
 
   @Override
   public ReplicaPosition describeReplica(PartitionId partitionId) {
-    PartitionReplica replica = context.replicas.get(partitionId);
-    PartitionLog log = replica != null ? replica.getLog() : context.store.openLog(partitionId);
-    boolean damaged =
-        log.getDamage() != PartitionLog.Damage.NONE || (replica != null && replica.isRebuilding());
+    PartitionLog log = context.store.openLog(partitionId);
+    boolean damaged = log.getDamage() != PartitionLog.Damage.NONE;
     return new ReplicaPosition(log.getCaughtUpEpoch(), log.getEndOffset(), damaged);
   }
 

@@ -113,6 +113,22 @@ class CatchUpTest {
   }
 
   @Test
+  void resignsWhenElectedDuringRebuild() {
+    appendToSegments();
+    cluster.crashAndFence(3);
+    damageSegments(2);
+    cluster.simulator.waitUntil(
+        "the rebuild starts", () -> cluster.getEventCount("log_reset") == 1);
+    cluster.crashAndFence(1);
+    assertThat(cluster.controller.getState(partition).leaderId()).isEqualTo(2);
+
+    cluster.simulator.addInvariantCheck(
+        () -> assertThat(cluster.getBroker(2).isLeader(partition)).isFalse());
+    cluster.waitForIsr(partition);
+    assertThat(cluster.getBroker(2).replicas().describeReplica(partition).damaged()).isTrue();
+  }
+
+  @Test
   void keepsCommittedRecordsThatLeaderLacks() {
     cluster.appendValues(partition, 10, 11);
     cluster.runMillis(100);
