@@ -4,7 +4,6 @@ import io.quorumlog.common.Endpoint;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
-import java.util.stream.LongStream;
 
 /** The members of the quorum, and all arithmetic that depends on who they are. Immutable. */
 public final class VoterSet {
@@ -55,8 +54,17 @@ public final class VoterSet {
   /**
    * Returns the highest value that {@code count} of {@code values} reach, or 0 if there are fewer.
    */
-  public static long findValueReachedBy(int count, LongStream values) {
-    long[] sorted = values.sorted().toArray();
-    return sorted.length < count ? 0 : sorted[sorted.length - count];
+  public static long findValueReachedBy(int count, long[] values) {
+    long result = 0;
+    for (long candidate : values) {
+      int reachedCount = 0;
+      for (long value : values) {
+        reachedCount += value >= candidate ? 1 : 0;
+      }
+      if (reachedCount >= count) {
+        result = Math.max(result, candidate);
+      }
+    }
+    return result;
   }
 }

@@ -13,8 +13,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +27,13 @@ final class Leadership {
    * A leadership check that succeeds when a quorum has answered a request after {@code sequence}.
    */
   private record Confirmation(long sequence, Consumer<Boolean> callback) {}
+
+  /** A measure of a voter's progress that a quorum must reach. */
+  private enum Progress {
+    MATCHED_END_OFFSET,
+    ACKNOWLEDGED_SEQUENCE,
+    LAST_RESPONSE_NANOS
+  }
 
   private final VoterContext context;
   private final MetadataLog log;
@@ -58,7 +63,9 @@ final class Leadership {
     epoch = context.getEpoch();
     epochStartOffset = log.getEntries().getEndOffset();
     lastQuorumContactNanos = context.clock().getNanos();
-    context.transport().getPeerIds().forEach(this::resetReplicator);
+    for (int peerId : context.transport().getPeerIds()) {
+      resetReplicator(peerId);
+    }
     appendEntry(new byte[0]);
   }
 
@@ -102,14 +109,13 @@ final class Leadership {
     lastQuorumContactNanos =
         Math.max(
             lastQuorumContactNanos,
-            findQuorumValue(context.clock().getNanos(), Replicator::getLastResponseNanos));
+            findQuorumValue(context.clock().getNanos(), Progress.LAST_RESPONSE_NANOS));
     advanceCommitOffset();
     completeConfirmations();
   }
 
   void advanceCommitOffset() {
-    long quorumEndOffset =
-        findQuorumValue(log.getSyncedEndOffset(), Replicator::getMatchedEndOffset);
+    long quorumEndOffset = findQuorumValue(log.getSyncedEndOffset(), Progress.MATCHED_END_OFFSET);
     // Counting replicas commits only entries of the current epoch (Raft section 5.4.2).
     if (quorumEndOffset > epochStartOffset && quorumEndOffset > log.getCommitOffset()) {
       log.advanceCommitOffset(quorumEndOffset);
@@ -121,7 +127,9 @@ final class Leadership {
 
   void sendRequests() {
     if (!hasEnded) {
-      replicators.values().forEach(Replicator::sendRequests);
+      for (Replicator replicator : replicators.values()) {
+        replicator.sendRequests();
+      }
     }
   }
 
@@ -190,15 +198,19 @@ final class Leadership {
         epochStartOffset, log.getSyncedEndOffset(), log.getCommitOffset())) {
       context.verification().markVerified();
     }
-    replicators.values().forEach(Replicator::verifyIfBarrierPassed);
-    if (findVerifiedMajorityValue(1, _ -> 1) == 1) {
+    int verifiedCount = context.verification().isVerified() ? 1 : 0;
+    for (Replicator replicator : replicators.values()) {
+      replicator.verifyIfBarrierPassed();
+      verifiedCount += replicator.isVerified() ? 1 : 0;
+    }
+    if (verifiedCount >= context.voters().getMajoritySize()) {
       recoveryQuorumSize = NO_RECOVERY_QUORUM;
     }
   }
 
   private void completeConfirmations() {
     if (!confirmations.isEmpty()) {
-      long quorumSequence = findQuorumValue(Long.MAX_VALUE, Replicator::getAcknowledgedSequence);
+      long quorumSequence = findQuorumValue(Long.MAX_VALUE, Progress.ACKNOWLEDGED_SEQUENCE);
       while (!confirmations.isEmpty() && confirmations.getFirst().sequence() < quorumSequence) {
         confirmations.removeFirst().callback().accept(true);
       }
@@ -206,23 +218,25 @@ final class Leadership {
   }
 
   /** Returns the highest value that a quorum has reached, or 0. */
-  private long findQuorumValue(long ownValue, ToLongFunction<Replicator> getValue) {
-    long verifiedValue = findVerifiedMajorityValue(ownValue, getValue);
-    if (recoveryQuorumSize == NO_RECOVERY_QUORUM) {
-      return verifiedValue;
+  private long findQuorumValue(long ownValue, Progress progress) {
+    long[] values = new long[context.voters().getSize()];
+    long[] verifiedValues = new long[values.length];
+    values[0] = ownValue;
+    verifiedValues[0] = context.verification().isVerified() ? ownValue : 0;
+    int index = 1;
+    for (Replicator replicator : replicators.values()) {
+      values[index] =
+          switch (progress) {
+            case MATCHED_END_OFFSET -> replicator.getMatchedEndOffset();
+            case ACKNOWLEDGED_SEQUENCE -> replicator.getAcknowledgedSequence();
+            case LAST_RESPONSE_NANOS -> replicator.getLastResponseNanos();
+          };
+      verifiedValues[index] = replicator.isVerified() ? values[index] : 0;
+      index++;
     }
-    LongStream values =
-        LongStream.concat(
-            LongStream.of(ownValue), replicators.values().stream().mapToLong(getValue));
-    return Math.max(verifiedValue, VoterSet.findValueReachedBy(recoveryQuorumSize, values));
-  }
-
-  private long findVerifiedMajorityValue(long ownValue, ToLongFunction<Replicator> getValue) {
-    LongStream values =
-        LongStream.concat(
-            LongStream.of(context.verification().isVerified() ? ownValue : 0),
-            replicators.values().stream().filter(Replicator::isVerified).mapToLong(getValue));
-    return VoterSet.findValueReachedBy(context.voters().getMajoritySize(), values);
+    return Math.max(
+        VoterSet.findValueReachedBy(context.voters().getMajoritySize(), verifiedValues),
+        VoterSet.findValueReachedBy(recoveryQuorumSize, values));
   }
 
   private void scheduleSend() {

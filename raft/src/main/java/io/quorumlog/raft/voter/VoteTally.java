@@ -121,7 +121,7 @@ final class VoteTally {
 
   @Override
   public String toString() {
-    return "votes=%s, witnessCount=%d, isVetoed=%b"
+    return "votes=%s, witnessCount=%s, isVetoed=%s"
         .formatted(grants, supportingObserverIds.size(), isVetoed);
   }
 }
