@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,11 @@ final class HeartbeatSender {
   private QuorumView publishedView = new QuorumView(null, false, Map.of());
   private boolean samplePending;
 
+  /**
+   * Written by the main loop and taken at the next interval, which saves a wake-up of this loop.
+   */
+  private final AtomicReference<@Nullable Heartbeat> completedSample = new AtomicReference<>();
+
   /** Counted in intervals, so that a pause of the whole process is not blamed on the main loop. */
   private long overdueIntervalCount;
 
@@ -75,6 +81,12 @@ final class HeartbeatSender {
   /** Sends one round of heartbeats and schedules the next. */
   void runInterval() {
     loop.schedule(intervalNanos, this::runInterval);
+    Heartbeat sample = completedSample.getAndSet(null);
+    if (sample != null) {
+      acceptSample(sample);
+      samplePending = false;
+      overdueIntervalCount = 0;
+    }
     if (samplePending) {
       overdueIntervalCount++;
     } else {
@@ -85,8 +97,15 @@ final class HeartbeatSender {
 
   /** Sends {@code sample} ahead of the next interval. */
   void sendSample(Heartbeat sample) {
-    latestSample = sample;
+    acceptSample(sample);
     sendHeartbeats();
+  }
+
+  /** The two kinds of sample travel separately, and an earlier one must not replace a later one. */
+  private void acceptSample(Heartbeat sample) {
+    if (sample.appliedOffset() >= latestSample.appliedOffset()) {
+      latestSample = sample;
+    }
   }
 
   private void requestSample() {
@@ -96,13 +115,7 @@ final class HeartbeatSender {
     mainLoop.execute(
         () -> {
           source.handleQuorumView(view);
-          Heartbeat sample = source.sampleHeartbeat();
-          loop.execute(
-              () -> {
-                latestSample = sample;
-                samplePending = false;
-                overdueIntervalCount = 0;
-              });
+          completedSample.set(source.sampleHeartbeat());
         });
   }
 

@@ -53,6 +53,7 @@ public final class ControllerNode implements Node {
 
   private final int nodeId;
   private final ControllerContext context;
+  private final FencingWarmup warmup;
   private @Nullable Leadership leadership;
   private int[] witnessIds = new int[0];
 
@@ -93,6 +94,7 @@ public final class ControllerNode implements Node {
             new PartitionTracker(),
             liveness,
             adminOperations);
+    this.warmup = new FencingWarmup(loop);
     loop.getNetwork().serve(Service.CONTROLLER, RequestHandler::new);
   }
 
@@ -155,6 +157,7 @@ public final class ControllerNode implements Node {
   private void handleDelta(MetadataDelta delta) {
     context.tracker().applyDelta(delta, context.loop().getNanos());
     context.liveness().handleDelta(delta);
+    warmup.handleImage(delta.image());
     if (!delta.changedBrokerIds().isEmpty()) {
       updateWitnesses(delta.image());
     }

@@ -1,0 +1,63 @@
+package io.quorumlog.controller;
+
+import io.quorumlog.controller.leadership.BrokerTransitions;
+import io.quorumlog.controller.leadership.PartitionTracker;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataBatches;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.Worker;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/**
+ * Plans, encodes and applies the loss of a broker on a worker, and discards the result. Otherwise
+ * the first real loss would load, link and interpret that code while clients wait. Images are
+ * immutable, so this changes nothing. It is repeated whenever the partition count has doubled.
+ */
+final class FencingWarmup {
+  /** Enough partition changes for the JIT compiler to compile the per-partition code. */
+  private static final int TARGET_CHANGE_COUNT = 10_000;
+
+  private static final int MAX_RUN_COUNT = 20;
+
+  private final Worker worker;
+  private int warmedPartitionCount;
+  private boolean running;
+
+  FencingWarmup(EventLoop loop) {
+    this.worker = loop.createWorker("fencing-warmup");
+  }
+
+  void handleImage(ClusterImage image) {
+    if (running || image.getPartitionCount() <= 2L * warmedPartitionCount) {
+      return;
+    }
+    running = true;
+    warmedPartitionCount = image.getPartitionCount();
+    worker.submit(
+        () -> planBrokerLosses(image),
+        _ -> running = false,
+        failure -> {
+          throw new UncheckedIOException(failure);
+        });
+  }
+
+  private static int planBrokerLosses(ClusterImage image) {
+    List<BrokerRegistration> brokers = List.copyOf(image.getBrokers());
+    int changeCount = 0;
+    for (int run = 0;
+        run < MAX_RUN_COUNT && changeCount < TARGET_CHANGE_COUNT && !brokers.isEmpty();
+        run++) {
+      BrokerTransitions transitions = new BrokerTransitions(image, _ -> 0);
+      transitions.changeState(
+          brokers.get(run % brokers.size()), BrokerRegistration.State.FENCED, 0);
+      List<MetadataRecord> records =
+          MetadataBatches.decode(MetadataBatches.encode(transitions.buildRecords()));
+      new PartitionTracker().applyDelta(image.applyRecords(image.getEndOffset() + 1, records), 0);
+      changeCount += BatchSummary.summarizeRecords(records).changedCount();
+    }
+    return changeCount;
+  }
+}
