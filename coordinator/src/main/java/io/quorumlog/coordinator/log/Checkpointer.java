@@ -41,20 +41,34 @@ public final class Checkpointer {
     intervalBytes = limits.checkpointIntervalBytes();
   }
 
+  /** Returns whether {@link #trimLog} has work to do. */
+  public boolean isTrimDue() {
+    return isDeletionDue() || isCheckpointDue();
+  }
+
   /** Starts whichever step is due. A failed step is repeated by a later call. */
   public void trimLog() {
-    LogReplay replay = reader.getReplay();
-    if (!deleting && replay.getLastCheckpointOffset() > replica.getLog().getStartOffset()) {
+    if (isDeletionDue()) {
       deleting = true;
-      replica.deleteRecordsBefore(replay.getLastCheckpointOffset(), _ -> deleting = false);
+      replica.deleteRecordsBefore(
+          reader.getReplay().getLastCheckpointOffset(), _ -> deleting = false);
     }
     GroupStore store = reader.getStore();
-    if (!writing
-        && store != null
-        && replay.getBytesSinceCheckpoint()
-            >= Math.max(intervalBytes, GROWTH_FACTOR * replay.getLastCheckpointBytes())) {
+    if (store != null && isCheckpointDue()) {
       writeCheckpoint(store.encodeCheckpoint(), reader.getAppliedOffset());
     }
+  }
+
+  private boolean isDeletionDue() {
+    return !deleting
+        && reader.getReplay().getLastCheckpointOffset() > replica.getLog().getStartOffset();
+  }
+
+  private boolean isCheckpointDue() {
+    LogReplay replay = reader.getReplay();
+    return !writing
+        && replay.getBytesSinceCheckpoint()
+            >= Math.max(intervalBytes, GROWTH_FACTOR * replay.getLastCheckpointBytes());
   }
 
   private void writeCheckpoint(byte[] checkpoint, long checkpointOffset) {

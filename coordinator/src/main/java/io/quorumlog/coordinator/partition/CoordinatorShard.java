@@ -180,8 +180,16 @@ public final class CoordinatorShard implements GroupHost {
 
   void handleAppliedRecords() {
     writer.completeWrites();
-    if (!closed) {
-      checkpointer.trimLog();
+    if (checkpointer.isTrimDue()) {
+      // The caller is a listener of the replica, which is in the middle of a change.
+      environment
+          .loop()
+          .execute(
+              () -> {
+                if (!closed) {
+                  checkpointer.trimLog();
+                }
+              });
     }
   }
 

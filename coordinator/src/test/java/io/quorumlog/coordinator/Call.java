@@ -1,0 +1,82 @@
+package io.quorumlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.simulated.Simulator;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.MessageUtil;
+
+/**
+ * One request in progress. Its response passes through the wire encoding of the request's version.
+ */
+final class Call<R extends ApiMessage> implements RequestContext {
+  private final Simulator simulator;
+  private final short version;
+  private final R response;
+  private boolean completed;
+
+  Call(Simulator simulator, int version, R emptyResponse) {
+    this.simulator = simulator;
+    this.version = (short) version;
+    response = emptyResponse;
+  }
+
+  static <M extends ApiMessage> M copyThroughEncoding(ApiMessage source, M target, short version) {
+    target.read(MessageUtil.toByteBufferAccessor(source, version), version);
+    return target;
+  }
+
+  boolean isCompleted() {
+    return completed;
+  }
+
+  R waitForResponse() {
+    simulator.waitUntil(response.getClass().getSimpleName() + " is sent", this::isCompleted);
+    return response;
+  }
+
+  @Override
+  public void sendResponse(ApiMessage message) {
+    assertThat(completed).as("request was completed before").isFalse();
+    copyThroughEncoding(message, response, version);
+    completed = true;
+  }
+
+  @Override
+  public short getApiVersion() {
+    return version;
+  }
+
+  @Override
+  public String getClientId() {
+    return "client";
+  }
+
+  @Override
+  public String getClientHost() {
+    return "/192.0.2.1";
+  }
+
+  @Override
+  public boolean isConnected() {
+    return true;
+  }
+
+  @Override
+  public void sendEncodedResponse(Consumer<ByteBuf> encoder) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void completeWithoutResponse() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void closeConnection(String reason) {
+    throw new UnsupportedOperationException(reason);
+  }
+}

@@ -1,0 +1,220 @@
+package io.quorumlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.Uuids;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.MetadataBatches;
+import io.quorumlog.metadata.MetadataLoader;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.MetadataRecord.NewPartition;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.replication.Replica;
+import io.quorumlog.replication.Replicas;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.simulated.Simulator;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Three coordinators that share one offsets partition and the real metadata image. Broker 1 leads
+ * at first.
+ */
+final class CoordinatorFixture {
+  static final String TOPIC = "orders";
+  static final int PARTITION_COUNT = 6;
+  private static final int[] BROKER_IDS = {1, 2, 3};
+
+  final Simulator simulator;
+  final FakePartition partition;
+  final MetadataLoader metadata;
+  final UUID topicId;
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final Settings settings;
+  private final UUID offsetsTopicId;
+  private final Map<Integer, GroupCoordinator> coordinators = new TreeMap<>();
+  private final Map<Integer, FakePartition.FakeReplica> replicas = new TreeMap<>();
+  private int leaderId = 1;
+
+  /** The broker that receives requests. It follows the leader unless a test sets it. */
+  int targetBrokerId = 1;
+
+  CoordinatorFixture() {
+    this(1, Map.of());
+  }
+
+  CoordinatorFixture(long seed, Map<String, String> overrides) {
+    simulator = new Simulator(seed);
+    runtime = simulator.addMachine("brokers").startProcess();
+    loop = runtime.createEventLoop("main");
+    settings = new Settings(overrides);
+    metadata = new MetadataLoader(loop);
+    for (int brokerId : BROKER_IDS) {
+      Endpoint endpoint = new Endpoint("broker-" + brokerId, 9092);
+      UUID id = new UUID(1, brokerId);
+      applyMetadata(
+          new MetadataRecord.RegisterBroker(
+              new BrokerRegistration(
+                  brokerId,
+                  brokerId,
+                  id,
+                  id,
+                  endpoint,
+                  endpoint,
+                  "",
+                  BrokerRegistration.State.ACTIVE,
+                  0,
+                  false)));
+    }
+    offsetsTopicId = createTopic(TopicImage.OFFSETS_TOPIC_NAME, 1);
+    topicId = createTopic(TOPIC, PARTITION_COUNT);
+    partition = new FakePartition(loop, new PartitionId(offsetsTopicId, 0), leaderId);
+    IntStream.of(BROKER_IDS).forEach(this::restartBroker);
+    runForMillis(10);
+  }
+
+  UUID createTopic(String name, int partitionCount) {
+    UUID id = Uuids.createRandomUuid(simulator.createRandom());
+    applyMetadata(
+        new MetadataRecord.CreateTopic(id, name, Map.of()), createPartitions(id, partitionCount));
+    return id;
+  }
+
+  static MetadataRecord createPartitions(UUID topicId, int partitionCount) {
+    return new MetadataRecord.AddPartitions(
+        topicId, Collections.nCopies(partitionCount, new NewPartition(BROKER_IDS, 1, 0b111)));
+  }
+
+  void applyMetadata(MetadataRecord... records) {
+    metadata.applyEntry(
+        metadata.getImage().getEndOffset(), MetadataBatches.encode(List.of(records)));
+  }
+
+  /** Replaces a broker's coordinator with one that knows only the log. */
+  FakePartition.FakeReplica restartBroker(int brokerId) {
+    FakePartition.FakeReplica replica = partition.createReplica(brokerId);
+    replicas.put(brokerId, replica);
+    coordinators.put(
+        brokerId,
+        new GroupCoordinator(
+            runtime,
+            loop,
+            settings.withValue("node.id", Integer.toString(brokerId)),
+            metadata,
+            new SingleReplica(replica)));
+    return replica;
+  }
+
+  FakePartition.FakeReplica getReplica(int brokerId) {
+    return replicas.get(brokerId);
+  }
+
+  int getFollowerId() {
+    return leaderId % BROKER_IDS.length + 1;
+  }
+
+  /**
+   * Moves the leadership to {@link #getFollowerId}, which holds the first {@code survivingCount}
+   * uncommitted records.
+   */
+  void changeLeader(int survivingCount) {
+    leaderId = getFollowerId();
+    targetBrokerId = leaderId;
+    partition.changeLeader(leaderId, survivingCount);
+    applyMetadata(
+        new MetadataRecord.ChangePartitions(
+            offsetsTopicId,
+            List.of(new MetadataRecord.PartitionChange(0, leaderId, true, 0b111, 0, 0))));
+  }
+
+  /** Loses all uncommitted records, and lets the next leader start. */
+  void failOver() {
+    changeLeader(0);
+    partition.setStalled(false);
+    runForMillis(10);
+  }
+
+  void runForMillis(long durationMillis) {
+    simulator.runFor(Duration.ofMillis(durationMillis));
+  }
+
+  ApiBinding<?> getBinding(ApiKeys apiKey) {
+    return coordinators.get(targetBrokerId).getApiBindings().stream()
+        .filter(binding -> binding.apiKey() == apiKey)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  <R extends ApiMessage> Call<R> sendRequest(ApiMessage request, int version, R emptyResponse) {
+    ApiKeys apiKey = ApiKeys.forId(request.apiKey());
+    Call<R> call = new Call<>(simulator, version, emptyResponse);
+    invokeHandler(
+        getBinding(apiKey),
+        Call.copyThroughEncoding(request, apiKey.messageType.newRequest(), (short) version),
+        call);
+    return call;
+  }
+
+  private static <T extends ApiMessage> void invokeHandler(
+      ApiBinding<T> binding, ApiMessage request, RequestContext context) {
+    assertThat((int) context.getApiVersion()).isBetween(binding.minVersion(), binding.maxVersion());
+    binding.handler().accept(binding.requestType().cast(request), context);
+  }
+
+  private record SingleReplica(Replica replica) implements Replicas {
+    @Override
+    public @Nullable Replica getReplica(PartitionId partitionId) {
+      return partitionId.equals(replica.getPartitionId()) ? replica : null;
+    }
+
+    @Override
+    public boolean isIsolated() {
+      return false;
+    }
+
+    @Override
+    public long getSyncedWalPosition() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean hasLostSyncedData() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long getSyncStallNanos() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public int[] getReachablePeerIds() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public int[] getUnreachablePeerIds() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public ReplicaPosition describeReplica(PartitionId partitionId) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.quorumlog.coordinator;
+
+import static io.quorumlog.coordinator.GroupClient.rebalanceGroup;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StaticMembershipTest {
+  private final CoordinatorFixture fixture = new CoordinatorFixture();
+  private final GroupClient leader = createStaticClient("a");
+  private final GroupClient follower = createStaticClient("b");
+
+  @BeforeEach
+  void formGroup() {
+    rebalanceGroup(leader, follower);
+  }
+
+  @Test
+  void restartKeepsTheAssignmentAndFencesThePredecessorAcrossFailover() {
+    GroupClient successor = createStaticClient("b");
+    assertThat(successor.joinGroup()).isEqualTo(Errors.NONE);
+    fixture.failOver();
+
+    assertThat(successor.startSync().waitForResponse().assignment())
+        .asString(StandardCharsets.UTF_8)
+        .isEqualTo(follower.memberId);
+    assertThat(leader.sendHeartbeat()).isEqualTo(Errors.NONE);
+    assertThat(
+            List.of(
+                follower.sendHeartbeat(),
+                follower.commitOffset(0, 1),
+                follower.joinGroup(),
+                follower.leaveGroup()))
+        .containsOnly(Errors.FENCED_INSTANCE_ID);
+  }
+
+  @Test
+  void restartedLeaderComputesNoAssignment() {
+    GroupClient current = createStaticClient("a");
+    current.joinGroup();
+    assertThat(current.joinResponse.skipAssignment()).isTrue();
+    assertThat(current.joinResponse.members()).hasSize(2);
+
+    GroupClient legacy = createStaticClient("a");
+    legacy.maxVersion = 8;
+    legacy.joinGroup();
+    assertThat(legacy.joinResponse.leader()).isEqualTo(current.memberId);
+    assertThat(follower.sendHeartbeat()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void restartWithOtherTopicsRebalances() {
+    GroupClient successor = createStaticClient("b");
+    successor.topics = List.of("other");
+    successor.startJoin();
+
+    assertThat(leader.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  @Test
+  void staticMemberOutlastsTheRebalanceTimeout() {
+    GroupClient newcomer = createStaticClient("c");
+    newcomer.startJoin();
+    follower.startJoin();
+    leader.sendHeartbeatsFor(GroupClient.REBALANCE_TIMEOUT_MILLIS);
+
+    assertThat(follower.finishJoin()).isEqualTo(Errors.NONE);
+    assertThat(follower.joinResponse.members()).hasSize(3);
+  }
+
+  @Test
+  void administratorRemovesMemberByInstanceId() {
+    assertThat(createStaticClient("b").leaveGroup()).isEqualTo(Errors.NONE);
+
+    assertThat(follower.sendHeartbeat()).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(leader.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  private GroupClient createStaticClient(String instanceId) {
+    GroupClient client = new GroupClient(fixture, "group");
+    client.instanceId = instanceId;
+    return client;
+  }
+}
