@@ -9,11 +9,22 @@ import java.util.List;
  * block, so call them during start-up or on a {@link Worker}. Thread-safe.
  */
 public interface Disk {
+  int UNCACHED_ALIGNMENT_BYTES = 4096;
+
   /** Returns the subdirectory {@code name}, after creating it durably if it is absent. */
   Disk openDirectory(String name) throws IOException;
 
   /** Opens a file for reading and writing, and creates it if it is absent. */
   DiskFile openFile(String name) throws IOException;
+
+  /**
+   * Opens like {@link #openFile}, but bypasses the page cache where the file system allows it.
+   * Buffers must be direct, and their addresses, their lengths and file positions must be multiples
+   * of {@link #UNCACHED_ALIGNMENT_BYTES}.
+   */
+  default DiskFile openUncachedFile(String name) throws IOException {
+    return openFile(name);
+  }
 
   boolean containsFile(String name) throws IOException;
 

@@ -147,8 +147,8 @@ final class CheckpointWriter {
   }
 
   private static ByteBuffer allocateAlignedBuffer(int sizeBytes) {
-    return ByteBuffer.allocateDirect(sizeBytes + WalSector.PAGE_BYTES)
-        .alignedSlice(WalSector.PAGE_BYTES)
+    return ByteBuffer.allocateDirect(sizeBytes + Disk.UNCACHED_ALIGNMENT_BYTES)
+        .alignedSlice(Disk.UNCACHED_ALIGNMENT_BYTES)
         .slice(0, sizeBytes);
   }
 

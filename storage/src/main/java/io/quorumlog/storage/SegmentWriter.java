@@ -46,7 +46,7 @@ final class SegmentWriter implements Closeable {
   SegmentWriter(Disk disk, int checkpointNumber, int blockBytes, ByteBuffer window)
       throws IOException {
     this.window = window;
-    this.file = disk.openFile(FileNames.getSegmentFileName(checkpointNumber));
+    this.file = disk.openUncachedFile(FileNames.getSegmentFileName(checkpointNumber));
     this.checkpointNumber = checkpointNumber;
     this.blockBytes = blockBytes;
     file.truncate(0);
@@ -83,7 +83,8 @@ final class SegmentWriter implements Closeable {
 
   /** Appends the first {@code length} bytes of {@link #getFreeSpace}. */
   void commitFreeSpace(int length) throws IOException {
-    int pageBytes = (bufferedBytes + length) / WalSector.PAGE_BYTES * WalSector.PAGE_BYTES;
+    int pageBytes =
+        (bufferedBytes + length) / Disk.UNCACHED_ALIGNMENT_BYTES * Disk.UNCACHED_ALIGNMENT_BYTES;
     for (int index = 0; index < pageBytes; index += MAX_WRITE_BYTES) {
       file.write(
           writtenBytes + index, window.slice(index, Math.min(MAX_WRITE_BYTES, pageBytes - index)));
@@ -113,7 +114,7 @@ final class SegmentWriter implements Closeable {
     ByteBuffer index = ByteBuffer.allocate(blocks.size() * SegmentBlock.ENCODED_BYTES);
     blocks.forEach(block -> block.encode(index));
     writeBytes(index);
-    writeBytes(ByteBuffer.allocate(Math.floorMod(-bufferedBytes, WalSector.PAGE_BYTES)));
+    writeBytes(ByteBuffer.allocate(Math.floorMod(-bufferedBytes, Disk.UNCACHED_ALIGNMENT_BYTES)));
     file.sync();
     return new Segment(
         checkpointNumber, checkpointNumber, checkpointNumber, blockFileOffset, blocks.size());

@@ -48,6 +48,7 @@ final class ModelRun {
     harness.setValue(StorageSettings.CHECKPOINT_BYTES, 4096 << random.nextInt(5));
     harness.setValue(StorageSettings.CACHE_BYTES, 1024 << random.nextInt(7));
     harness.setValue(StorageSettings.MAX_EXTENTS, random.nextInt(2, 6));
+    harness.setValue(StorageSettings.SCRUB_INTERVAL, random.nextBoolean() ? 3_000 : 3_000_000);
     harness.simulator.allowHalts(
         halt -> String.valueOf(halt.cause().getMessage()).contains("injected"));
   }

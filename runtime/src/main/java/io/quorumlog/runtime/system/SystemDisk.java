@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -30,6 +31,36 @@ record SystemDisk(Path directory) implements Disk {
         path,
         FileChannel.open(
             path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+  }
+
+  @Override
+  public DiskFile openUncachedFile(String name) throws IOException {
+    Path path = directory.resolve(name);
+    try {
+      if (UNCACHED_ALIGNMENT_BYTES % Files.getFileStore(directory).getBlockSize() != 0) {
+        return openFile(name);
+      }
+      return new SystemFile(
+          path,
+          FileChannel.open(
+              path,
+              StandardOpenOption.CREATE,
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              getDirectOption()));
+    } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
+      // The platform has no direct I/O. Any other cause makes this attempt fail too.
+      return openFile(name);
+    }
+  }
+
+  /**
+   * Uses reflection because naming a class of jdk.unsupported causes a javac warning that cannot be
+   * suppressed.
+   */
+  private static OpenOption getDirectOption() throws ReflectiveOperationException {
+    return (OpenOption)
+        Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
   }
 
   /** Throws on an I/O error, which {@link Files#exists} would report as an absent file. */

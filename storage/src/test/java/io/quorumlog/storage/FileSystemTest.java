@@ -1,0 +1,71 @@
+package io.quorumlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.runtime.system.SystemRuntime;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Covers what the simulated disk does not enforce, such as the alignment of uncached writes. */
+class FileSystemTest {
+  @Test
+  void readsSegmentThatWasWrittenToRealDisk(@TempDir Path directory) throws IOException {
+    Settings settings = new Settings(Map.of(StorageSettings.WAL_FILE_BYTES.key(), "8192"));
+    PartitionId partitionId = StoreHarness.getPartitionId(0);
+    List<TestBatch> batches =
+        IntStream.range(0, 40)
+            .mapToObj(offset -> TestBatch.createPlain(offset, 0, offset * offset * 101))
+            .toList();
+    ByteBuf entries = Unpooled.buffer();
+    for (TestBatch batch : batches) {
+      ByteBuf encoded = batch.encode();
+      WalEntry.writeHeader(entries, WalEntry.Type.BATCH, partitionId, 0, encoded.readableBytes());
+      entries.writeBytes(encoded);
+    }
+    WalEntry.writeHeader(entries, WalEntry.Type.HIGH_WATERMARK, partitionId, batches.size(), 0);
+
+    try (SystemRuntime runtime =
+            SystemRuntime.open(directory, new Endpoint("127.0.0.1", findFreePort()), _ -> {});
+        OpenFiles files = new OpenFiles(runtime.getDisk())) {
+      Recovery.Result recovered =
+          new Recovery(runtime, runtime.getDisk(), settings, 0).recoverStore();
+      WalCursor end;
+      try (WalFileWriter writer = recovered.fileWriter()) {
+        end =
+            writer.writeFrame(List.of(entries.nioBuffer()), entries.readableBytes()).getEndCursor();
+      }
+      Checkpoint checkpoint =
+          new CheckpointWriter(
+                  runtime.getDisk(), settings, recovered.checkpoint(), recovered.state())
+              .advanceTo(end, 0)
+              .checkpoint();
+
+      SegmentReader reader = new SegmentReader(files);
+      ByteBuf actual = Unpooled.buffer();
+      reader.visitBlocks(
+          checkpoint.segments(),
+          partitionId,
+          0,
+          (segment, block) -> actual.writeBytes(reader.readBlock(segment, block)).isReadable());
+      assertThat(actual).isEqualTo(TestBatch.encodeAll(batches));
+    }
+  }
+
+  private static int findFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+}
