@@ -10,7 +10,12 @@ import io.quorumlog.metadata.MetadataBatches;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataLoader;
 import io.quorumlog.metadata.MetadataRecord;
-import io.quorumlog.metadata.MetadataRecord.*;
+import io.quorumlog.metadata.MetadataRecord.AddPartitions;
+import io.quorumlog.metadata.MetadataRecord.ChangePartitions;
+import io.quorumlog.metadata.MetadataRecord.CreateTopic;
+import io.quorumlog.metadata.MetadataRecord.NewPartition;
+import io.quorumlog.metadata.MetadataRecord.PartitionChange;
+import io.quorumlog.metadata.MetadataRecord.RegisterBroker;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.protocol.KafkaServer;
 import io.quorumlog.protocol.KafkaUuids;
@@ -82,7 +87,10 @@ final class BrokerFixture {
             new KafkaServer(
                 runtime, loop, settings, () -> null, PartitionApis.createBindings(services)),
             ENDPOINT);
-    applyRecords(List.of(createRegistration(1), createRegistration(2)));
+    applyRecords(
+        List.of(
+            createRegistration(1, 1, BrokerRegistration.State.ACTIVE),
+            createRegistration(2, 2, BrokerRegistration.State.ACTIVE)));
     applyRecords(createTopicRecords(TOPIC, partitionCount, Map.of()));
     client = connectClient();
   }
@@ -182,17 +190,18 @@ final class BrokerFixture {
     }
   }
 
-  private static MetadataRecord createRegistration(int brokerId) {
+  static MetadataRecord createRegistration(
+      int brokerId, long brokerEpoch, BrokerRegistration.State state) {
     return new RegisterBroker(
         new BrokerRegistration(
             brokerId,
-            brokerId,
+            brokerEpoch,
             new UUID(1, brokerId),
             new UUID(2, brokerId),
             new Endpoint("broker" + brokerId, 9092),
             new Endpoint("broker" + brokerId, 9192),
             "rack" + brokerId,
-            BrokerRegistration.State.ACTIVE,
+            state,
             0,
             false));
   }

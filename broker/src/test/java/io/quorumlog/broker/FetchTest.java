@@ -1,7 +1,17 @@
 package io.quorumlog.broker;
 
-import static io.quorumlog.broker.BrokerFixture.*;
-import static io.quorumlog.broker.TestRequests.*;
+import static io.quorumlog.broker.BrokerFixture.TOPIC;
+import static io.quorumlog.broker.BrokerFixture.createElectionRecords;
+import static io.quorumlog.broker.BrokerFixture.getKafkaTopicId;
+import static io.quorumlog.broker.BrokerFixture.getTopicId;
+import static io.quorumlog.broker.TestRequests.createBatch;
+import static io.quorumlog.broker.TestRequests.createFetch;
+import static io.quorumlog.broker.TestRequests.createPosition;
+import static io.quorumlog.broker.TestRequests.createProduce;
+import static io.quorumlog.broker.TestRequests.produceValue;
+import static io.quorumlog.broker.TestRequests.readLog;
+import static io.quorumlog.broker.TestRequests.readValues;
+import static io.quorumlog.broker.TestRequests.sendProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.MetadataRecord;

@@ -1,7 +1,16 @@
 package io.quorumlog.broker;
 
-import static io.quorumlog.broker.BrokerFixture.*;
-import static io.quorumlog.broker.TestRequests.*;
+import static io.quorumlog.broker.BrokerFixture.ENDPOINT;
+import static io.quorumlog.broker.BrokerFixture.TOPIC;
+import static io.quorumlog.broker.TestRequests.createBatch;
+import static io.quorumlog.broker.TestRequests.createFetch;
+import static io.quorumlog.broker.TestRequests.createPosition;
+import static io.quorumlog.broker.TestRequests.createProduce;
+import static io.quorumlog.broker.TestRequests.mutateBatch;
+import static io.quorumlog.broker.TestRequests.readLog;
+import static io.quorumlog.broker.TestRequests.readValues;
+import static io.quorumlog.broker.TestRequests.sendProduce;
+import static io.quorumlog.broker.TestRequests.waitForFirstResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -16,7 +25,11 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
-import org.apache.kafka.common.message.*;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.record.internal.MemoryRecords;

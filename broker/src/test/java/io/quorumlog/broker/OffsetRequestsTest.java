@@ -1,18 +1,28 @@
 package io.quorumlog.broker;
 
-import static io.quorumlog.broker.BrokerFixture.*;
-import static io.quorumlog.broker.TestRequests.*;
+import static io.quorumlog.broker.BrokerFixture.TOPIC;
+import static io.quorumlog.broker.BrokerFixture.createElectionRecords;
+import static io.quorumlog.broker.BrokerFixture.createTopicRecords;
+import static io.quorumlog.broker.TestRequests.produceValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.TopicImage;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.message.*;
-import org.apache.kafka.common.message.DeleteRecordsRequestData.*;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
-import org.apache.kafka.common.message.ListOffsetsRequestData.*;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.*;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;

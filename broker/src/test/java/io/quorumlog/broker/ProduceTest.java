@@ -1,7 +1,16 @@
 package io.quorumlog.broker;
 
-import static io.quorumlog.broker.BrokerFixture.*;
-import static io.quorumlog.broker.TestRequests.*;
+import static io.quorumlog.broker.BrokerFixture.TOPIC;
+import static io.quorumlog.broker.BrokerFixture.createElectionRecords;
+import static io.quorumlog.broker.BrokerFixture.createTopicRecords;
+import static io.quorumlog.broker.TestRequests.createBatch;
+import static io.quorumlog.broker.TestRequests.createProduce;
+import static io.quorumlog.broker.TestRequests.mutateBatch;
+import static io.quorumlog.broker.TestRequests.produceValue;
+import static io.quorumlog.broker.TestRequests.readLog;
+import static io.quorumlog.broker.TestRequests.readValues;
+import static io.quorumlog.broker.TestRequests.sendProduce;
+import static io.quorumlog.broker.TestRequests.waitForFirstResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -17,7 +26,10 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
-import org.apache.kafka.common.message.*;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
