@@ -43,10 +43,11 @@ public final class AdminApis {
     var directory = new BrokerDirectory(runtime, brokerId, view, replicas);
     var metadata =
         new MetadataHandler(settings, view, controller, directory, worker, loop.getRandom());
-    var creation = new CreateTopicsHandler(controller, loop.getRandom());
+    var creation = new CreateTopicsHandler(controller, worker, loop.getRandom());
     var growth = new CreatePartitionsHandler(controller);
     var deletion = new DeleteTopicsHandler(controller);
-    var descriptions = new DescribeConfigsHandler(settings, brokerSettings, view, controller);
+    var descriptions =
+        new DescribeConfigsHandler(settings, brokerSettings, view, controller, worker);
     var alterations = new AlterConfigsHandler(controller);
     var cluster = new DescribeClusterHandler(view, controller, directory);
     var quorum = new DescribeQuorumHandler(settings, session);

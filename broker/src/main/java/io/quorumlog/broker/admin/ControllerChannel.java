@@ -2,6 +2,7 @@ package io.quorumlog.broker.admin;
 
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
+import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.KafkaUuids;
@@ -126,7 +127,11 @@ final class ControllerChannel {
 
   /** Returns a topic of the local image, or throws the exception for an unknown name. */
   TopicImage getTopic(String name) {
-    TopicImage topic = view.getImage().getTopic(name);
+    return getTopic(view.getImage(), name);
+  }
+
+  static TopicImage getTopic(ClusterImage image, String name) {
+    TopicImage topic = image.getTopic(name);
     if (topic == null) {
       throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception(
           "Topic '%s' does not exist.".formatted(name));

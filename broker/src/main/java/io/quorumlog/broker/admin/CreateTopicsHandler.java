@@ -24,9 +24,11 @@ import org.apache.kafka.common.protocol.Errors;
 /** Answers CreateTopics once this broker's image includes the new topics. */
 final class CreateTopicsHandler {
   private final ControllerChannel controller;
+  private final ResponseWorker worker;
   private final RandomGenerator random;
 
-  CreateTopicsHandler(ControllerChannel controller, RandomGenerator random) {
+  CreateTopicsHandler(ControllerChannel controller, ResponseWorker worker, RandomGenerator random) {
+    this.worker = worker;
     this.controller = controller;
     this.random = random;
   }
@@ -42,13 +44,18 @@ final class CreateTopicsHandler {
     controller.forwardItems(
         translation,
         request.timeoutMs(),
-        results -> {
-          var response = new CreateTopicsResponseData();
-          for (int index = 0; index < topics.size(); index++) {
-            response.topics().add(convertResult(topics.get(index).name(), results.get(index)));
-          }
-          context.sendResponse(response);
-        });
+        results ->
+            worker.sendConfigResponse(
+                context, topics.size(), () -> buildResponse(topics, results)));
+  }
+
+  private static CreateTopicsResponseData buildResponse(
+      List<CreatableTopic> topics, List<TopicResult> results) {
+    var response = new CreateTopicsResponseData();
+    for (int index = 0; index < topics.size(); index++) {
+      response.topics().add(convertResult(topics.get(index).name(), results.get(index)));
+    }
+    return response;
   }
 
   private TopicCreation convertTopic(CreatableTopic topic) {

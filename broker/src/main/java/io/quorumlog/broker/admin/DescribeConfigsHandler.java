@@ -3,6 +3,7 @@ package io.quorumlog.broker.admin;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.admin.TopicNames;
@@ -25,31 +26,45 @@ final class DescribeConfigsHandler {
   private final List<ConfigEntry> brokerEntries;
   private final MetadataView view;
   private final ControllerChannel controller;
+  private final ResponseWorker worker;
 
   DescribeConfigsHandler(
       Settings settings,
       List<Setting<?>> brokerSettings,
       MetadataView view,
-      ControllerChannel controller) {
+      ControllerChannel controller,
+      ResponseWorker worker) {
     this.brokerName = settings.get(NodeSettings.NODE_ID).toString();
     this.brokerEntries = ConfigEntry.listBrokerEntries(settings, brokerSettings);
     this.view = view;
     this.controller = controller;
+    this.worker = worker;
   }
 
   void handleRequest(DescribeConfigsRequestData request, RequestContext context) {
     controller.waitForCurrentMetadata(
-        current ->
-            context.sendResponse(
-                new DescribeConfigsResponseData()
-                    .setResults(
-                        request.resources().stream()
-                            .map(resource -> describeResource(request, resource, current))
-                            .toList())));
+        current -> {
+          ClusterImage image = view.getImage();
+          // A repeated resource is described once, so a small request cannot demand a huge
+          // response.
+          worker.sendConfigResponse(
+              context,
+              request.resources().size(),
+              () ->
+                  new DescribeConfigsResponseData()
+                      .setResults(
+                          request.resources().stream()
+                              .distinct()
+                              .map(resource -> describeResource(request, resource, image, current))
+                              .toList()));
+        });
   }
 
   private DescribeConfigsResult describeResource(
-      DescribeConfigsRequestData request, DescribeConfigsResource resource, boolean current) {
+      DescribeConfigsRequestData request,
+      DescribeConfigsResource resource,
+      ClusterImage image,
+      boolean current) {
     var result =
         new DescribeConfigsResult()
             .setResourceType(resource.resourceType())
@@ -61,6 +76,7 @@ final class DescribeConfigsHandler {
           listEntries(
               ConfigResource.Type.forId(resource.resourceType()),
               resource.resourceName(),
+              image,
               current)) {
         if (requestedKeys == null
             || requestedKeys.isEmpty()
@@ -76,14 +92,15 @@ final class DescribeConfigsHandler {
   }
 
   private List<ConfigEntry> listEntries(
-      ConfigResource.Type resourceType, String name, boolean current) {
+      ConfigResource.Type resourceType, String name, ClusterImage image, boolean current) {
     if (resourceType == ConfigResource.Type.TOPIC) {
       TopicNames.checkName(name);
-      if (!current && view.getImage().getTopic(name) == null) {
+      if (!current && image.getTopic(name) == null) {
         throw Errors.REQUEST_TIMED_OUT.exception(
             "No controller confirmed in time that topic '%s' does not exist.".formatted(name));
       }
-      return ConfigEntry.listTopicEntries(controller.getTopic(name).getConfig().overrides());
+      return ConfigEntry.listTopicEntries(
+          ControllerChannel.getTopic(image, name).getConfig().overrides());
     }
     if (resourceType == ConfigResource.Type.BROKER && (name.isEmpty() || name.equals(brokerName))) {
       // The empty name stands for the cluster-wide dynamic defaults, of which there are none.

@@ -1,14 +1,24 @@
 package io.quorumlog.broker.admin;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.protocol.ByteBufWriter;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Worker;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.ApiMessage;
 
 /** Runs the slow part of requests off the event loop. On overflow, it closes the connection. */
 final class ResponseWorker {
   private static final int MAX_PENDING_TASK_COUNT = 256;
+
+  /**
+   * A topic's configuration has about 30 entries, so this many take a few milliseconds to encode.
+   */
+  private static final int MAX_INLINE_TOPIC_COUNT = 100;
 
   private final NodeRuntime runtime;
   private final Worker worker;
@@ -17,6 +27,28 @@ final class ResponseWorker {
   ResponseWorker(NodeRuntime runtime, EventLoop loop) {
     this.runtime = runtime;
     this.worker = loop.createWorker("admin-response");
+  }
+
+  /**
+   * Sends a response that describes the configuration of {@code topicCount} topics.
+   *
+   * @param responseBuilder may run on the worker, so it must read only immutable state
+   */
+  void sendConfigResponse(
+      RequestContext context, int topicCount, Supplier<ApiMessage> responseBuilder) {
+    if (topicCount <= MAX_INLINE_TOPIC_COUNT) {
+      context.sendResponse(responseBuilder.get());
+      return;
+    }
+    short version = context.getApiVersion();
+    submitTask(
+        context,
+        () -> {
+          ByteBuf body = Unpooled.buffer();
+          ByteBufWriter.writeMessage(body, responseBuilder.get(), version);
+          return body;
+        },
+        body -> context.sendEncodedResponse(output -> output.writeBytes(body)));
   }
 
   /** Calls {@code onSuccess} on the loop, unless it closes the connection of {@code context}. */

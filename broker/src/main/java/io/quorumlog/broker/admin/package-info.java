@@ -3,7 +3,7 @@
  * image after a bounded wait for current metadata; changes are forwarded to the active controller.
  *
  * <p>Thread: confined to the broker's main event loop, except for one worker that encodes large
- * Metadata responses and queries the disk.
+ * responses and queries the disk.
  *
  * <p>Depends on: {@code controllerclient}, {@code metadata}, {@code replication}, {@code storage},
  * {@code raft}, {@code protocol}, {@code runtime} and {@code common}.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.TopicConfigCatalog;
 import io.quorumlog.protocol.KafkaUuids;
 import io.quorumlog.protocol.admin.AdminRequest.ConfigChange;
 import io.quorumlog.protocol.admin.AdminRequest.ConfigureTopics;
@@ -14,6 +15,7 @@ import io.quorumlog.protocol.admin.AdminRequest.TopicConfiguration;
 import io.quorumlog.protocol.admin.AdminRequest.TopicGrowth;
 import io.quorumlog.protocol.admin.TopicNames;
 import io.quorumlog.protocol.admin.TopicResult;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -235,6 +237,23 @@ class AdminApisTest {
                       "auto.create.topics.enable=true DEFAULT_CONFIG",
                       "node.id=2 STATIC_BROKER_CONFIG");
             });
+  }
+
+  @Test
+  void describesManyResourcesOnceEach() {
+    var request =
+        new DescribeConfigsRequestData()
+            .setResources(
+                Collections.nCopies(
+                    500,
+                    new DescribeConfigsResource()
+                        .setResourceType(TOPIC)
+                        .setResourceName("orders")));
+
+    var results = broker.sendRequest(request, 4, DescribeConfigsResponseData.class).results();
+
+    assertThat(results).hasSize(1);
+    assertThat(results.getFirst().configs()).hasSameSizeAs(TopicConfigCatalog.getKeys());
   }
 
   @Test

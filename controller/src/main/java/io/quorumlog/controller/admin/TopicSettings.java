@@ -51,7 +51,7 @@ public final class TopicSettings {
           "replica.placement.peer.count",
           8,
           1,
-          1_000,
+          64,
           "The number of brokers with which each broker should share partitions. Fewer peers give larger replication batches and fewer broker sets whose loss destroys a partition; more peers share a failed broker's load more widely. Uneven racks and added brokers can exceed it.");
 
   public static final Setting<Integer> MAX_REQUEST_PARTITION_COUNT =
