@@ -136,6 +136,19 @@ class IsrMaintenanceTest {
   }
 
   @Test
+  void admitsFollowerOnlyAtHighWatermark() {
+    cluster.controller.fenceBroker(3);
+    cluster.getMachine(3).getDisk().setStalled(true);
+    cluster.appendValues(partition, 10);
+    cluster.controller.activateBroker(3);
+    cluster.runMillis(2_000);
+    assertThat(cluster.getEventCount("expansion_proposed")).isZero();
+
+    cluster.getMachine(3).getDisk().setStalled(false);
+    cluster.assertReplicasHold(partition, 10);
+  }
+
+  @Test
   void stopsHighWatermarkBelowMinIsr() {
     cluster.crashAndFence(3);
     cluster.getMachine(2).crash();

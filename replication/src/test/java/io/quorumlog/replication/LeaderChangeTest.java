@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -147,6 +149,45 @@ class LeaderChangeTest {
         .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
     cluster.restartBroker(1);
     cluster.assertReplicasHold(partition, 0, 1, 2, 3, 4, 5);
+  }
+
+  /**
+   * Logs are compared by caught-up epoch after a power cut, so nothing may commit before it is
+   * recorded.
+   */
+  @Test
+  void countsFollowerOnlyAfterItRecordsCaughtUpEpoch() {
+    TestCluster slowCluster =
+        new TestCluster(1, 3, Map.of("replica.window.bytes", "1", "replica.chunk.bytes", "1"));
+    PartitionId partitionId = slowCluster.createPartition(1, 2, 3);
+    slowCluster.cutLinks(1, 3);
+    IntStream.range(0, 5).forEach(value -> slowCluster.startAppend(1, partitionId, value));
+    slowCluster.runMillis(50);
+    slowCluster.crashAndFence(1);
+
+    slowCluster.simulator.waitUntil(
+        "the high watermark moves",
+        () -> slowCluster.getBroker(2).getLog(partitionId).getHighWatermark() > 0);
+    slowCluster.getMachine(3).losePower();
+    slowCluster.startUnregistered(3);
+    assertThat(slowCluster.getBroker(3).replicas().describeReplica(partitionId))
+        .isEqualTo(new ReplicaPosition(1, 5, false));
+  }
+
+  @Test
+  void refusesDeposedLeaderThatReconnects() {
+    cluster.getBroker(1).session().setQuorumReachable(false);
+    cluster.cutLinks(1, 2, 3);
+    cluster.controller.fenceBroker(1);
+    cluster.appendValues(partition, 20);
+    cluster.runMillis(2_000);
+    cluster.simulator.getNetwork().heal();
+    cluster.runMillis(2_000);
+
+    assertThat(cluster.getBroker(1).isLeader(partition)).isFalse();
+    assertThat(cluster.getEventCount("stale_leader_refused")).isPositive();
+    assertThat(cluster.getEventCount("leader_refused")).isZero();
+    cluster.appendValues(partition, 21);
   }
 
   @Test
