@@ -57,9 +57,7 @@ final class CatchUpSender implements ConnectionHandler {
       SentChunk chunk = unackedChunks.remove();
       ackedSequence++;
       unackedBytes -= chunk.sizeBytes;
-      if (!chunk.reachedEnd) {
-        readySessions.add(chunk.session);
-      } else if (chunk.session.isCatchingUp()) {
+      if (chunk.reachedEnd && chunk.session.isCatchingUp()) {
         chunk.session.finishCatchUp();
       }
     }
