@@ -69,6 +69,33 @@ class DurabilityTest {
     }
   }
 
+  /**
+   * A checkpoint never becomes durable before the directory entries of the files that it refers to.
+   */
+  @Test
+  void survivesPowerLossAtEveryOperationOfCheckpoint() {
+    for (int seed = 0; seed < 30; seed++) {
+      for (int operationCount = 0; ; operationCount++) {
+        StoreHarness interrupted = new StoreHarness(seed);
+        interrupted.startStore();
+        List<TestBatch> batches = interrupted.appendSynced(0, 3, 100);
+        interrupted.openLog(0).advanceHighWatermark(2);
+        interrupted.disk.interruptOperation(
+            operationCount, () -> interrupted.machine.losePower(UnsyncedSurvival.RANDOM));
+        interrupted.waitForCheckpoint();
+        if (interrupted.machine.isRunning()) {
+          assertThat(interrupted.listPaths(FileNames.SEGMENT_PREFIX)).hasSize(1);
+          break;
+        }
+        interrupted.startStore();
+        assertThat(interrupted.store.hasLostSyncedData())
+            .as("seed=%d, operationCount=%d", seed, operationCount)
+            .isFalse();
+        interrupted.assertContents(0, batches);
+      }
+    }
+  }
+
   @Test
   void ignoresSurvivingSectorsOfTornWriteAfterLaterAppends() {
     int tornCount = 0;
