@@ -14,9 +14,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the backlogs of one peer's sessions over a connection of their own, one chunk per session
- * at a time and in rotation. Each frame after the {@link Hello} is one {@link AppendEntry}. The
- * small window keeps the follower's syncs, which live traffic shares, short.
+ * Sends the backlogs of one peer's sessions over a connection of their own, in rotation and without
+ * waiting for each chunk's acknowledgement. Each frame after the {@link Hello} is one {@link
+ * AppendEntry}. The small window keeps the follower's syncs, which live traffic shares, short.
  */
 final class CatchUpSender implements ConnectionHandler {
   private static final int MAX_READ_COUNT = 4;
@@ -150,8 +150,11 @@ final class CatchUpSender implements ConnectionHandler {
     if (unackedChunks.isEmpty()) {
       lastProgressNanos = context.clock.getNanos();
     }
-    unackedChunks.add(
-        new SentChunk(session, slice.getSizeBytes(), slice.getEndOffset() >= endOffset));
+    boolean reachedEnd = slice.getEndOffset() >= endOffset;
+    if (!reachedEnd) {
+      readySessions.add(session);
+    }
+    unackedChunks.add(new SentChunk(session, slice.getSizeBytes(), reachedEnd));
     unackedBytes += slice.getSizeBytes();
     connection.sendFrame(output -> session.writeCatchUpEntry(output, slice));
   }

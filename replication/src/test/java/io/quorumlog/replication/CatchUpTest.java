@@ -59,6 +59,21 @@ class CatchUpTest {
   }
 
   @Test
+  void catchesUpWhenMoreThanOneChunkIsAppendedPerRoundTrip() {
+    TestCluster smallChunks = new TestCluster(4, 3, Map.of("replica.chunk.bytes", "100"));
+    PartitionId partitionId = smallChunks.createPartition(1, 2, 3);
+    smallChunks.crashAndFence(3);
+    for (int value = 0; value < 5_000; value++) {
+      if (value == 1_000) {
+        smallChunks.restartBroker(3);
+      }
+      smallChunks.startAppend(1, partitionId, value);
+      smallChunks.simulator.runFor(Duration.ofNanos(200_000));
+    }
+    assertThat(smallChunks.getIsr(partitionId)).containsExactly(1, 2, 3);
+  }
+
+  @Test
   void sharesSyncsUnderLoad() {
     List<PartitionId> partitions =
         cluster.createTopic(
