@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /** Runs programs to completion and captures their output. */
 final class Commands {
-  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration TIMEOUT = Duration.ofMinutes(9);
 
   record Result(int exitStatus, String output, String errorOutput) {
     /** Returns the standard output, after checking that the exit status is 0. */

@@ -3,6 +3,7 @@ package io.quorumlog.verify.history;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SequenceWriter;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +15,8 @@ import java.util.zip.GZIPOutputStream;
 
 /** The events of one run, in the order in which they were recorded. Thread-safe. */
 public final class History {
-  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder().registerSubtypes(Event.class.getPermittedSubclasses()).build();
 
   private final long originNanos = System.nanoTime();
   private final List<Event> events = new ArrayList<>();

@@ -1,0 +1,60 @@
+package io.quorumlog.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A short run of the fault tester. Skipped where namespaces or nftables are unavailable, except in
+ * CI.
+ */
+class VerifyCommandTest {
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES)
+  void exercisesEveryPromiseAndFindsNoViolation(@TempDir Path directory) throws Exception {
+    assumeTrue(
+        System.getenv("CI") != null
+            || Commands.runProgram(
+                        "", List.of("sh", "-c", "unshare -rn sh -c 'ip link && nft list ruleset'"))
+                    .exitStatus()
+                == 0,
+        "user namespaces, ip or nft are unavailable");
+
+    // The failover time is a benchmark's concern: here the bound only has to end the wait.
+    String report =
+        Commands.runQuorumlog(
+                "verify",
+                "--out",
+                directory,
+                "--seed",
+                1,
+                "--controllers",
+                3,
+                "--brokers",
+                3,
+                "--outage-seconds",
+                10,
+                "--failover-bound-ms",
+                10_000,
+                "--kinds",
+                "ISOLATE_BROKER,KILL_ACTIVE_CONTROLLER,KILL_CONTROLLER_MAJORITY,WIPE_ONE_AND_ROLL_BACK_ONE_BROKER,PAUSE_BROKER,KILL_ALL_NODES")
+            .getSuccessfulOutput();
+
+    assertThat(report).contains("6 faults of 6 kinds").doesNotContain("VIOLATED", "NOT EXERCISED");
+    assertThat(
+            Commands.runQuorumlog(
+                    "verify",
+                    "--check",
+                    directory.resolve("history.jsonl.gz"),
+                    "--failover-bound-ms",
+                    0)
+                .output())
+        .containsPattern("VIOLATED +4\\.");
+  }
+}
