@@ -3,7 +3,6 @@ package io.quorumlog.storage;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -11,6 +10,11 @@ import java.util.LinkedHashMap;
 /** A bounded cache of files that one worker reads. */
 final class OpenFiles implements Closeable {
   private static final int MAX_OPEN_FILES = 128;
+
+  /**
+   * A read error that persists indicates a bad sector, which needs the same repair as a bit flip.
+   */
+  private static final int MAX_READ_ATTEMPTS = 4;
 
   private final Disk disk;
   private final LinkedHashMap<String, DiskFile> filesByName = new LinkedHashMap<>(16, 0.75f, true);
@@ -22,14 +26,21 @@ final class OpenFiles implements Closeable {
   /**
    * Fills {@code target} from {@code fileOffset}.
    *
-   * @throws DamagedDataException if the file is missing or too short
+   * @throws DamagedDataException if the file is missing or too short, or the device keeps failing
    */
   void read(String name, long fileOffset, ByteBuffer target) throws IOException {
-    try {
-      getFile(name).read(fileOffset, target);
-    } catch (EOFException e) {
-      throw new DamagedDataException(
-          "%s is truncated: read at fileOffset=%d".formatted(name, fileOffset), e);
+    DiskFile file = getFile(name);
+    int startIndex = target.position();
+    for (int attempt = 1; ; attempt++) {
+      try {
+        file.read(fileOffset, target.position(startIndex));
+        return;
+      } catch (IOException e) {
+        if (attempt == MAX_READ_ATTEMPTS) {
+          throw new DamagedDataException(
+              "cannot read %s at fileOffset=%d: %s".formatted(name, fileOffset, e.getMessage()), e);
+        }
+      }
     }
   }
 

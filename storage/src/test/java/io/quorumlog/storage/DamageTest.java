@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
+import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.storage.PartitionLog.Damage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -120,6 +121,23 @@ class DamageTest {
     assertThat(harness.openLog(1).getDamage()).isEqualTo(Damage.NONE);
     harness.openLog(0).resetTo(0);
     assertThat(harness.openLog(0).getDamage()).isEqualTo(Damage.LOST_TAIL);
+  }
+
+  @Test
+  void treatsOnlyPersistentReadErrorAsDamage() {
+    List<TestBatch> batches = harness.appendCheckpointed(0, 2, 100);
+    harness.restartAfterPowerLoss();
+
+    // This opens the segment, so that the errors hit reads.
+    harness.assertContents(0, batches);
+
+    harness.disk.failNext(SimulatedDisk.Operation.READ, 2);
+    harness.assertContents(0, batches);
+    assertThat(harness.openLog(0).getDamage()).isEqualTo(Damage.NONE);
+
+    harness.disk.failNext(SimulatedDisk.Operation.READ, 100);
+    assertThat(harness.readAll(harness.openLog(0))).isNull();
+    assertThat(harness.openLog(0).getDamage()).isEqualTo(Damage.UNREADABLE_RANGE);
   }
 
   @Test
