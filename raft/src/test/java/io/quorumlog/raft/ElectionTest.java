@@ -162,6 +162,16 @@ class ElectionTest {
     assertThat(quorum.getEventCount("election_started")).isEqualTo(electionCount);
   }
 
+  /** One connection at a time stalls, as it does behind a large entry on a slow network. */
+  @Test
+  void keepsLeaderWhileItsConnectionStalls() {
+    var quorum = startQuorum(13, 3, 0);
+    quorum.simulator.getNetwork().setDelaySpikes(0.001, Duration.ofSeconds(2));
+    quorum.runForMillis(120_000);
+    assertThat(quorum.getEventCount("leader_timeout")).isZero();
+    assertThat(quorum.getEventCount("leader_resigned")).isZero();
+  }
+
   @Test
   void electsLeaderOnDisksSlowerThanElectionTimeout() {
     var quorum = startQuorum(9, 3, 0);

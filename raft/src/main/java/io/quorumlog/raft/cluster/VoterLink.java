@@ -34,12 +34,18 @@ public final class VoterLink<M> {
     void handleDisconnect(int voterId);
   }
 
-  /** What the links of one node have in common. */
+  /**
+   * What the links of one node have in common.
+   *
+   * @param maxTimeoutNanos the limit to which the timeout of an established connection doubles each
+   *     time that it expires, so that a large frame can cross a slow network
+   */
   public record Protocol<M>(
       Service service,
       WireCodec<M> codec,
       long keepaliveIntervalNanos,
       long timeoutNanos,
+      long maxTimeoutNanos,
       long reconnectBackoffNanos) {}
 
   private final Network network;
@@ -57,6 +63,8 @@ public final class VoterLink<M> {
   private long lastEventNanos;
 
   private long lastKeepaliveNanos;
+  private long connectedTimeoutNanos;
+  private long lastTimeoutNanos;
 
   public VoterLink(
       Network network,
@@ -71,6 +79,7 @@ public final class VoterLink<M> {
     this.voterId = voterId;
     this.endpoint = endpoint;
     this.listener = listener;
+    connectedTimeoutNanos = protocol.timeoutNanos();
   }
 
   /** Returns whether the voter has answered on the current connection. */
@@ -111,11 +120,19 @@ public final class VoterLink<M> {
 
   public void handleTick() {
     long nowNanos = clock.getNanos();
+    if (nowNanos - lastTimeoutNanos > 2 * protocol.maxTimeoutNanos()) {
+      connectedTimeoutNanos = protocol.timeoutNanos();
+    }
     if (connection == null) {
       if (nowNanos - lastEventNanos >= protocol.reconnectBackoffNanos()) {
         openConnection();
       }
-    } else if (nowNanos - lastEventNanos >= protocol.timeoutNanos()) {
+    } else if (nowNanos - lastEventNanos
+        >= (isConnected ? connectedTimeoutNanos : protocol.timeoutNanos())) {
+      if (isConnected) {
+        lastTimeoutNanos = nowNanos;
+        connectedTimeoutNanos = Math.min(2 * connectedTimeoutNanos, protocol.maxTimeoutNanos());
+      }
       connection.close();
       discardConnection();
       openConnection();

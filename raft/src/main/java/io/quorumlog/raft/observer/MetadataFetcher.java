@@ -50,6 +50,7 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
           FetchMessage.CODEC,
           5 * TICK_NANOS,
           15 * TICK_NANOS,
+          120 * TICK_NANOS,
           TICK_NANOS / 2);
 
   /** Fetching pauses while this much is waiting for the disk. */

@@ -80,7 +80,7 @@ final class Follower {
     return Math.min(matchedEndOffset, log.getSyncedEndOffset());
   }
 
-  private void acknowledgeEntries() {
+  void acknowledgeEntries() {
     acknowledgedEndOffset = getDurableEndOffset();
     sendResponse(true, acknowledgedEndOffset);
   }

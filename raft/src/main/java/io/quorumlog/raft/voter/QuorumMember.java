@@ -21,6 +21,7 @@ import io.quorumlog.raft.voter.VoterMessage.AppendRequest;
 import io.quorumlog.raft.voter.VoterMessage.AppendResponse;
 import io.quorumlog.raft.voter.VoterMessage.EndEpoch;
 import io.quorumlog.raft.voter.VoterMessage.Envelope;
+import io.quorumlog.raft.voter.VoterMessage.Pong;
 import io.quorumlog.raft.voter.VoterMessage.PreVoteRequest;
 import io.quorumlog.raft.voter.VoterMessage.SnapshotRequest;
 import io.quorumlog.raft.voter.VoterMessage.VoteRequest;
@@ -273,6 +274,19 @@ public final class QuorumMember {
     publishChanges();
   }
 
+  /**
+   * Pongs travel on the follower's own connection. They keep both ends in contact while the
+   * leader's connection is held up by a large entry or a retransmission.
+   */
+  private void handlePong(int peerId, Pong pong) {
+    if (follower != null
+        && peerId == election.getLeaderId()
+        && pong.ledEpoch() == context.getEpoch()) {
+      election.followLeader(peerId);
+      follower.acknowledgeEntries();
+    }
+  }
+
   private final class ElectionListener implements Election.Listener {
     @Override
     public void handleVictory(int recoveryQuorumSize) {
@@ -326,6 +340,7 @@ public final class QuorumMember {
     @Override
     public void handleResponse(int peerId, VoterMessage message) {
       switch (message) {
+        case Pong pong -> handlePong(peerId, pong);
         case VoteResponse response -> election.handleVoteResponse(peerId, response);
         case AppendResponse response -> {
           election.handlePeerEpoch(response.epoch());
@@ -337,6 +352,11 @@ public final class QuorumMember {
             throw new MalformedMessageException(
                 "%s is not a response".formatted(other.getClass().getSimpleName()));
       }
+    }
+
+    @Override
+    public int getLedEpoch() {
+      return leadership == null ? 0 : leadership.getEpoch();
     }
 
     @Override

@@ -21,8 +21,13 @@ sealed interface VoterMessage {
   @WireTag(1)
   record Ping() implements VoterMessage {}
 
+  /**
+   * Answers a ping.
+   *
+   * @param ledEpoch the epoch that the sender leads, or 0
+   */
   @WireTag(2)
-  record Pong(UUID directoryId) implements VoterMessage {}
+  record Pong(UUID directoryId, int ledEpoch) implements VoterMessage {}
 
   /**
    * Asks whether the sender could win, without changing any state (Raft dissertation, section 9.6).

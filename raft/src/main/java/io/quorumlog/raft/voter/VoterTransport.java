@@ -35,6 +35,9 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
 
     void handleResponse(int peerId, VoterMessage response);
 
+    /** Returns the epoch that this node leads, or 0. */
+    int getLedEpoch();
+
     /** The outbound connection was established or has drained. */
     void handleWritable(int peerId);
 
@@ -72,7 +75,12 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
     long timeoutNanos = timing.electionTimeoutNanos();
     var protocol =
         new VoterLink.Protocol<>(
-            Service.RAFT, Envelope.CODEC, timeoutNanos / 3, 2 * timeoutNanos, timeoutNanos / 6);
+            Service.RAFT,
+            Envelope.CODEC,
+            timeoutNanos / 3,
+            2 * timeoutNanos,
+            2 * timeoutNanos,
+            timeoutNanos / 6);
     for (int voterId : voters.getIds()) {
       if (voterId != identity.nodeId()) {
         links.put(
@@ -133,8 +141,8 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
           "expected nodeId=%d at its address, got nodeId=%d"
               .formatted(peerId, response.senderId()));
     }
-    if (response.message() instanceof Pong(UUID directoryId)) {
-      directoryIds.put(peerId, directoryId);
+    if (response.message() instanceof Pong pong) {
+      directoryIds.put(peerId, pong.directoryId());
       clusterIds.recordClusterId(peerId, response.clusterId());
       UUID pinnedId = log.getState().clusterId();
       UUID majorityId = clusterIds.findMajorityClusterId();
@@ -144,7 +152,8 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
         // A voter that lost only its state file may have the longest log, and must be able to win.
         log.setState(log.getState().withClusterId(majorityId));
       }
-    } else if (!isForeign(response)) {
+    }
+    if (!isForeign(response)) {
       listener.handleResponse(peerId, response.message());
     }
   }
@@ -190,7 +199,7 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
       Envelope request = Envelope.CODEC.decodeFully(frame);
       boolean isPing = request.message() instanceof Ping;
       if (isPing) {
-        sendResponse(new Pong(identity.directoryId()));
+        sendResponse(new Pong(identity.directoryId(), listener.getLedEpoch()));
       }
       if (isForeign(request) || !links.containsKey(request.senderId())) {
         runtime.countEvent("raft.foreign_message_dropped");
