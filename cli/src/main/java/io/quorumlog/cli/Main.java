@@ -19,7 +19,8 @@ import picocli.CommandLine.Command;
       ClusterCommand.class,
       VerifyCommand.class,
       NodeCommand.Broker.class,
-      NodeCommand.Controller.class
+      NodeCommand.Controller.class,
+      ConfigReferenceCommand.class
     })
 public final class Main {
   private Main() {}
