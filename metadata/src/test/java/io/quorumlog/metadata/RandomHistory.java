@@ -136,6 +136,8 @@ final class RandomHistory {
         masks[maskIndex] |= state.getReplicaBit(brokerId);
         leaderId = maskIndex == 0 ? brokerId : leaderId;
       }
+      // A restarted ELR member is also unverified.
+      masks[2] |= masks[1] & random.nextInt();
       boolean startsEpoch = leaderId != state.leaderId() || random.nextBoolean();
       changes.add(new PartitionChange(index, leaderId, startsEpoch, masks[0], masks[1], masks[2]));
       states.set(

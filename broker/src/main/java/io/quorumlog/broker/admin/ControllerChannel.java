@@ -192,9 +192,12 @@ final class ControllerChannel {
       return;
     }
     int endIndex = results.size();
-    for (long cost = 0; endIndex < items.size() && cost < SLICE_PARTITION_COUNT; endIndex++) {
+    for (long cost = 0; endIndex < items.size(); endIndex++) {
       cost +=
           TOPIC_COST + Math.max(0L, translation.partitionCounter.applyAsInt(items.get(endIndex)));
+      if (cost > SLICE_PARTITION_COUNT && endIndex > results.size()) {
+        break;
+      }
     }
     List<F> slice = items.subList(results.size(), endIndex);
     sendRequest(

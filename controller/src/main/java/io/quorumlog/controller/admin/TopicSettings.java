@@ -11,7 +11,7 @@ public final class TopicSettings {
           "num.partitions",
           1,
           1,
-          200_000,
+          20_000,
           "The partition count of a topic that is created without one.");
 
   public static final Setting<Integer> REPLICATION_FACTOR =
@@ -57,10 +57,10 @@ public final class TopicSettings {
   public static final Setting<Integer> MAX_REQUEST_PARTITION_COUNT =
       Setting.ofInt(
           "max.partitions.per.request",
-          200_000,
+          20_000,
           1,
           1_000_000,
-          "The most partitions that one request may create. Topics beyond it fail with POLICY_VIOLATION.");
+          "The most partitions that one metadata batch may create; more fail with POLICY_VIOLATION. Brokers split a request between topics, so this limits each topic, and a larger topic is grown in steps. Brokers apply a batch without pausing, and a much larger one can get them fenced.");
 
   public static final Setting<Integer> MAX_CLUSTER_PARTITION_COUNT =
       Setting.ofInt(

@@ -125,7 +125,7 @@ class ReplicaPlacementTest {
   }
 
   private static AdminFixture createCluster(int brokerCount, int rackCount, int hostCount) {
-    var cluster = new AdminFixture(Map.of());
+    var cluster = new AdminFixture(Map.of("max.partitions.per.request", "200000"));
     for (int brokerId = 0; brokerId < brokerCount; brokerId++) {
       cluster.addBroker("rack" + brokerId % rackCount, "host" + brokerId % hostCount);
     }
