@@ -4,8 +4,8 @@ import io.quorumlog.controllerclient.message.SilenceReport;
 import io.quorumlog.metadata.BrokerRegistration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from heartbeats, probes and the standbys' reports which brokers to fence. */
@@ -36,19 +36,19 @@ final class FencingPolicy {
    * Notes whether most brokers are heard. Standbys call it too, because they may take over at any
    * time.
    */
-  void observeFleet(List<BrokerRegistration> unfencedBrokers) {
-    if (!unfencedBrokers.isEmpty()
-        && 2 * countBrokers(unfencedBrokers, BrokerContact::heard) <= unfencedBrokers.size()) {
+  void observeFleet(FleetSurvey fleet) {
+    if (!fleet.isMajorityHeard()) {
       lastMinorityHeardNanos = clock.getNanos();
     }
   }
 
   List<Verdict.Failure> findFailures(
       List<BrokerRegistration> unfencedBrokers, List<SilenceReport> standbyReports) {
-    observeFleet(unfencedBrokers);
+    FleetSurvey fleet = new FleetSurvey(unfencedBrokers, heartbeats);
+    observeFleet(fleet);
     // A stall of most brokers has a shared cause, and moving leaderships would not help.
-    boolean mostBrokersStalled =
-        2 * countBrokers(unfencedBrokers, BrokerContact::isHealthy) < unfencedBrokers.size();
+    boolean mostBrokersStalled = !fleet.isHalfHealthy();
+    Set<Integer> heardBrokerIds = heartbeats.collectHeardBrokerIds();
     List<Verdict.Failure> failures = new ArrayList<>();
     for (BrokerRegistration broker : unfencedBrokers) {
       BrokerContact contact = heartbeats.getContact(broker.incarnationId());
@@ -63,7 +63,9 @@ final class FencingPolicy {
             contact.stallReportNanos() >= timeouts.getSuspicionNanos() && !mostBrokersStalled;
         evidence = stalledAlone ? "it reports a stalled event loop or disk" : null;
       } else {
-        evidence = findSilenceEvidence(broker, contact, unfencedBrokers, standbyReports);
+        evidence =
+            findSilenceEvidence(
+                broker, contact, fleet, heardBrokerIds.contains(broker.brokerId()), standbyReports);
       }
       if (evidence != null) {
         failures.add(
@@ -77,7 +79,8 @@ final class FencingPolicy {
   private @Nullable String findSilenceEvidence(
       BrokerRegistration broker,
       @Nullable BrokerContact contact,
-      List<BrokerRegistration> unfencedBrokers,
+      FleetSurvey fleet,
+      boolean isIdContested,
       List<SilenceReport> standbyReports) {
     long timeoutNanos =
         contact == null || contact.heartbeat().warmingUp()
@@ -94,23 +97,10 @@ final class FencingPolicy {
     if (clock.getNanos() - lastMinorityHeardNanos >= timeouts.warmupNanos()) {
       return silence + " while most brokers are heard";
     }
-    int brokerId = broker.brokerId();
-    int unreachableCount =
-        countBrokers(
-            unfencedBrokers,
-            peer -> peer.heard() && containsId(peer.heartbeat().unreachablePeerIds(), brokerId));
-    int reachableCount =
-        countBrokers(
-            unfencedBrokers,
-            peer -> peer.heard() && containsId(peer.heartbeat().reachablePeerIds(), brokerId));
-    if (unreachableCount > reachableCount) {
-      return silence
-          + " and %d of %d peers cannot reach it"
-              .formatted(unreachableCount, unreachableCount + reachableCount);
+    if (fleet.isUnreachableForPeers(broker.brokerId())) {
+      return silence + " and most of its peers cannot reach it";
     }
-    return heartbeats.hasHeardSuccessor(broker)
-        ? silence + " and another process uses its id"
-        : null;
+    return isIdContested ? silence + " and another process uses its id" : null;
   }
 
   /**
@@ -130,25 +120,5 @@ final class FencingPolicy {
       }
     }
     return 2 * confirmationCount > voterCount;
-  }
-
-  private int countBrokers(List<BrokerRegistration> brokers, Predicate<BrokerContact> condition) {
-    int brokerCount = 0;
-    for (BrokerRegistration broker : brokers) {
-      BrokerContact contact = heartbeats.getContact(broker.incarnationId());
-      if (contact != null && condition.test(contact)) {
-        brokerCount++;
-      }
-    }
-    return brokerCount;
-  }
-
-  private static boolean containsId(int[] brokerIds, int brokerId) {
-    for (int candidateId : brokerIds) {
-      if (candidateId == brokerId) {
-        return true;
-      }
-    }
-    return false;
   }
 }

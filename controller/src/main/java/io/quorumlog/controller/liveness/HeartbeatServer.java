@@ -14,6 +14,7 @@ import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.Service;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -118,23 +119,16 @@ final class HeartbeatServer {
     return incarnation != null && incarnation.connectionCount > 0;
   }
 
-  /** Returns whether a process other than {@code broker}'s registered one is heard with its id. */
-  boolean hasHeardSuccessor(BrokerRegistration broker) {
+  /** Returns the broker ids of all heard processes, registered or not. */
+  Set<Integer> collectHeardBrokerIds() {
     long nowNanos = clock.getNanos();
-    return incarnations.values().stream()
-        .anyMatch(
-            incarnation ->
-                incarnation.heartbeat.brokerId() == broker.brokerId()
-                    && !incarnation.heartbeat.incarnationId().equals(broker.incarnationId())
-                    && isHeard(incarnation, nowNanos));
-  }
-
-  int countHeardBrokers() {
-    long nowNanos = clock.getNanos();
-    return (int)
-        incarnations.values().stream()
-            .filter(incarnation -> isHeard(incarnation, nowNanos))
-            .count();
+    Set<Integer> brokerIds = new HashSet<>();
+    for (Incarnation incarnation : incarnations.values()) {
+      if (isHeard(incarnation, nowNanos)) {
+        brokerIds.add(incarnation.heartbeat.brokerId());
+      }
+    }
+    return brokerIds;
   }
 
   /**
@@ -230,7 +224,8 @@ final class HeartbeatServer {
       query
           .incarnationIds()
           .forEach(incarnationId -> silences.put(incarnationId, getSilenceNanos(incarnationId)));
-      connection.sendMessage(SilenceReport.CODEC, new SilenceReport(silences, countHeardBrokers()));
+      connection.sendMessage(
+          SilenceReport.CODEC, new SilenceReport(silences, collectHeardBrokerIds().size()));
     }
 
     private void sendStatus() {

@@ -165,7 +165,7 @@ public final class LivenessMonitor {
     if (active && undeliveredVerdictCount == 0) {
       evaluateBrokers();
     } else {
-      policy.observeFleet(unfencedBrokers);
+      policy.observeFleet(new FleetSurvey(unfencedBrokers, heartbeats));
     }
     releaseWaiters();
   }
@@ -187,7 +187,7 @@ public final class LivenessMonitor {
                 incarnationId ->
                     heartbeats.getSilenceNanos(incarnationId) >= timeouts.getSuspicionNanos())
             .toList();
-    int heardBrokerCount = heartbeats.countHeardBrokers();
+    int heardBrokerCount = heartbeats.collectHeardBrokerIds().size();
     int decisionEpoch = leaderEpoch;
     for (StandbyLink standby : standbys) {
       standby.querySilence(suspectIncarnationIds);
