@@ -33,8 +33,8 @@ successor. OFFSET_OUT_OF_RANGE above the log end, a diverging epoch, an undefine
 the followers to confirm the leadership. "Unknown topic" waits for a metadata barrier in the same way. Without that evidence the answer
 is NOT_LEADER_OR_FOLLOWER, from which every client recovers.
 
-**One queue per partition holds every batch that cannot be appended on arrival.** There are two reasons to wait: the broker may be about
-to learn that it leads, or a worker is validating the batch. Separate mechanisms would reorder batches between them. A parked batch is
+**One queue per partition holds every batch that cannot be appended on arrival.** There are three reasons to wait: the broker may be about
+to learn that it leads, a worker is validating the batch, or the log store is overloaded. Separate mechanisms would reorder batches between them. A parked batch is
 released by the metadata delta itself, and refused only after a barrier shows that the image is current, or after 200 ms. The price is
 that a client with stale metadata gets its leader hint one controller round trip later.
 
@@ -53,7 +53,11 @@ which gives such producers backpressure.
 broker is active. Holding it open would make clients wait on a broker that cannot answer. If another process takes the port in between,
 the broker halts.
 
-## Wrong guess
+## Wrong guesses
+
+The first Produce handler passed on the replica's retriable error when the log store was overloaded. A stock Java producer against brokers
+with a 1 MiB cache showed the cost: each error closed an `acks=0` connection, and 8,125 of the run's 300,000 records never arrived.
+Such batches now wait in their partition's queue, and the broker stops reading from a connection that adds to a large backlog.
 
 The first Fetch handler checked isolation itself when a wait ended, and scanned the session to refuse its partitions. Replication
 already reports an isolated leader as not leading, and notifies listeners, so the scan was removed.

@@ -68,7 +68,7 @@ public final class BrokerNode implements Node {
 
   private final int brokerId;
   private final EventLoop loop;
-  private final LogStore store;
+
   private final BrokerServices services;
   private final KafkaServer server;
   private final ClientGate clientGate;
@@ -89,14 +89,14 @@ public final class BrokerNode implements Node {
         NodeIdentity.loadOrCreate(
             runtime.getDisk(), NodeIdentity.Role.BROKER, brokerId, loop.getRandom());
 
-    store = WalLogStore.open(runtime, loop, settings);
+    LogStore store = WalLogStore.open(runtime, loop, settings);
     MetadataLoader metadata = new MetadataLoader(loop);
     Observer observer = RaftObserver.start(runtime, settings, identity, loop, metadata);
     ControllerSession session =
         new QuorumSession(runtime, loop, settings, identity, metadata, observer);
     // Metadata listeners run in construction order, and all later ones rely on the replicas' roles.
     Replicas replicas = new ReplicaManager(runtime, loop, settings, store, metadata, session);
-    services = new BrokerServices(runtime, loop, settings, metadata, session, replicas);
+    services = new BrokerServices(runtime, loop, settings, metadata, session, replicas, store);
 
     List<ApiBinding<?>> bindings = new ArrayList<>(PartitionApis.createBindings(services));
     bindings.addAll(
@@ -162,11 +162,13 @@ public final class BrokerNode implements Node {
 
   private void closeStorage() {
     clientGate.close();
-    store.close(
-        () -> {
-          LOG.info("Broker {} has stopped", brokerId);
-          stopped = true;
-          stopCallbacks.forEach(Runnable::run);
-        });
+    services
+        .store()
+        .close(
+            () -> {
+              LOG.info("Broker {} has stopped", brokerId);
+              stopped = true;
+              stopCallbacks.forEach(Runnable::run);
+            });
   }
 }

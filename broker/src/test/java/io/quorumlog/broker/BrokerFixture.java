@@ -24,6 +24,7 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.simulated.SimulatedEventLoop;
 import io.quorumlog.simulated.Simulator;
+import io.quorumlog.storage.LogStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -50,6 +51,8 @@ final class BrokerFixture {
   boolean quorumReachable = true;
   long brokerEpoch = 1;
 
+  private boolean acceptingAppends = true;
+  private final List<Runnable> syncListeners = new ArrayList<>();
   private final MetadataLoader metadata;
   private final Map<PartitionId, StubReplica> replicas = new HashMap<>();
 
@@ -80,7 +83,14 @@ final class BrokerFixture {
                     this::startBarrier)),
             StubProxies.createStub(
                 Replicas.class,
-                Map.of("getReplica", arguments -> replicas.get((PartitionId) arguments[0]))));
+                Map.of("getReplica", arguments -> replicas.get((PartitionId) arguments[0]))),
+            StubProxies.createStub(
+                LogStore.class,
+                Map.of(
+                    "isAcceptingAppends",
+                    _ -> acceptingAppends,
+                    "addSyncListener",
+                    arguments -> syncListeners.add((Runnable) arguments[0]))));
     var _ =
         new ClientGate(
             services,
@@ -147,6 +157,14 @@ final class BrokerFixture {
           finished.set(true);
         });
     simulator.waitUntil("the task has run", finished::get);
+  }
+
+  void setAcceptingAppends(boolean accepting) {
+    runOnBroker(
+        () -> {
+          acceptingAppends = accepting;
+          syncListeners.forEach(Runnable::run);
+        });
   }
 
   void runForMillis(long durationMillis) {

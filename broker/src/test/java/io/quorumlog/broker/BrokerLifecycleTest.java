@@ -21,6 +21,7 @@ import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.simulated.SimulatedEventLoop;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
+import io.quorumlog.storage.LogStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +94,8 @@ class BrokerLifecycleTest {
             metadata,
             StubProxies.createStub(
                 ControllerSession.class, Map.of("getBrokerEpoch", _ -> brokerEpoch)),
-            StubProxies.createStub(Replicas.class, Map.of()));
+            StubProxies.createStub(Replicas.class, Map.of()),
+            StubProxies.createStub(LogStore.class, Map.of()));
     ClientGate gate =
         new ClientGate(
             services, new KafkaServer(runtime, loop, SETTINGS, () -> null, List.of()), ENDPOINT);

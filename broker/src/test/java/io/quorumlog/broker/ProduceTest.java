@@ -311,6 +311,34 @@ class ProduceTest {
         .containsExactly(Errors.NONE, Errors.NOT_LEADER_OR_FOLLOWER);
   }
 
+  @Test
+  void slowsProducerInsteadOfRefusingItWhileStoreIsOverloaded() {
+    BrokerFixture limited = new BrokerFixture(2, 1, Map.of("produce.max.deferred.bytes", "8192"));
+    limited.setAcceptingAppends(false);
+    List<String> values =
+        IntStream.range(0, 100).mapToObj(index -> index + "x".repeat(1000)).toList();
+    values.forEach(
+        value ->
+            limited.client.sendFrame(
+                createProduce(TOPIC, createBatch(value), 0).setAcks((short) 0), 9, -5));
+    limited.runForMillis(1000);
+    assertThat(limited.getReplica(0).getEndOffset()).isZero();
+
+    limited.setAcceptingAppends(true);
+    limited.runForMillis(1000);
+    assertThat(readValues(readLog(limited.getReplica(0)))).isEqualTo(values);
+  }
+
+  @Test
+  void discardsWaitingBatchWhoseRequestHasTimedOut() {
+    broker.setAcceptingAppends(false);
+    assertThat(produceBatch(TOPIC, createBatch("a"))).isEqualTo(Errors.REQUEST_TIMED_OUT);
+
+    broker.setAcceptingAppends(true);
+    assertThat(produceBatch(TOPIC, createBatch("b"))).isEqualTo(Errors.NONE);
+    assertThat(readValues(readLog(broker.getReplica(0)))).containsExactly("b");
+  }
+
   /** A restart forgets the counter, but has a new broker epoch. */
   @Test
   void neverReissuesProducerId() {

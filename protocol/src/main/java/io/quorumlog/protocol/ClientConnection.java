@@ -31,6 +31,7 @@ final class ClientConnection implements ConnectionHandler {
   private final ArrayDeque<ClientRequest> inFlightRequests = new ArrayDeque<>(4);
 
   private long bufferedBytes;
+  private int readSuspensionCount;
   private boolean readEnabled = true;
   private boolean open = true;
   private int idleSweepCount;
@@ -134,6 +135,16 @@ final class ClientConnection implements ConnectionHandler {
     updateReadEnabled();
   }
 
+  void addReadSuspension() {
+    readSuspensionCount++;
+    updateReadEnabled();
+  }
+
+  /** Takes effect when the completion of the suspending request is processed. */
+  void removeReadSuspension() {
+    readSuspensionCount--;
+  }
+
   void closeForHandler(String reason) {
     server.abortConnection(this, "protocol.closed_by_handler", reason, null);
   }
@@ -216,7 +227,8 @@ final class ClientConnection implements ConnectionHandler {
 
   private void updateReadEnabled() {
     boolean hasCapacity =
-        inFlightRequests.size() < limits.maxInFlightRequests()
+        readSuspensionCount == 0
+            && inFlightRequests.size() < limits.maxInFlightRequests()
             && bufferedBytes < limits.maxBufferedBytes() / 16;
     if (open && hasCapacity != readEnabled) {
       readEnabled = hasCapacity;

@@ -15,6 +15,7 @@ final class ClientRequest implements RequestContext {
   private final int correlationId;
   private final String clientId;
   private boolean completed;
+  private boolean suspendsReading;
 
   /** The encoded response while it waits for its turn. Managed by the connection. */
   @Nullable ByteBuf bufferedResponse;
@@ -86,6 +87,14 @@ final class ClientRequest implements RequestContext {
     }
   }
 
+  @Override
+  public void suspendReading() {
+    if (!completed && !suspendsReading) {
+      suspendsReading = true;
+      connection.addReadSuspension();
+    }
+  }
+
   boolean isCompleted() {
     return completed;
   }
@@ -98,6 +107,9 @@ final class ClientRequest implements RequestContext {
               .formatted(apiKey, correlationId, clientId));
     }
     completed = true;
+    if (suspendsReading) {
+      connection.removeReadSuspension();
+    }
     return connection.isOpen();
   }
 }

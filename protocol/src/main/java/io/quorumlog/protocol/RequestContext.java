@@ -19,6 +19,12 @@ public interface RequestContext {
   boolean isConnected();
 
   /**
+   * Asks that no further request is read from the connection until this one is completed. A handler
+   * that is short of memory slows the client with it.
+   */
+  default void suspendReading() {}
+
+  /**
    * Completes the request with {@code response}, which is encoded at the request's version before
    * this method returns.
    */

@@ -7,6 +7,7 @@ import io.quorumlog.broker.request.RequestSettings;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Worker;
+import io.quorumlog.storage.LogStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -16,8 +17,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies of the batches that cannot be appended on arrival, because a worker is validating them or
- * because this broker may be about to learn that it leads their partition.
+ * Copies of the batches that cannot be appended on arrival: a worker is validating them, this
+ * broker may be about to learn that it leads their partition, or the log store is overloaded.
  *
  * <p>Each partition has one queue, and a batch that finds a queue joins it, so batches are appended
  * in arrival order. Other partitions are not delayed.
@@ -65,6 +66,7 @@ final class DeferredBatches {
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final LeaderLookup leaders;
+  private final LogStore store;
   private final Sink sink;
   private final int maxQueuedBytes;
   private final int maxDecompressedBytes;
@@ -77,14 +79,18 @@ final class DeferredBatches {
     runtime = services.runtime();
     loop = services.loop();
     this.leaders = leaders;
+    store = services.store();
     this.sink = sink;
     maxQueuedBytes = services.settings().get(RequestSettings.MAX_DEFERRED_BYTES);
     maxDecompressedBytes = services.settings().get(RequestSettings.MAX_DECOMPRESSED_BYTES);
-    services.metadata().addListener(_ -> List.copyOf(queues.keySet()).forEach(this::drainQueue));
+    services.metadata().addListener(_ -> drainAllQueues());
+    store.addSyncListener(this::drainAllQueues);
   }
 
-  boolean hasQueue(PartitionAppend append) {
-    return !queues.isEmpty() && queues.containsKey(new QueueKey(append));
+  /** Returns whether the log store has room, and no earlier batch of the partition is waiting. */
+  boolean canAppendNow(PartitionAppend append) {
+    return store.isAcceptingAppends()
+        && (queues.isEmpty() || !queues.containsKey(new QueueKey(append)));
   }
 
   /**
@@ -95,6 +101,9 @@ final class DeferredBatches {
    */
   void deferBatch(
       PartitionAppend append, ByteBuffer batch, @Nullable Validation validation, boolean isLeader) {
+    if (queuedBytes >= maxQueuedBytes) {
+      drainAllQueues(); // discards the batches of requests that have timed out
+    }
     if (queuedBytes >= maxQueuedBytes) {
       runtime.countEvent("broker.produce_deferral_overflow");
       append.refuseBatch(
@@ -110,6 +119,10 @@ final class DeferredBatches {
             validation,
             !isLeader);
     queuedBytes += batch.limit() + OVERHEAD_BYTES;
+    if (queuedBytes > maxQueuedBytes / 4) {
+      // An error would cost an acks=0 producer its records, and any other a backoff.
+      append.request.suspendReading();
+    }
     queues.computeIfAbsent(key, _ -> new ArrayDeque<>()).addLast(entry);
     if (validation == null) {
       validateOnWorker(key, entry);
@@ -149,6 +162,12 @@ final class DeferredBatches {
                 .formatted(maxDecompressedBytes));
   }
 
+  private void drainAllQueues() {
+    if (!queues.isEmpty()) {
+      List.copyOf(queues.keySet()).forEach(this::drainQueue);
+    }
+  }
+
   private void drainQueue(QueueKey key) {
     ArrayDeque<Entry> queue = queues.get(key);
     if (queue == null) {
@@ -157,12 +176,17 @@ final class DeferredBatches {
     while (!queue.isEmpty()) {
       Entry oldest = queue.getFirst();
       Validation validation = oldest.validation;
-      if (validation == null || (oldest.waitingForMetadata && !isLeader(key))) {
+      boolean timedOut = oldest.append.request.isFinished();
+      if (validation == null
+          || (!timedOut
+              && (isLeader(key) ? !store.isAcceptingAppends() : oldest.waitingForMetadata))) {
         return;
       }
       queue.removeFirst();
       queuedBytes -= oldest.batch.limit() + OVERHEAD_BYTES;
-      sink.finishBatch(oldest.append, oldest.batch, validation, oldest.metadataCurrent);
+      if (!timedOut) {
+        sink.finishBatch(oldest.append, oldest.batch, validation, oldest.metadataCurrent);
+      }
     }
     queues.remove(key);
   }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One batch of a Produce request, and its outcome. */
 final class PartitionAppend implements Replica.AppendCallback {
+  final PendingProduce request;
   final String topicName;
   final int partitionIndex;
 
@@ -21,7 +22,6 @@ final class PartitionAppend implements Replica.AppendCallback {
   long logStartOffset = -1;
   @Nullable LeaderHint leaderHint;
 
-  private final PendingProduce request;
   private boolean usesLogAppendTime;
 
   PartitionAppend(PendingProduce request, String topicName, int partitionIndex) {

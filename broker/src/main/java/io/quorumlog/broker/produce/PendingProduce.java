@@ -52,6 +52,14 @@ final class PendingProduce extends Deadlines.Entry {
     }
   }
 
+  boolean isFinished() {
+    return finished;
+  }
+
+  void suspendReading() {
+    context.suspendReading();
+  }
+
   void handleAppendCompletion() {
     if (--incompleteCount == 0 && !finished) {
       finishRequest();

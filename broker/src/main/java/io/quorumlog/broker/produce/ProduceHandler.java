@@ -132,7 +132,7 @@ public final class ProduceHandler {
     if (topic != null
         && leader != null
         && validation != null
-        && !deferredBatches.hasQueue(append)) {
+        && deferredBatches.canAppendNow(append)) {
       appendBatch(append, topic, leader, batch, validation);
     } else {
       deferredBatches.deferBatch(append, batch, validation, leader != null);

@@ -6,6 +6,7 @@ import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.storage.LogStore;
 
 /** The parts of a broker on which request handlers depend. */
 public record BrokerServices(
@@ -14,4 +15,5 @@ public record BrokerServices(
     Settings settings,
     MetadataView metadata,
     ControllerSession session,
-    Replicas replicas) {}
+    Replicas replicas,
+    LogStore store) {}

@@ -32,7 +32,7 @@ public final class RequestSettings {
           64 << 20,
           1024,
           Integer.MAX_VALUE,
-          "The limit on produced batches that wait for validation or for metadata. Further ones that would wait get a retriable error.");
+          "The limit on produced batches that wait for validation, metadata or the disk. From a quarter of it, the broker stops reading from the connections that add to it. At the limit, batches get a retriable error.");
   public static final Setting<Integer> MAX_FETCH_BYTES =
       Setting.ofInt(
           "fetch.max.bytes",
