@@ -28,3 +28,11 @@ Four admin clients looped over create, grow, configure, describe and delete on a
 - A broker that cannot confirm that its image is current answers LEADER_NOT_AVAILABLE for a topic that it lacks,
   never UNKNOWN_TOPIC_OR_PARTITION.
 - Automatic creation waits up to a second and returns the new topic in the same Metadata response.
+
+## Found by the simulator
+
+- A partition created while only one of its replicas was active had no ELR, so wiping that broker's disk left it
+  without a candidate, although nothing had been committed. The inactive replicas now start in the ELR.
+- Idempotence covers a repeat, but not a delayed first attempt: a copy of a creation that was held on an abandoned
+  connection arrived after the client had been answered and had deleted the topic, and created it again. Only the
+  transport to the controller can tell such a copy from a repeat.

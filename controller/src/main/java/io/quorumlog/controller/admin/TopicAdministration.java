@@ -7,7 +7,6 @@ import io.quorumlog.controller.Decision;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataBatches;
 import io.quorumlog.metadata.MetadataRecord;
-import io.quorumlog.metadata.MetadataRecord.AddPartitions;
 import io.quorumlog.metadata.MetadataRecord.CreateTopic;
 import io.quorumlog.metadata.MetadataRecord.DeleteTopic;
 import io.quorumlog.metadata.MetadataRecord.NewPartition;
@@ -185,9 +184,8 @@ public final class TopicAdministration implements AdminOperations {
             : new UUID(
                 creation.idHighBits(), Uuids.createRandomUuid(random).getLeastSignificantBits());
     return new Decision<>(
-        List.of(
-            new CreateTopic(topicId, creation.name(), overrides),
-            new AddPartitions(topicId, partitions)),
+        PartitionAllocator.planCreation(
+            new CreateTopic(topicId, creation.name(), overrides), partitions),
         describeCreation(topicId, partitions.size(), partitions.getFirst().replicas(), overrides));
   }
 
@@ -236,7 +234,9 @@ public final class TopicAdministration implements AdminOperations {
             ? allocator.placePartitions(addedCount, replicationFactor)
             : allocator.assignPartitions(growth.assignments(), replicationFactor);
     return new Decision<>(
-        List.of(new AddPartitions(topic.getId(), partitions)), TopicResult.SUCCESS);
+        PartitionAllocator.planAddition(
+            topic.getId(), topic.getConfig(), topic.getPartitionCount(), partitions),
+        TopicResult.SUCCESS);
   }
 
   private static boolean isGrowthApplied(TopicImage topic, TopicGrowth growth) {

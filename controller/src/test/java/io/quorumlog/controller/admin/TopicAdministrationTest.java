@@ -111,10 +111,23 @@ class TopicAdministrationTest {
   void followsExplicitAssignmentAndLeavesFencedBrokersOutOfTheIsr() {
     cluster.fenceBroker(2);
 
-    assertThat(createTopics(cluster.describeTopic("orders", -1, -1, new int[] {2, 0})))
+    assertThat(createTopics(cluster.describeTopic("orders", -1, -1, new int[] {2, 0, 1})))
         .containsExactly(Errors.NONE);
     assertThat(cluster.image.getTopic("orders").getPartition(0))
-        .isEqualTo(new PartitionState(new int[] {2, 0}, 0, 0, 0, 0b10, 0, 0));
+        .isEqualTo(new PartitionState(new int[] {2, 0, 1}, 0, 0, 0, 0b110, 0, 0));
+  }
+
+  @Test
+  void partitionThatStartsBelowMinIsrKeepsItsFencedReplicasEligible() {
+    cluster.fenceBroker(1);
+    cluster.fenceBroker(2);
+
+    UUID topicId = cluster.createTopic("orders", 1, 3).getId();
+    cluster.sendRequest(new GrowTopics(List.of(new TopicGrowth(topicId, 2, List.of())), false));
+
+    assertThat(AdminFixture.listPartitions(cluster.image.getTopic(topicId)))
+        .hasSize(2)
+        .allMatch(partition -> partition.isrMask() == 0b001 && partition.elrMask() == 0b110);
   }
 
   @Test
