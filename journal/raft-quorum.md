@@ -53,6 +53,10 @@ classes. Of the 53 to 73 ms, 30 to 40 pass before the survivors see the connecti
 that time, so it is probably the kernel freeing the JVM's memory before it closes the sockets. In the simulator the same failover
 takes less than 50 ms.
 
+One run of `quorumlog verify` with 5 controllers, 4 brokers and 12 kinds of controller fault violated no promise. Its slowest failover,
+as a client saw it, took 836 ms. In its three silent failures the successor was active within about 370 ms, but the first change
+reached the brokers 170 to 215 ms after that. The cause of this gap is not known.
+
 ## Bugs and what found them
 
 - **Two candidates, no winner.** A voter entered a higher epoch when it saw it in a response, as Raft prescribes. Since the epoch is
