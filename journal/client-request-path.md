@@ -53,11 +53,29 @@ which gives such producers backpressure.
 broker is active. Holding it open would make clients wait on a broker that cannot answer. If another process takes the port in between,
 the broker halts.
 
+## Measurements
+
+One 8-second JFR CPU-time profile of a broker's event loop (778 samples), taken under an external checker's load of 15,000 records/s on 3 brokers,
+1,500 partitions and 60 groups. The 32-core machine was busy with other work, so only the shares are meaningful.
+
+| Part of the loop's CPU time | Share |
+|---|---|
+| `send`, `recv` and `epoll_wait`, replication included | 53% (`send` alone 43%) |
+| Produce handler, without the replica's append | 3.4% |
+| Fetch handler, with woken passes and their encoding | 6.6% |
+| Decoding with Kafka's codecs | 1.9% |
+
+Hand-written decoders could therefore gain under 2%. The remaining lever is the number of responses, which the replication tick sets.
+
+These stock clients wrote and read back records on a real cluster: Java 2.8.2, 3.9.1 and 4.4.0, kcat 1.7.1, confluent-kafka 2.14.0 and
+kafka-python 2.3.0 with every codec, and KafkaJS 2.2.4 uncompressed and with gzip.
+
 ## Wrong guesses
 
 The first Produce handler passed on the replica's retriable error when the log store was overloaded. A stock Java producer against brokers
 with a 1 MiB cache showed the cost: each error closed an `acks=0` connection, and 8,125 of the run's 300,000 records never arrived.
-Such batches now wait in their partition's queue, and the broker stops reading from a connection that adds to a large backlog.
+Such batches now wait in their partition's queue, and the broker stops reading from a connection that adds to a large backlog. The
+same run then delivered all 300,000.
 
 The first Fetch handler checked isolation itself when a wait ended, and scanned the session to refuse its partitions. Replication
 already reports an isolated leader as not leading, and notifies listeners, so the scan was removed.
