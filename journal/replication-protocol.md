@@ -89,3 +89,22 @@ not merged.
 
 At start-up a stored log is deleted only after the image contains this process's own registration. That
 image is newer than any for which the log was created, so an absent topic is a committed deletion.
+
+## Testing, and what it found
+
+`RandomFaultTest` runs four simulated brokers with the real storage and a scripted controller through
+crashes, power losses, pauses, one-way cuts, stalled disks, delayed metadata and leader moves. Every test
+passed on its first run, which proved little, so 13 rules were removed from the code one at a time. Nine
+removals failed a test. Three of the others got scenario tests: the caught-up epoch, joining at the high
+watermark, and the refusal of a stale `Open`. The last one, the broker epoch check before an expansion, is
+backed by two other checks: the link to a replaced incarnation is closed, and the controller compares epochs.
+
+**Wrong guess: one catch-up chunk per partition and round trip is enough.** The module's own fault runs
+stop their load before they require recovery, so they could not see it. The whole-cluster simulation keeps
+producing, and with 512-byte chunks a follower fell further behind for ever. With the default chunk and
+50 ms syncs the same would have happened above about 20 MB/s in one partition. Chunks are now pipelined.
+
+One run on real processes (3 brokers, 1,500 partitions, 15,000 records/s, no consumers, an external checker,
+32 cores that were 60 to 80% busy with other work): produce p50 9.2 ms and p99 18.7 ms over 5 s, with 5 ms of
+linger. A broker that was killed for 10 s was back in every ISR 2.7 s after its registration, but 7.3 s after
+the restart command. Tick intervals and the flush order have not been compared on real processes yet.

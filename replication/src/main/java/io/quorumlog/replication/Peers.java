@@ -83,7 +83,7 @@ final class Peers {
     peersById.clear();
   }
 
-  /** Returns false without peers: such a broker shares nothing that another could take over. */
+  /** Returns false if there are no peers. */
   boolean areAllSilent() {
     return !peersById.isEmpty() && peersById.values().stream().allMatch(Peer::isSilent);
   }

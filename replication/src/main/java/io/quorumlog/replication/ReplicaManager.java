@@ -57,7 +57,9 @@ public final class ReplicaManager implements Replicas {
 
   @Override
   public boolean isIsolated() {
-    return !context.controllerSession.isQuorumReachable() && context.peers.areAllSilent();
+    // A broker with only unreplicated partitions has no peers either, but nobody can replace it.
+    boolean hearsNoPeer = context.replicas.isEmpty() || context.peers.areAllSilent();
+    return hearsNoPeer && !context.controllerSession.isQuorumReachable();
   }
 
   @Override
