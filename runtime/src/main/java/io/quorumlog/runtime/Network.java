@@ -24,9 +24,9 @@ public interface Network {
   Listener serve(Service service, Function<Connection, ConnectionHandler> acceptor);
 
   /**
-   * Opens a connection to another node's internal port. Frames may be sent at once. There is no
-   * connect timeout: the caller closes a connection that takes too long. No callback runs before
-   * this method returns.
+   * Opens a connection to another node's internal port. Frames may be sent at once, and leave when
+   * the peer has accepted the handshake. There is no connect timeout: the caller closes a
+   * connection that takes too long. No callback runs before this method returns.
    */
   Connection connect(Endpoint endpoint, Service service, ConnectionHandler handler);
 

@@ -20,11 +20,6 @@ final class Convergence {
       if (!node.getMachine().isRunning()) {
         return Optional.of(node + " is not running");
       }
-      if (node.getImage().getEndOffset() != image.getEndOffset()) {
-        return Optional.of(
-            "%s has metadata endOffset=%d, expected %d"
-                .formatted(node, node.getImage().getEndOffset(), image.getEndOffset()));
-      }
     }
     for (ClusterNode broker : cluster.getBrokers()) {
       BrokerRegistration registration = image.getBroker(broker.getId());
@@ -43,6 +38,13 @@ final class Convergence {
           return Optional.of(
               "%s-%d is not fully replicated: %s".formatted(topic.getName(), index, state));
         }
+      }
+    }
+    for (ClusterNode node : cluster.getNodes()) {
+      if (node.getImage().getEndOffset() != image.getEndOffset()) {
+        return Optional.of(
+            "%s has metadata endOffset=%d, expected %d"
+                .formatted(node, node.getImage().getEndOffset(), image.getEndOffset()));
       }
     }
     return Optional.empty();

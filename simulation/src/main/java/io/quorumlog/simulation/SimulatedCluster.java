@@ -36,6 +36,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Production controllers and brokers on simulated machines, with blocking operations for scenario
@@ -43,6 +45,7 @@ import org.apache.kafka.common.protocol.Errors;
  * controllers those from 101.
  */
 public final class SimulatedCluster {
+  private static final Logger LOG = LoggerFactory.getLogger(SimulatedCluster.class);
   private static final int FIRST_CONTROLLER_ID = 101;
   private static final int CLIENT_PORT = 9092;
   private static final Duration RETRY_BACKOFF = Duration.ofMillis(50);
@@ -332,6 +335,7 @@ public final class SimulatedCluster {
 
     /** Like {@link #build()}, on a simulator that the caller has prepared and seeded. */
     public SimulatedCluster build(Simulator simulator) {
+      LOG.info("Starting {} controllers and {} brokers with {}", voterCount, brokerCount, settings);
       SimulatedCluster cluster = new SimulatedCluster(simulator, this);
       cluster.getNodes().forEach(ClusterNode::start);
       cluster.waitUntilConverged();

@@ -58,10 +58,9 @@ final class SeededRun {
   }
 
   private SimulatedCluster startCluster() {
-    simulator
-        .getNetwork()
-        .setDelay(
-            Duration.ofNanos(50_000), Duration.ofNanos(drawValue(250_000, 2_000_000, 10_000_000)));
+    Duration maxDelay = Duration.ofNanos(drawValue(250_000, 2_000_000, 10_000_000));
+    LOG.info("Profile {}, network delay up to {}", profile, maxDelay);
+    simulator.getNetwork().setDelay(Duration.ofNanos(50_000), maxDelay);
     simulator.getNetwork().setMaxRetransmissionDelay(Duration.ofMillis(drawValue(1, 200, 1000)));
     simulator.getNetwork().setWriteBufferBytes(drawValue(2048, 1 << 20));
     SimulatedCluster cluster =

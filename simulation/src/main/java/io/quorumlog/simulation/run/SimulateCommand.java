@@ -109,7 +109,9 @@ public final class SimulateCommand implements Callable<Integer> {
               profile != null ? profile : FaultProfile.selectForSeed(simulator.getSeed()))
           .execute();
     } catch (RuntimeException | Error e) {
-      failure = Optional.of(e);
+      failure =
+          Optional.of(
+              e instanceof SimulationFailure ? e : simulator.createFailure(e.toString(), e));
     }
     recordRun(simulator, failure);
     return failure;
@@ -132,7 +134,7 @@ public final class SimulateCommand implements Callable<Integer> {
           failureCount++;
           System.out.printf(
               "FAILED %s%n  replay at commit %s: bin/simulate --seed %d%s%n",
-              cause instanceof SimulationFailure ? cause.getMessage() : cause,
+              cause.getMessage(),
               System.getProperty("quorumlog.commit", "unknown"),
               simulator.getSeed(),
               profile == null ? "" : " --profile " + profile);

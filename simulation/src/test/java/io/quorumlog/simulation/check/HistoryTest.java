@@ -1,0 +1,157 @@
+package io.quorumlog.simulation.check;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorumlog.simulation.check.Observation.Acknowledged;
+import io.quorumlog.simulation.check.Observation.CommittedOffsetRead;
+import io.quorumlog.simulation.check.Observation.ControllerActivated;
+import io.quorumlog.simulation.check.Observation.EndOffsetRead;
+import io.quorumlog.simulation.check.Observation.Existence;
+import io.quorumlog.simulation.check.Observation.Fetched;
+import io.quorumlog.simulation.check.Observation.LeaderAssigned;
+import io.quorumlog.simulation.check.Observation.LogRead;
+import io.quorumlog.simulation.check.Observation.MetadataApplied;
+import io.quorumlog.simulation.check.Observation.OffsetCommitted;
+import io.quorumlog.simulation.check.Observation.ProducerSequence;
+import io.quorumlog.simulation.check.Observation.StoredRecord;
+import io.quorumlog.simulation.check.Observation.TopicChanged;
+import io.quorumlog.simulation.check.Observation.TopicsListed;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** Each checker must accept a history up to its last observation, and reject that one. */
+class HistoryTest {
+  private static final TopicPartition ORDERS = new TopicPartition("orders", 0);
+
+  @Test
+  void rejectsALostAcknowledgedRecord() {
+    expectViolation(
+        DurabilityChecker.class,
+        createAck(0, "a"),
+        createAck(1, "b"),
+        new LogRead(ORDERS, List.of(createRecord(0, "a"))));
+  }
+
+  @Test
+  void rejectsALostConsumedRecord() {
+    expectViolation(
+        DurabilityChecker.class,
+        createFetch(0, createRecord(0, "a")),
+        new LogRead(ORDERS, List.of()));
+  }
+
+  @Test
+  void rejectsTwoValuesAtOneOffset() {
+    expectViolation(
+        LogAgreementChecker.class, createAck(0, "a"), createFetch(0, createRecord(0, "b")));
+  }
+
+  @Test
+  void rejectsADuplicatedRecord() {
+    expectViolation(
+        LogAgreementChecker.class, createFetch(0, createRecord(0, "a"), createRecord(1, "a")));
+  }
+
+  @Test
+  void rejectsAFetchThatSkipsAnOffset() {
+    expectViolation(LogAgreementChecker.class, createFetch(0, createRecord(1, "b")));
+  }
+
+  @Test
+  void rejectsReorderedRecordsOfAnIdempotentProducer() {
+    expectViolation(
+        ProducerOrderChecker.class,
+        new Acknowledged(ORDERS, 0, "second", 1, true, new ProducerSequence(7, 1), 0, 10),
+        new Acknowledged(ORDERS, 1, "first", 1, true, new ProducerSequence(7, 0), 0, 10));
+  }
+
+  @Test
+  void rejectsAnAcknowledgementByABrokerThatDoesNotLeadTheEpoch() {
+    expectViolation(
+        LeaderEpochChecker.class,
+        new LeaderAssigned(ORDERS, 0, 2),
+        createAck(0, "a"),
+        new LogRead(ORDERS, List.of(createRecord(0, "a"))));
+  }
+
+  @Test
+  void rejectsAnEndOffsetBelowAnEarlierAcknowledgement() {
+    expectViolation(
+        FreshnessChecker.class,
+        createAck(0, "a"),
+        new EndOffsetRead(ORDERS, 0, 5),
+        new EndOffsetRead(ORDERS, 0, 11));
+  }
+
+  @Test
+  void rejectsAnOverwrittenCommittedOffset() {
+    expectViolation(
+        CommittedOffsetChecker.class,
+        new OffsetCommitted("group", 1, false),
+        new OffsetCommitted("group", 2, true),
+        new CommittedOffsetRead("group", 1),
+        new CommittedOffsetRead("group", 2));
+  }
+
+  @Test
+  void rejectsALostCommittedOffset() {
+    expectViolation(
+        CommittedOffsetChecker.class,
+        new OffsetCommitted("group", 1, true),
+        new CommittedOffsetRead("group", -1));
+  }
+
+  @Test
+  void rejectsDifferentMetadataAtOneOffset() {
+    expectViolation(
+        MetadataAgreementChecker.class,
+        new MetadataApplied(1, 5, 42),
+        new MetadataApplied(2, 5, 42),
+        new MetadataApplied(3, 5, 43));
+  }
+
+  @Test
+  void rejectsTwoQuorumLeadersInOneEpoch() {
+    expectViolation(
+        QuorumLeaderChecker.class,
+        new ControllerActivated(101, 3),
+        new ControllerActivated(102, 3));
+  }
+
+  @Test
+  void rejectsAnUndoneTopicChange() {
+    expectViolation(
+        TopicDurabilityChecker.class,
+        new TopicChanged("orders", Existence.CREATED),
+        new TopicsListed(Set.of()));
+    expectViolation(
+        TopicDurabilityChecker.class,
+        new TopicChanged("orders", Existence.DELETED),
+        new TopicsListed(Set.of("orders")));
+  }
+
+  private static void expectViolation(
+      Class<? extends Checker> checker, Observation... observations) {
+    History history = new History();
+    Arrays.stream(observations, 0, observations.length - 1).forEach(history::recordObservation);
+    assertThatThrownBy(() -> history.recordObservation(observations[observations.length - 1]))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageStartingWith(checker.getSimpleName());
+  }
+
+  /** Broker 1 acknowledges at time 10 a record that was sent at time 0. */
+  private static Acknowledged createAck(long offset, String value) {
+    return new Acknowledged(ORDERS, offset, value, 1, false, null, 0, 10);
+  }
+
+  private static Fetched createFetch(long fetchOffset, StoredRecord... records) {
+    return new Fetched(ORDERS, fetchOffset, List.of(records), 10);
+  }
+
+  private static StoredRecord createRecord(long offset, String value) {
+    return new StoredRecord(offset, 0, value);
+  }
+}
