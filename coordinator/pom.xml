@@ -18,6 +18,11 @@
       <artifactId>quorumlog-protocol</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
+      <version>1.8</version>
+    </dependency>
+    <dependency>
       <groupId>io.quorumlog</groupId>
       <artifactId>quorumlog-simulated-runtime</artifactId>
       <scope>test</scope>

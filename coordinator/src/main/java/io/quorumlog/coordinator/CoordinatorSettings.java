@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator;
 
+import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.coordinator.group.GroupLimits;
@@ -27,6 +28,18 @@ public final class CoordinatorSettings {
           250,
           0,
           "How long the first rebalance of an empty classic group waits for a further member.");
+  public static final Setting<Duration> CONSUMER_SESSION_TIMEOUT =
+      Setting.ofMillis(
+          "group.consumer.session.timeout.ms",
+          45_000,
+          1,
+          "The session timeout of members with group.protocol=consumer.");
+  public static final Setting<Duration> CONSUMER_HEARTBEAT_INTERVAL =
+      Setting.ofMillis(
+          "group.consumer.heartbeat.interval.ms",
+          2_000,
+          1,
+          "How often members with group.protocol=consumer send a heartbeat, which is also how they learn of a new assignment.");
   public static final Setting<Integer> MAX_GROUP_SIZE =
       Setting.ofInt(
           "group.max.size",
@@ -80,6 +93,8 @@ public final class CoordinatorSettings {
           MIN_SESSION_TIMEOUT,
           MAX_SESSION_TIMEOUT,
           INITIAL_REBALANCE_DELAY,
+          CONSUMER_SESSION_TIMEOUT,
+          CONSUMER_HEARTBEAT_INTERVAL,
           MAX_GROUP_SIZE,
           MAX_GROUP_METADATA_BYTES,
           MAX_OFFSET_METADATA_BYTES,
@@ -91,10 +106,23 @@ public final class CoordinatorSettings {
   private CoordinatorSettings() {}
 
   static GroupLimits readGroupLimits(Settings settings) {
+    Duration sessionTimeout = settings.get(CONSUMER_SESSION_TIMEOUT);
+    Duration heartbeatInterval = settings.get(CONSUMER_HEARTBEAT_INTERVAL);
+    if (heartbeatInterval.compareTo(sessionTimeout) >= 0) {
+      throw new StartupException(
+          "%s=%d must be below %s=%d"
+              .formatted(
+                  CONSUMER_HEARTBEAT_INTERVAL.key(),
+                  heartbeatInterval.toMillis(),
+                  CONSUMER_SESSION_TIMEOUT.key(),
+                  sessionTimeout.toMillis()));
+    }
     return new GroupLimits(
         settings.get(MIN_SESSION_TIMEOUT),
         settings.get(MAX_SESSION_TIMEOUT),
         settings.get(INITIAL_REBALANCE_DELAY),
+        sessionTimeout,
+        heartbeatInterval,
         settings.get(MAX_GROUP_SIZE),
         settings.get(MAX_GROUP_METADATA_BYTES));
   }

@@ -3,6 +3,7 @@ package io.quorumlog.coordinator;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.coordinator.api.ClassicGroupApis;
+import io.quorumlog.coordinator.api.ConsumerGroupApis;
 import io.quorumlog.coordinator.api.FindCoordinatorApi;
 import io.quorumlog.coordinator.api.GroupDeletionApis;
 import io.quorumlog.coordinator.api.GroupDescriptionApis;
@@ -17,6 +18,8 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.List;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -52,6 +55,7 @@ public final class GroupCoordinator {
     var router = new GroupRouter(environment, replicas, settings.get(NodeSettings.NODE_ID));
     var discovery = new FindCoordinatorApi(metadata, replicas);
     var classic = new ClassicGroupApis(router, environment.groupLimits());
+    var consumer = new ConsumerGroupApis(router);
     var commits =
         new OffsetCommitApi(
             router, metadata, settings.get(CoordinatorSettings.MAX_OFFSET_METADATA_BYTES));
@@ -74,6 +78,18 @@ public final class GroupCoordinator {
                 ApiKeys.HEARTBEAT, 0, 4, HeartbeatRequestData.class, classic::handleHeartbeat),
             new ApiBinding<>(
                 ApiKeys.LEAVE_GROUP, 0, 5, LeaveGroupRequestData.class, classic::leaveGroup),
+            new ApiBinding<>(
+                ApiKeys.CONSUMER_GROUP_HEARTBEAT,
+                0,
+                1,
+                ConsumerGroupHeartbeatRequestData.class,
+                consumer::handleHeartbeat),
+            new ApiBinding<>(
+                ApiKeys.CONSUMER_GROUP_DESCRIBE,
+                0,
+                1,
+                ConsumerGroupDescribeRequestData.class,
+                consumer::describeGroups),
             new ApiBinding<>(
                 ApiKeys.OFFSET_COMMIT,
                 2,

@@ -2,6 +2,9 @@ package io.quorumlog.coordinator.group;
 
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.runtime.Timer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
@@ -22,7 +25,9 @@ public abstract class Group {
 
   private @Nullable Timer timer;
   private long timerDeadlineNanos = NO_DEADLINE;
-  private int pendingWriteCount;
+
+  /** The callbacks of each uncommitted write, in log order. */
+  private final ArrayDeque<List<Consumer<Errors>>> callbacksByWrite = new ArrayDeque<>();
 
   protected Group(String groupId, GroupHost host) {
     this.groupId = groupId;
@@ -54,7 +59,7 @@ public abstract class Group {
   protected abstract void expireDeadlines(long nowNanos);
 
   /** Completes every request that waits for other members. */
-  protected abstract void failParkedRequests(Errors error);
+  protected void failParkedRequests(Errors error) {}
 
   /** Returns whether the group holds anything that its records do not. */
   protected boolean isInUse() {
@@ -69,7 +74,7 @@ public abstract class Group {
 
   /** Returns the group to its host if it has no members and no uncommitted change. */
   public final void releaseIfUnused() {
-    if (pendingWriteCount == 0 && !isInUse()) {
+    if (callbacksByWrite.isEmpty() && !isInUse()) {
       cancelTimer();
       host.releaseGroup(this);
     }
@@ -90,14 +95,25 @@ public abstract class Group {
 
   /** Writes a change as {@link GroupHost#writeMembership} describes. */
   protected final void writeRecord(GroupRecord record, Consumer<Errors> callback) {
-    pendingWriteCount++;
+    List<Consumer<Errors>> callbacks = new ArrayList<>(List.of(callback));
+    callbacksByWrite.add(callbacks);
     host.writeMembership(
         record,
         error -> {
-          pendingWriteCount--;
-          callback.accept(error);
+          // Writes complete in order unless one fails, which closes this group.
+          callbacksByWrite.removeFirst();
+          callbacks.forEach(waiting -> waiting.accept(error));
           releaseIfUnused();
         });
+  }
+
+  /** Reports NONE once every earlier change is committed, which may be at once. */
+  protected final void waitForWrites(Consumer<Errors> callback) {
+    if (callbacksByWrite.isEmpty()) {
+      callback.accept(Errors.NONE);
+    } else {
+      callbacksByWrite.getLast().add(callback);
+    }
   }
 
   private void handleTimer() {

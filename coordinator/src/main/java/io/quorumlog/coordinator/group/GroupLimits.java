@@ -12,5 +12,7 @@ public record GroupLimits(
     Duration minSessionTimeout,
     Duration maxSessionTimeout,
     Duration initialRebalanceDelay,
+    Duration consumerSessionTimeout,
+    Duration consumerHeartbeatInterval,
     int maxMemberCount,
     int maxMetadataBytes) {}

@@ -12,12 +12,13 @@ import io.quorumlog.coordinator.state.StoredGroup;
 public record GroupSummary(
     String groupId, String groupType, String protocolType, String stateName) {
   public static final String CLASSIC_TYPE = "classic";
+  public static final String CONSUMER_TYPE = "consumer";
 
   /** Summarizes a group without members. */
   public static GroupSummary summarizeEmptyGroup(StoredGroup group) {
     return new GroupSummary(
         group.getGroupId(),
-        CLASSIC_TYPE,
+        group.getMembership() instanceof ClassicMembership ? CLASSIC_TYPE : CONSUMER_TYPE,
         group.getMembership().protocolType(),
         ClassicMembership.Phase.EMPTY.getStateName());
   }

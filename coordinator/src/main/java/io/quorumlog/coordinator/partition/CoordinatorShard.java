@@ -1,6 +1,7 @@
 package io.quorumlog.coordinator.partition;
 
 import io.quorumlog.coordinator.classic.ClassicGroup;
+import io.quorumlog.coordinator.consumer.ConsumerGroup;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.group.GroupLimits;
@@ -9,6 +10,7 @@ import io.quorumlog.coordinator.log.Checkpointer;
 import io.quorumlog.coordinator.log.OffsetsLogReader;
 import io.quorumlog.coordinator.log.OffsetsLogWriter;
 import io.quorumlog.coordinator.state.ClassicMembership;
+import io.quorumlog.coordinator.state.ConsumerMembership;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.GroupStore;
 import io.quorumlog.coordinator.state.StoredGroup;
@@ -22,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +81,8 @@ public final class CoordinatorShard implements GroupHost {
             switch (stored.getMembership()) {
               case ClassicMembership classic ->
                   ClassicGroup.restoreGroup(stored.getGroupId(), shard, classic);
+              case ConsumerMembership consumer ->
+                  ConsumerGroup.restoreGroup(stored.getGroupId(), shard, consumer);
             });
       }
     }
@@ -96,11 +101,28 @@ public final class CoordinatorShard implements GroupHost {
 
   /** Returns the group for a JoinGroup request, or null if its members use another protocol. */
   public @Nullable ClassicGroup openClassicGroup(String groupId) {
-    return groupsById.computeIfAbsent(
-                groupId, _ -> ClassicGroup.createEmpty(groupId, this, getStoredGeneration(groupId)))
-            instanceof ClassicGroup classic
-        ? classic
-        : null;
+    return openGroup(
+        groupId,
+        ClassicGroup.class,
+        generation -> ClassicGroup.createEmpty(groupId, this, generation));
+  }
+
+  /**
+   * Returns the group for a ConsumerGroupHeartbeat request, or null if its members use another
+   * protocol.
+   */
+  public @Nullable ConsumerGroup openConsumerGroup(String groupId) {
+    return openGroup(
+        groupId,
+        ConsumerGroup.class,
+        epoch ->
+            ConsumerGroup.restoreGroup(groupId, this, new ConsumerMembership(epoch, List.of())));
+  }
+
+  /** Returns the committed generation or group epoch, or 0. */
+  public int getStoredGeneration(String groupId) {
+    StoredGroup stored = store.getGroup(groupId);
+    return stored == null ? 0 : stored.getMembership().generation();
   }
 
   /** Returns null if the group does not exist. */
@@ -200,8 +222,22 @@ public final class CoordinatorShard implements GroupHost {
     writer.close();
   }
 
-  private int getStoredGeneration(String groupId) {
-    StoredGroup stored = store.getGroup(groupId);
-    return stored == null ? 0 : stored.getMembership().generation();
+  /** A group without members takes the protocol of the next member, and keeps its offsets. */
+  private <G extends Group> @Nullable G openGroup(
+      String groupId, Class<G> type, IntFunction<G> factory) {
+    Group existing = groupsById.get(groupId);
+    if (type.isInstance(existing)) {
+      return type.cast(existing);
+    }
+    if (existing != null) {
+      if (existing.hasMembers()) {
+        return null;
+      }
+      existing.close(Errors.UNKNOWN_MEMBER_ID);
+    }
+    G group =
+        factory.apply(existing == null ? getStoredGeneration(groupId) : existing.getGeneration());
+    groupsById.put(groupId, group);
+    return group;
   }
 }

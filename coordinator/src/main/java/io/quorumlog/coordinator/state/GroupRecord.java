@@ -39,4 +39,16 @@ public sealed interface GroupRecord extends OffsetsLogRecord {
   /** Removes members from a classic group, whose other members must then rejoin. */
   @WireTag(8)
   record RemoveClassicMembers(String groupId, List<String> memberIds) implements GroupRecord {}
+
+  /**
+   * Sets the epoch of a consumer group, adds or replaces some of its members and removes others. It
+   * creates the group, or converts an empty classic one, if necessary.
+   */
+  @WireTag(9)
+  record ChangeConsumerMembers(
+      String groupId,
+      int groupEpoch,
+      List<ConsumerMembership.Member> changedMembers,
+      List<String> removedMemberIds)
+      implements GroupRecord {}
 }

@@ -73,6 +73,10 @@ public final class GroupStore {
           group.recordActivity(logOffset, timestampMillis);
         }
       }
+      case GroupRecord.ChangeConsumerMembers change -> {
+        group.setMembership(ConsumerMembership.applyChange(group.getMembership(), change));
+        group.recordActivity(logOffset, timestampMillis);
+      }
       case GroupRecord.DeleteOffsets deletion -> deletion.partitions().forEach(group::removeOffset);
       case GroupRecord.DeleteTopics deletion -> deletion.topicIds().forEach(group::removeTopic);
       case GroupRecord.DeleteGroup _ -> groupsById.remove(record.groupId());
@@ -86,6 +90,7 @@ public final class GroupStore {
 
   private static boolean createsGroup(GroupRecord record) {
     return record instanceof GroupRecord.CommitOffsets
-        || record instanceof GroupRecord.SetMembership;
+        || record instanceof GroupRecord.SetMembership
+        || record instanceof GroupRecord.ChangeConsumerMembers;
   }
 }

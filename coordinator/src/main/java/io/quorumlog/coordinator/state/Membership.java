@@ -4,7 +4,7 @@ package io.quorumlog.coordinator.state;
  * What a new coordinator needs to continue a group without a rebalance. There is one implementation
  * per group protocol.
  */
-public sealed interface Membership permits ClassicMembership {
+public sealed interface Membership permits ClassicMembership, ConsumerMembership {
   /**
    * Returns the generation or group epoch. It grows for as long as the group exists, also across a
    * change of protocol.

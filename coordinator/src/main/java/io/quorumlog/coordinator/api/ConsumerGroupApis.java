@@ -1,0 +1,72 @@
+package io.quorumlog.coordinator.api;
+
+import io.quorumlog.coordinator.consumer.ConsumerGroup;
+import io.quorumlog.coordinator.consumer.ConsumerMessages;
+import io.quorumlog.coordinator.group.GroupSummary;
+import io.quorumlog.coordinator.partition.CoordinatorShard;
+import io.quorumlog.coordinator.partition.GroupRouter;
+import io.quorumlog.protocol.RequestContext;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData.DescribedGroup;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.protocol.Errors;
+
+/** ConsumerGroupHeartbeat and ConsumerGroupDescribe (KIP-848). */
+public final class ConsumerGroupApis {
+  private final GroupRouter router;
+
+  public ConsumerGroupApis(GroupRouter router) {
+    this.router = router;
+  }
+
+  public void handleHeartbeat(ConsumerGroupHeartbeatRequestData request, RequestContext context) {
+    var refusal = ConsumerMessages.validateRequest(request);
+    if (refusal != null) {
+      context.sendResponse(refusal);
+      return;
+    }
+    CoordinatorShard shard = router.findShard(request.groupId());
+    ConsumerGroup group = shard == null ? null : shard.openConsumerGroup(request.groupId());
+    if (group != null) {
+      group.handleHeartbeat(request, context);
+    } else if (shard == null) {
+      Errors error = router.getRoutingError(request.groupId());
+      context.sendResponse(ConsumerMessages.createError(error, error.message()));
+    } else {
+      context.sendResponse(
+          ConsumerMessages.createError(
+              Errors.GROUP_ID_NOT_FOUND,
+              "the group has members with group.protocol=classic; stop them before changing the protocol"));
+    }
+  }
+
+  public void describeGroups(ConsumerGroupDescribeRequestData request, RequestContext context) {
+    context.sendResponse(
+        new ConsumerGroupDescribeResponseData()
+            .setGroups(request.groupIds().stream().map(this::describeGroup).toList()));
+  }
+
+  private DescribedGroup describeGroup(String groupId) {
+    var description = new DescribedGroup().setGroupId(groupId);
+    CoordinatorShard shard = router.findShard(groupId);
+    if (shard == null) {
+      return description.setErrorCode(router.getRoutingError(groupId).code());
+    }
+    if (shard.getGroup(groupId) instanceof ConsumerGroup group && group.hasMembers()) {
+      return group.describeGroup();
+    }
+    GroupSummary summary = shard.summarizeGroup(groupId);
+    if (summary == null || !summary.groupType().equals(GroupSummary.CONSUMER_TYPE)) {
+      // Admin clients then try DescribeGroups.
+      return description
+          .setErrorCode(Errors.GROUP_ID_NOT_FOUND.code())
+          .setErrorMessage("no consumer group has this id");
+    }
+    int groupEpoch = shard.getStoredGeneration(groupId);
+    return description
+        .setGroupState(summary.stateName())
+        .setGroupEpoch(groupEpoch)
+        .setAssignmentEpoch(groupEpoch);
+  }
+}

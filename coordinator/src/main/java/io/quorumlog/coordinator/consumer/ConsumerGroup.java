@@ -1,0 +1,363 @@
+package io.quorumlog.coordinator.consumer;
+
+import static io.quorumlog.coordinator.consumer.ConsumerMessages.JOIN_EPOCH;
+import static io.quorumlog.coordinator.consumer.ConsumerMessages.LEAVE_EPOCH;
+import static io.quorumlog.coordinator.consumer.ConsumerMessages.STATIC_LEAVE_EPOCH;
+import static io.quorumlog.coordinator.consumer.ConsumerMessages.createError;
+
+import io.quorumlog.common.Uuids;
+import io.quorumlog.coordinator.group.Group;
+import io.quorumlog.coordinator.group.GroupHost;
+import io.quorumlog.coordinator.group.GroupSummary;
+import io.quorumlog.coordinator.state.ConsumerMembership;
+import io.quorumlog.coordinator.state.ConsumerMembership.Member;
+import io.quorumlog.coordinator.state.ConsumerMembership.Profile;
+import io.quorumlog.coordinator.state.ConsumerMembership.Progress;
+import io.quorumlog.coordinator.state.GroupRecord;
+import io.quorumlog.coordinator.state.PartitionSet;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.protocol.RequestContext;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData.DescribedGroup;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A group that uses the consumer protocol. A heartbeat writes at most one record, and is answered
+ * once the state that it saw is committed.
+ */
+public final class ConsumerGroup extends Group {
+  private static final Logger LOG = LoggerFactory.getLogger(ConsumerGroup.class);
+
+  /** The heartbeat interval of a member that waits for others to give up its partitions. */
+  private static final int RECONCILING_INTERVAL_MILLIS = 200;
+
+  private final ConsumerRoster roster;
+  private final Map<String, Long> sessionDeadlinesNanos = new HashMap<>();
+  private final Map<String, Long> revocationDeadlinesNanos = new HashMap<>();
+  private int groupEpoch;
+
+  /** The input of the last assignment, or null if an earlier coordinator computed it. */
+  private @Nullable SubscribedTopics assignedTopics;
+
+  private long checkedMetadataOffset = -1;
+  private long nextMetadataCheckNanos;
+
+  private ConsumerGroup(String groupId, GroupHost host, ConsumerMembership membership) {
+    super(groupId, host);
+    roster = new ConsumerRoster(membership.members());
+    groupEpoch = membership.generation();
+  }
+
+  /** Continues a group from its committed state. Every deadline starts anew. */
+  public static ConsumerGroup restoreGroup(
+      String groupId, GroupHost host, ConsumerMembership membership) {
+    ConsumerGroup group = new ConsumerGroup(groupId, host, membership);
+    membership.members().forEach(group::renewDeadlines);
+    return group;
+  }
+
+  /** Handles a request that {@link ConsumerMessages#validateRequest} has accepted. */
+  public void handleHeartbeat(ConsumerGroupHeartbeatRequestData request, RequestContext context) {
+    ConsumerGroupHeartbeatResponseData response =
+        request.memberEpoch() == JOIN_EPOCH
+            ? joinMember(request, context)
+            : continueMember(request);
+    writeChanges();
+    waitForWrites(
+        error ->
+            context.sendResponse(
+                error == Errors.NONE ? response : createError(error, error.message())));
+    releaseIfUnused();
+  }
+
+  public DescribedGroup describeGroup() {
+    return new DescribedGroup()
+        .setGroupId(groupId)
+        .setGroupState(getSummary().stateName())
+        .setGroupEpoch(groupEpoch)
+        .setAssignmentEpoch(groupEpoch)
+        .setAssignorName(SubscribedTopics.selectAssignor(roster.getMembers()).getName())
+        .setMembers(
+            roster.getMembers().stream()
+                .map(member -> ConsumerMessages.describeMember(member, host.getImage()))
+                .toList());
+  }
+
+  @Override
+  public GroupSummary getSummary() {
+    boolean isStable =
+        roster.getMembers().stream()
+            .allMatch(member -> Reconciliation.isConverged(member, groupEpoch));
+    return new GroupSummary(
+        groupId,
+        GroupSummary.CONSUMER_TYPE,
+        ConsumerMembership.PROTOCOL_TYPE,
+        isStable ? "Stable" : "Reconciling");
+  }
+
+  @Override
+  public int getGeneration() {
+    return groupEpoch;
+  }
+
+  @Override
+  public boolean hasMembers() {
+    return !roster.getMembers().isEmpty();
+  }
+
+  @Override
+  public Errors validateCommit(String memberId, @Nullable String instanceId, int memberEpoch) {
+    Member member = roster.getMember(memberId);
+    if (member == null) {
+      return Errors.UNKNOWN_MEMBER_ID;
+    }
+    // A commit may cross a heartbeat that raises the epoch. It is safe unless a partition was lost.
+    Progress progress = member.progress();
+    boolean isValid =
+        memberEpoch == progress.memberEpoch()
+            || (memberEpoch >= progress.minCommitEpoch() && memberEpoch < progress.memberEpoch());
+    return isValid ? Errors.NONE : Errors.STALE_MEMBER_EPOCH;
+  }
+
+  @Override
+  public Set<String> findSubscribedTopics() {
+    ClusterImage image = host.getImage();
+    return SubscribedTopics.resolveTopics(roster.getMembers(), image)
+        .partitionCounts()
+        .keySet()
+        .stream()
+        .map(topicId -> Objects.requireNonNull(image.getTopic(topicId)).getName())
+        .collect(Collectors.toSet());
+  }
+
+  @Override
+  protected void expireDeadlines(long nowNanos) {
+    List<Member> expiredMembers =
+        roster.getMembers().stream()
+            .filter(member -> getDeadlineNanos(member) <= nowNanos)
+            .toList();
+    if (!expiredMembers.isEmpty()) {
+      expiredMembers.forEach(this::removeMember);
+      startEpoch(
+          "%d members reached their session or rebalance timeout, first %s"
+              .formatted(expiredMembers.size(), expiredMembers.getFirst().memberId()));
+      writeChanges();
+    }
+    scheduleDeadline(
+        roster.getMembers().stream().mapToLong(this::getDeadlineNanos).min().orElse(NO_DEADLINE));
+  }
+
+  private ConsumerGroupHeartbeatResponseData joinMember(
+      ConsumerGroupHeartbeatRequestData request, RequestContext context) {
+    // Only version 0 lets the coordinator choose the id (KIP-1082).
+    String memberId =
+        request.memberId().isEmpty()
+            ? Uuids.createRandomUuid(host.getLoop().getRandom()).toString()
+            : request.memberId();
+    Member previous = roster.getMember(memberId);
+    if (previous != null
+        && !Objects.equals(previous.profile().instanceId(), request.instanceId())) {
+      return createError(
+          Errors.FENCED_INSTANCE_ID, "this member id belongs to another instance id");
+    }
+    if (previous == null && request.instanceId() != null) {
+      previous = roster.findStaticMember(request.instanceId());
+      if (previous != null && previous.progress().memberEpoch() != STATIC_LEAVE_EPOCH) {
+        return createError(
+            Errors.UNRELEASED_INSTANCE_ID, "another member uses this instance id and has not left");
+      }
+    }
+    Profile profile = ConsumerMessages.createProfile(request, context);
+    Member member =
+        previous == null
+            ? new Member(memberId, profile, Progress.INITIAL, PartitionSet.EMPTY)
+            : new Member(memberId, profile, previous.progress(), previous.target());
+    if (!roster.hasCapacity(member, previous, host.getLimits())) {
+      return createCapacityError();
+    }
+    if (previous != null) {
+      removeMember(previous);
+    }
+    roster.putMember(member);
+    // Even a returning member gets a new epoch, which fences the commits of its former self.
+    startEpoch("member " + memberId + " joined");
+    member = getExistingMember(memberId);
+    roster.putMember(member.withProgress(Reconciliation.resetProgress(member, JOIN_EPOCH)));
+    return reconcileMember(memberId, request, PartitionSet.EMPTY);
+  }
+
+  private ConsumerGroupHeartbeatResponseData continueMember(
+      ConsumerGroupHeartbeatRequestData request) {
+    Member member = roster.getMember(request.memberId());
+    if (member == null) {
+      return createError(Errors.UNKNOWN_MEMBER_ID, "the group has no member with this id");
+    }
+    if (request.instanceId() != null
+        && !request.instanceId().equals(member.profile().instanceId())) {
+      return createError(
+          Errors.FENCED_INSTANCE_ID, "this member id belongs to another instance id");
+    }
+    if (request.memberEpoch() < JOIN_EPOCH) {
+      return leaveMember(member, request.memberEpoch());
+    }
+    PartitionSet owned = ConsumerMessages.readOwnedPartitions(request);
+    if (!Reconciliation.isEpochValid(member.progress(), request.memberEpoch(), owned)) {
+      return createError(
+          Errors.FENCED_MEMBER_EPOCH,
+          "memberEpoch=%d, expected %d"
+              .formatted(request.memberEpoch(), member.progress().memberEpoch()));
+    }
+    Profile profile = ConsumerMessages.updateProfile(member.profile(), request);
+    if (!profile.equals(member.profile())) {
+      Member updated = new Member(member.memberId(), profile, member.progress(), member.target());
+      if (!roster.hasCapacity(updated, member, host.getLimits())) {
+        return createCapacityError();
+      }
+      roster.putMember(updated);
+    }
+    if (profile.subscription().equals(member.profile().subscription())) {
+      followMetadata();
+    } else {
+      startEpoch("member " + member.memberId() + " changed its subscription");
+    }
+    return reconcileMember(member.memberId(), request, owned);
+  }
+
+  private ConsumerGroupHeartbeatResponseData leaveMember(Member member, int requestEpoch) {
+    if (requestEpoch == LEAVE_EPOCH) {
+      removeMember(member);
+      startEpoch("member " + member.memberId() + " left");
+    } else {
+      Member absent = member.withProgress(Reconciliation.resetProgress(member, STATIC_LEAVE_EPOCH));
+      roster.putMember(absent);
+      renewDeadlines(absent);
+    }
+    return new ConsumerGroupHeartbeatResponseData()
+        .setMemberId(member.memberId())
+        .setMemberEpoch(requestEpoch);
+  }
+
+  private ConsumerGroupHeartbeatResponseData reconcileMember(
+      String memberId, ConsumerGroupHeartbeatRequestData request, @Nullable PartitionSet owned) {
+    Member previous = getExistingMember(memberId);
+    Progress progress =
+        Reconciliation.advanceProgress(previous, groupEpoch, owned, roster::isOwned);
+    Member member = previous.withProgress(progress);
+    roster.putMember(member);
+    if (!progress.revoking().equals(previous.progress().revoking())) {
+      revocationDeadlinesNanos.remove(memberId);
+    }
+    renewDeadlines(member);
+    long intervalMillis =
+        Math.min(
+            host.getLimits().consumerHeartbeatInterval().toMillis(),
+            Reconciliation.isConverged(member, groupEpoch)
+                ? Integer.MAX_VALUE
+                : RECONCILING_INTERVAL_MILLIS);
+    var response =
+        new ConsumerGroupHeartbeatResponseData()
+            .setMemberId(memberId)
+            .setMemberEpoch(progress.memberEpoch())
+            .setHeartbeatIntervalMs((int) intervalMillis);
+    // A member sends all its fields when it joins, and after a request that had no response.
+    boolean isFullRequest = request.rebalanceTimeoutMs() >= 0;
+    if (isFullRequest
+        || request.memberEpoch() != progress.memberEpoch()
+        || !progress.assigned().equals(previous.progress().assigned())) {
+      response.setAssignment(ConsumerMessages.createAssignment(progress.assigned()));
+    }
+    return response;
+  }
+
+  /**
+   * Reassigns if subscribed topics were created, extended or deleted. It checks at most once per
+   * heartbeat interval.
+   */
+  private void followMetadata() {
+    long metadataOffset = host.getImage().getEndOffset();
+    if (metadataOffset == checkedMetadataOffset || getNanos() < nextMetadataCheckNanos) {
+      return;
+    }
+    checkedMetadataOffset = metadataOffset;
+    nextMetadataCheckNanos = getNanos() + host.getLimits().consumerHeartbeatInterval().toNanos();
+    SubscribedTopics topics = SubscribedTopics.resolveTopics(roster.getMembers(), host.getImage());
+    if (!topics.equals(assignedTopics)
+        && !topics.computeChangedTargets(roster.getMembers()).isEmpty()) {
+      startEpoch("subscribed topics changed");
+    }
+    assignedTopics = topics;
+  }
+
+  private void startEpoch(String reason) {
+    groupEpoch++;
+    assignedTopics = SubscribedTopics.resolveTopics(roster.getMembers(), host.getImage());
+    List<Member> changedMembers = assignedTopics.computeChangedTargets(roster.getMembers());
+    changedMembers.forEach(roster::putMember);
+    LOG.info(
+        "Group {} starts groupEpoch={} with new targets for {} of {} members: {}",
+        groupId,
+        groupEpoch,
+        changedMembers.size(),
+        roster.getMembers().size(),
+        reason);
+  }
+
+  private void writeChanges() {
+    GroupRecord record = roster.takeChanges(groupId, groupEpoch);
+    if (record != null) {
+      writeRecord(record, _ -> {});
+    }
+  }
+
+  private void removeMember(Member member) {
+    roster.removeMember(member);
+    sessionDeadlinesNanos.remove(member.memberId());
+    revocationDeadlinesNanos.remove(member.memberId());
+  }
+
+  /**
+   * Renews the session. The time to give up partitions runs from the first heartbeat that asked for
+   * them.
+   */
+  private void renewDeadlines(Member member) {
+    long nowNanos = getNanos();
+    sessionDeadlinesNanos.put(
+        member.memberId(), nowNanos + host.getLimits().consumerSessionTimeout().toNanos());
+    if (member.progress().revoking().isEmpty()) {
+      revocationDeadlinesNanos.remove(member.memberId());
+    } else {
+      revocationDeadlinesNanos.putIfAbsent(
+          member.memberId(),
+          nowNanos + TimeUnit.MILLISECONDS.toNanos(member.profile().rebalanceTimeoutMillis()));
+    }
+    scheduleDeadline(getDeadlineNanos(member));
+  }
+
+  private long getDeadlineNanos(Member member) {
+    return Math.min(
+        sessionDeadlinesNanos.getOrDefault(member.memberId(), NO_DEADLINE),
+        revocationDeadlinesNanos.getOrDefault(member.memberId(), NO_DEADLINE));
+  }
+
+  private Member getExistingMember(String memberId) {
+    return Objects.requireNonNull(roster.getMember(memberId));
+  }
+
+  private ConsumerGroupHeartbeatResponseData createCapacityError() {
+    return createError(
+        Errors.GROUP_MAX_SIZE_REACHED,
+        "the group is limited to %d members and %d bytes of subscriptions"
+            .formatted(host.getLimits().maxMemberCount(), host.getLimits().maxMetadataBytes()));
+  }
+}

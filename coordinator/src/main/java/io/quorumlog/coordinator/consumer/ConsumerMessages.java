@@ -1,0 +1,174 @@
+package io.quorumlog.coordinator.consumer;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.coordinator.state.ConsumerMembership.Member;
+import io.quorumlog.coordinator.state.ConsumerMembership.Profile;
+import io.quorumlog.coordinator.state.ConsumerMembership.Subscription;
+import io.quorumlog.coordinator.state.PartitionSet;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.KafkaUuids;
+import io.quorumlog.protocol.RequestContext;
+import java.util.List;
+import java.util.TreeSet;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Validates the protocol's messages, and converts between them and the stored types. */
+public final class ConsumerMessages {
+  static final int JOIN_EPOCH = 0;
+  static final int LEAVE_EPOCH = -1;
+
+  /** A static member leaves with this epoch when it intends to return. */
+  static final int STATIC_LEAVE_EPOCH = -2;
+
+  private static final byte CONSUMER_MEMBER_TYPE = 1;
+
+  private ConsumerMessages() {}
+
+  public static ConsumerGroupHeartbeatResponseData createError(Errors error, String message) {
+    return new ConsumerGroupHeartbeatResponseData()
+        .setErrorCode(error.code())
+        .setErrorMessage(message);
+  }
+
+  /** Returns the error response to a request that no group could accept, or null. */
+  public static @Nullable ConsumerGroupHeartbeatResponseData validateRequest(
+      ConsumerGroupHeartbeatRequestData request) {
+    int epoch = request.memberEpoch();
+    if (request.groupId().isEmpty() || "".equals(request.instanceId())) {
+      return createError(
+          Errors.INVALID_REQUEST, "the group id and the instance id must not be empty");
+    }
+    if (epoch < STATIC_LEAVE_EPOCH
+        || (epoch == STATIC_LEAVE_EPOCH && request.instanceId() == null)) {
+      return createError(
+          Errors.INVALID_REQUEST, "memberEpoch=%d is invalid for this member".formatted(epoch));
+    }
+    if (epoch == JOIN_EPOCH
+        && (request.rebalanceTimeoutMs() < 0
+            || (request.subscribedTopicNames() == null
+                && request.subscribedTopicRegex() == null))) {
+      return createError(
+          Errors.INVALID_REQUEST,
+          "a joining member must send its rebalance timeout and its subscription");
+    }
+    if (request.serverAssignor() != null
+        && Assignor.ALL.stream()
+            .noneMatch(assignor -> assignor.getName().equals(request.serverAssignor()))) {
+      return createError(
+          Errors.UNSUPPORTED_ASSIGNOR,
+          "the supported assignors are " + Assignor.ALL.stream().map(Assignor::getName).toList());
+    }
+    String regexError =
+        request.subscribedTopicRegex() == null
+            ? null
+            : TopicPatterns.validateRegex(request.subscribedTopicRegex());
+    return regexError == null ? null : createError(Errors.INVALID_REGULAR_EXPRESSION, regexError);
+  }
+
+  static Profile createProfile(ConsumerGroupHeartbeatRequestData request, RequestContext context) {
+    return updateProfile(
+        new Profile(
+            request.instanceId(),
+            null,
+            context.getClientId(),
+            context.getClientHost(),
+            0,
+            new Subscription(List.of(), "", null)),
+        request);
+  }
+
+  /** A heartbeat omits the fields that have not changed. */
+  static Profile updateProfile(Profile profile, ConsumerGroupHeartbeatRequestData request) {
+    Subscription previous = profile.subscription();
+    var subscription =
+        new Subscription(
+            request.subscribedTopicNames() == null
+                ? previous.topicNames()
+                : List.copyOf(new TreeSet<>(request.subscribedTopicNames())),
+            request.subscribedTopicRegex() == null
+                ? previous.topicRegex()
+                : request.subscribedTopicRegex(),
+            request.serverAssignor() == null ? previous.assignorName() : request.serverAssignor());
+    return new Profile(
+        profile.instanceId(),
+        request.rackId() == null ? profile.rackId() : request.rackId(),
+        profile.clientId(),
+        profile.clientHost(),
+        request.rebalanceTimeoutMs() < 0
+            ? profile.rebalanceTimeoutMillis()
+            : request.rebalanceTimeoutMs(),
+        subscription);
+  }
+
+  static @Nullable PartitionSet readOwnedPartitions(ConsumerGroupHeartbeatRequestData request) {
+    return request.topicPartitions() == null
+        ? null
+        : PartitionSet.collectPartitions(
+            request.topicPartitions().stream()
+                .flatMap(
+                    topic ->
+                        topic.partitions().stream()
+                            .map(
+                                index ->
+                                    new PartitionId(
+                                        KafkaUuids.convertFromKafka(topic.topicId()), index))));
+  }
+
+  static ConsumerGroupHeartbeatResponseData.Assignment createAssignment(PartitionSet partitions) {
+    var assignment = new ConsumerGroupHeartbeatResponseData.Assignment();
+    partitions
+        .indexesByTopic()
+        .forEach(
+            (topicId, indexes) ->
+                assignment
+                    .topicPartitions()
+                    .add(
+                        new ConsumerGroupHeartbeatResponseData.TopicPartitions()
+                            .setTopicId(KafkaUuids.convertToKafka(topicId))
+                            .setPartitions(indexes)));
+    return assignment;
+  }
+
+  static ConsumerGroupDescribeResponseData.Member describeMember(
+      Member member, ClusterImage image) {
+    Profile profile = member.profile();
+    return new ConsumerGroupDescribeResponseData.Member()
+        .setMemberId(member.memberId())
+        .setMemberType(CONSUMER_MEMBER_TYPE)
+        .setInstanceId(profile.instanceId())
+        .setRackId(profile.rackId())
+        .setMemberEpoch(member.progress().memberEpoch())
+        .setClientId(profile.clientId())
+        .setClientHost(profile.clientHost())
+        .setSubscribedTopicNames(profile.subscription().topicNames())
+        .setSubscribedTopicRegex(profile.subscription().topicRegex())
+        .setAssignment(describeAssignment(member.progress().assigned(), image))
+        .setTargetAssignment(describeAssignment(member.target(), image));
+  }
+
+  private static ConsumerGroupDescribeResponseData.Assignment describeAssignment(
+      PartitionSet partitions, ClusterImage image) {
+    var assignment = new ConsumerGroupDescribeResponseData.Assignment();
+    partitions
+        .indexesByTopic()
+        .forEach(
+            (topicId, indexes) -> {
+              TopicImage topic = image.getTopic(topicId);
+              if (topic != null) {
+                assignment
+                    .topicPartitions()
+                    .add(
+                        new ConsumerGroupDescribeResponseData.TopicPartitions()
+                            .setTopicId(KafkaUuids.convertToKafka(topicId))
+                            .setTopicName(topic.getName())
+                            .setPartitions(indexes));
+              }
+            });
+    return assignment;
+  }
+}

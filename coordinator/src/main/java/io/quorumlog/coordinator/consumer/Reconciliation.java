@@ -1,0 +1,94 @@
+package io.quorumlog.coordinator.consumer;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.coordinator.state.ConsumerMembership.Member;
+import io.quorumlog.coordinator.state.ConsumerMembership.Progress;
+import io.quorumlog.coordinator.state.PartitionSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves one member toward its target. It first gives up partitions in its old epoch, and gains a
+ * partition only after the previous owner has given it up.
+ */
+final class Reconciliation {
+  private Reconciliation() {}
+
+  static boolean isConverged(Member member, int groupEpoch) {
+    Progress progress = member.progress();
+    return progress.memberEpoch() == groupEpoch
+        && progress.revoking().isEmpty()
+        && progress.assigned().equals(member.target());
+  }
+
+  /**
+   * A member that missed a response may repeat its previous epoch, if it holds nothing that it has
+   * lost since.
+   */
+  static boolean isEpochValid(Progress progress, int requestEpoch, @Nullable PartitionSet owned) {
+    return requestEpoch == progress.memberEpoch()
+        || (requestEpoch == progress.previousEpoch()
+            && owned != null
+            && owned.stream()
+                .allMatch(
+                    partition ->
+                        progress.assigned().contains(partition)
+                            || progress.revoking().contains(partition)));
+  }
+
+  /**
+   * Returns the progress of a member that is known to consume nothing, because it is joining or has
+   * left for a restart.
+   */
+  static Progress resetProgress(Member member, int memberEpoch) {
+    return new Progress(
+        memberEpoch,
+        0,
+        Integer.MAX_VALUE,
+        member.progress().assigned().selectPartitions(member.target()::contains),
+        PartitionSet.EMPTY);
+  }
+
+  /**
+   * Returns the member's progress after a heartbeat.
+   *
+   * @param owned the partitions that the member reports, or null if they are as in its last report
+   * @param isOwned whether any member holds a partition
+   */
+  static Progress advanceProgress(
+      Member member, int groupEpoch, @Nullable PartitionSet owned, Predicate<PartitionId> isOwned) {
+    Progress progress = member.progress();
+    boolean wasRevoking = !progress.revoking().isEmpty();
+    if (isConverged(member, groupEpoch)
+        || (wasRevoking
+            && (owned == null || owned.stream().anyMatch(progress.revoking()::contains)))) {
+      return progress;
+    }
+    int epoch = progress.memberEpoch();
+    int minCommitEpoch = wasRevoking ? epoch + 1 : Math.min(progress.minCommitEpoch(), groupEpoch);
+    PartitionSet revoking =
+        progress.assigned().selectPartitions(partition -> !member.target().contains(partition));
+    if (!revoking.isEmpty()) {
+      return new Progress(
+          epoch,
+          progress.previousEpoch(),
+          minCommitEpoch,
+          progress.assigned().selectPartitions(member.target()::contains),
+          revoking);
+    }
+    PartitionSet assigned =
+        member
+            .target()
+            .selectPartitions(
+                partition ->
+                    progress.assigned().contains(partition)
+                        || progress.revoking().contains(partition)
+                        || !isOwned.test(partition));
+    return new Progress(
+        groupEpoch,
+        epoch == groupEpoch ? progress.previousEpoch() : epoch,
+        minCommitEpoch,
+        assigned,
+        PartitionSet.EMPTY);
+  }
+}

@@ -1,0 +1,143 @@
+package io.quorumlog.coordinator.consumer;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.coordinator.state.PartitionSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+
+/**
+ * Keeps the previous targets, gives free partitions to the least loaded subscriber, and then moves
+ * partitions from the most loaded members while a move narrows a difference.
+ */
+final class UniformAssignor implements Assignor {
+  private static final Comparator<Share> LOAD_ORDER =
+      Comparator.<Share>comparingInt(share -> share.partitionCount)
+          .thenComparingInt(share -> share.subscriberIndex);
+
+  @Override
+  public String getName() {
+    return "uniform";
+  }
+
+  @Override
+  public List<PartitionSet> assignPartitions(
+      List<Subscriber> subscribers, SortedMap<UUID, Integer> partitionCounts) {
+    List<Share> shares = new ArrayList<>();
+    Set<PartitionId> keptPartitions = new HashSet<>();
+    for (Subscriber subscriber : subscribers) {
+      Share share = new Share(shares.size(), subscriber.topicIds());
+      subscriber.previousTarget().stream()
+          .filter(partition -> share.topicIds.contains(partition.topicId()))
+          .forEach(
+              partition -> {
+                share.addPartition(partition);
+                keptPartitions.add(partition);
+              });
+      shares.add(share);
+    }
+    TreeSet<Share> sharesByLoad = new TreeSet<>(LOAD_ORDER);
+    sharesByLoad.addAll(shares);
+    partitionCounts.forEach(
+        (topicId, partitionCount) -> {
+          for (int partitionIndex = 0; partitionIndex < partitionCount; partitionIndex++) {
+            PartitionId partition = new PartitionId(topicId, partitionIndex);
+            if (!keptPartitions.contains(partition)) {
+              Share receiver =
+                  sharesByLoad.stream()
+                      .filter(share -> share.topicIds.contains(topicId))
+                      .findFirst()
+                      .orElseThrow();
+              sharesByLoad.remove(receiver);
+              receiver.addPartition(partition);
+              sharesByLoad.add(receiver);
+            }
+          }
+        });
+    boolean moved = true;
+    while (moved) {
+      moved = balanceShares(shares);
+    }
+    return shares.stream()
+        .map(
+            share ->
+                PartitionSet.collectPartitions(
+                    share.partitionsByTopic.values().stream().flatMap(List::stream)))
+        .toList();
+  }
+
+  /**
+   * Returns whether any partition moved. Each move lowers the sum of the squared loads, so
+   * repeating this ends.
+   */
+  private static boolean balanceShares(List<Share> shares) {
+    TreeSet<Share> candidates = new TreeSet<>(LOAD_ORDER);
+    candidates.addAll(shares);
+    boolean moved = false;
+    while (!candidates.isEmpty()) {
+      Share donor = candidates.removeLast();
+      if (movePartition(donor, candidates)) {
+        candidates.add(donor);
+        moved = true;
+      }
+    }
+    return moved;
+  }
+
+  /** Moves one partition to the first of {@code receivers}, in load order, that can take it. */
+  private static boolean movePartition(Share donor, Set<Share> receivers) {
+    Optional<Share> receiver =
+        receivers.stream()
+            .takeWhile(share -> share.partitionCount + 1 < donor.partitionCount)
+            .filter(share -> donor.findTopicFor(share).isPresent())
+            .findFirst();
+    receiver.ifPresent(
+        share -> {
+          receivers.remove(share);
+          share.addPartition(donor.removePartition(donor.findTopicFor(share).orElseThrow()));
+          receivers.add(share);
+        });
+    return receiver.isPresent();
+  }
+
+  /** One subscriber's target while it is being computed. */
+  private static final class Share {
+    final int subscriberIndex;
+    final Set<UUID> topicIds;
+    final Map<UUID, List<PartitionId>> partitionsByTopic = new TreeMap<>();
+    int partitionCount;
+
+    Share(int subscriberIndex, Set<UUID> topicIds) {
+      this.subscriberIndex = subscriberIndex;
+      this.topicIds = topicIds;
+    }
+
+    void addPartition(PartitionId partition) {
+      partitionsByTopic.computeIfAbsent(partition.topicId(), _ -> new ArrayList<>()).add(partition);
+      partitionCount++;
+    }
+
+    PartitionId removePartition(UUID topicId) {
+      List<PartitionId> partitions = Objects.requireNonNull(partitionsByTopic.get(topicId));
+      if (partitions.size() == 1) {
+        partitionsByTopic.remove(topicId);
+      }
+      partitionCount--;
+      return partitions.removeLast();
+    }
+
+    /** Finds a topic of which this share holds a partition that {@code receiver} could take. */
+    Optional<UUID> findTopicFor(Share receiver) {
+      return partitionsByTopic.keySet().stream().filter(receiver.topicIds::contains).findFirst();
+    }
+  }
+}
