@@ -1,0 +1,79 @@
+# The group coordinator
+
+## Problem
+
+8,000 groups commit offsets while brokers fail. A coordinator change must cause no rebalance, must
+never return an offset older than the last acknowledged commit, and should cost no more than the
+leader change itself. Kafka's new coordinator first reads its whole offsets partition, and relies on
+key compaction to keep that short. Quorumlog's storage has no compaction.
+
+## Decisions
+
+The alternatives below were rejected by reasoning. None was built or measured.
+
+**Every replica applies the log.** `GroupStore` is a function of the records below the high
+watermark. A new leader only builds member objects and deadlines from it. It answers once its high
+watermark is current and its applied offset equals the log end.
+
+**One record per request.** A commit is one columnar record keyed by topic id, so it is atomic and a
+recreated topic inherits nothing. Kafka's record per partition exists for compaction.
+
+**A classic rebalance writes two records,** one before the JoinGroup responses and one before the
+SyncGroup responses. Kafka writes only the second, so its successor can issue a generation number
+again. The first record costs one more replication round trip per rebalance. A leave is also
+committed before it is acknowledged; otherwise a failover would restore the member, and its
+partitions would be idle for a session timeout.
+
+**A failed membership write is handled as a failover.** The leader's groups run ahead of the log.
+When a write fails or times out, the partition drops them all, completes their parked requests, and
+restores them when the log is fully applied. Undoing single changes would need a case for every
+transition and for every unknown outcome. The price is that all groups of that partition are
+unavailable while its log is stuck. A failed offset commit does not trigger this.
+
+**A checkpoint names the offset that it describes.** Rewriting live offsets as ordinary records is
+wrong: the leader knows only committed state, so the rewrite would land after, and overwrite, a
+commit in flight. Pausing commits would add latency. Instead a checkpoint says "state below offset
+N". Replicas that have their state skip it. A replica that starts from a trimmed log holds records
+back until it has a complete checkpoint, then applies those from N on. The leader deletes below N
+after it has applied the last chunk. A checkpoint is due after 1 MiB, or four times the previous
+checkpoint's size if that is more.
+
+**Expiry is a compare-and-set** on the log offset of the group's last activity, for the same race.
+A group expires as a whole, and only without members. Kafka also expires single partitions.
+
+**Timers.** A group has one timer at its earliest deadline, and a heartbeat only moves a deadline.
+A partition has one timer for all pending writes. An empty group has no timer.
+
+**KIP-848.** The target assignment is computed in the heartbeat that changes the group, and shares
+its record, so the assignment epoch always equals the group epoch. Both assignors are idempotent, so
+a new coordinator recomputes the targets instead of storing a hash of the topics. A commit with an
+older member epoch is accepted if the member has given up no partition since. Topic patterns use
+RE2/J, a dependency beyond the initial design, because `java.util.regex` can backtrack for an
+unbounded time on the event loop.
+
+**Transactions are refused in FindCoordinator.** The Java client hides the message of an
+authorization error, and librdkafka is expected to retry any other error, so the code depends on
+the request version. Only the Java side was run.
+
+## Measured
+
+One run with 3 controllers and 3 brokers on loopback, on a busy shared 32-core machine, with
+`offsets.checkpoint.interval.bytes=4096`. Ten groups of two Java 4.4 consumers (eager, cooperative,
+static, KIP-848 by name and by pattern) read 600 records and called `commitSync` after each poll.
+The broker that coordinated four of the groups was killed with SIGKILL midway.
+
+| Groups | Rebalance callbacks | Failed commits | Records per group | Slowest commit per group |
+|---|---|---|---|---|
+| 4 whose coordinator was killed | 0 | 0 | 600 | 75 to 105 ms |
+| the other 6 | 0 | 0 | 600 | 18 to 23 ms |
+
+Commit throughput and CPU per commit were not measured.
+
+## Limits
+
+- Classic and KIP-848 members cannot share a group. It changes protocol only while it is empty.
+- Checkpoints and assignments are computed on the event loop, in time proportional to their size.
+- OffsetFetch does not check a KIP-848 member's epoch. DescribeGroups and ListGroups are not
+  confirmed with the followers.
+- A request that names a topic is resolved against the coordinator's metadata, which can briefly lag
+  behind the topic's recreation.
