@@ -48,3 +48,22 @@ registers once and halts if it is replaced, so two processes cannot keep displac
 - When all disks stalled together, the broker whose heartbeat said so first could be fenced, because the others still
   looked healthy. A stall must now be reported for 175 ms. Found while writing the scenario test.
 - With two better connected standbys, the controller resigned twice. Found by the scenario test.
+- A deleted topic came back. A broker abandoned a connection, repeated a creation on a new one, and the first copy
+  arrived after the client had deleted the topic. Idempotent requests were not enough: each attempt now names its
+  leader epoch and connection number, and `OriginFilter` refuses abandoned ones. Found by the whole-cluster simulation.
+
+## The first broker loss runs cold code
+
+Time from the fencing verdict until the batch was appended, with 4 brokers, 2,120 partitions and three replicas, in
+three alternating runs on a 32-core machine at a load average of about 60:
+
+| | Runs |
+|---|---|
+| Before | 27, 38, 28 ms |
+| With `FencingWarmup`, which plans and discards broker losses on a worker | 13, 6, 8 ms |
+
+## Cost of heartbeats
+
+With 400 synthetic heartbeat senders in one process (8,000 heartbeats a second to each of three real controllers, load
+average about 43), the active controller used 0.24 core, of which the heartbeat loop used 0.21. Nobody was fenced. This
+is one 5 s sample. An idle broker's heartbeat thread used 0.009 to 0.014 core in its first minute.

@@ -68,3 +68,8 @@ compound, rollbacks are shorter, and recovery is tried after each event.
 - **Electing a lone candidate whose recorded position is later than the partition's last possible commit.** This is
   sound, but needs one more bit per replica, and helps only when two other replicas were already down. Not built: a
   lone candidate waits for a second one unless the others are known to be lost.
+
+## Bugs found
+
+- A partition that was created with one active replica had no other candidate, so one wiped disk left it without a
+  leader for good. Its other replicas now start in the ELR. Found by the whole-cluster simulation.

@@ -1,6 +1,7 @@
 package io.quorumlog.controllerclient;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
@@ -13,6 +14,7 @@ import io.quorumlog.runtime.Timer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,9 @@ final class ControllerChannel implements ConnectionHandler {
   private final EventLoop loop;
   private final long responseTimeoutNanos;
   private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+  private final UUID channelId;
   private long nextRequestId;
+  private long connectionNumber;
   private @Nullable ActiveController activeController;
   private @Nullable Connection connection;
   private @Nullable Timer responseTimer;
@@ -44,6 +48,7 @@ final class ControllerChannel implements ConnectionHandler {
   ControllerChannel(NodeRuntime runtime, EventLoop loop, Settings settings) {
     this.runtime = runtime;
     this.loop = loop;
+    this.channelId = Uuids.createRandomUuid(loop.getRandom());
     this.responseTimeoutNanos = settings.get(SessionSettings.RESPONSE_TIMEOUT).toNanos();
   }
 
@@ -126,6 +131,7 @@ final class ControllerChannel implements ConnectionHandler {
 
   private void openConnection() {
     if (connection == null && activeController != null) {
+      connectionNumber++;
       connection = loop.getNetwork().connect(activeController.endpoint(), Service.CONTROLLER, this);
       pendingRequests.keySet().forEach(this::transmitRequest);
     }
@@ -141,10 +147,12 @@ final class ControllerChannel implements ConnectionHandler {
 
   private void transmitRequest(long requestId) {
     PendingRequest pending = pendingRequests.get(requestId);
-    if (pending != null && connection != null) {
+    if (pending != null && connection != null && activeController != null) {
+      var origin =
+          new ControllerRequest.Origin(activeController.leaderEpoch(), channelId, connectionNumber);
       connection.sendMessage(
           ControllerRequest.Envelope.CODEC,
-          new ControllerRequest.Envelope(requestId, pending.request()));
+          new ControllerRequest.Envelope(requestId, origin, pending.request()));
       startResponseTimer();
     }
   }

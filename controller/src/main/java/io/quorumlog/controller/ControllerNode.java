@@ -218,7 +218,8 @@ public final class ControllerNode implements Node {
       if (leadership == null) {
         sendResponse(requestId, new ControllerResponse.Unavailable());
       } else {
-        leadership.handleRequest(envelope.request(), response -> sendResponse(requestId, response));
+        leadership.handleRequest(
+            envelope.origin(), envelope.request(), response -> sendResponse(requestId, response));
       }
     }
 

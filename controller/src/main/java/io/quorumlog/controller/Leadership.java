@@ -39,6 +39,7 @@ final class Leadership {
   private final AdminQueue adminQueue;
   private final QuorumQueries queries;
   private final UnverifiedRecovery recovery;
+  private final OriginFilter originFilter;
   private int openRequestCount;
 
   Leadership(ControllerContext context, int leaderEpoch) {
@@ -47,6 +48,7 @@ final class Leadership {
     this.adminQueue =
         new AdminQueue(
             context.loop(), pipeline, context.adminOperations(), context.config().adminQueueSize());
+    this.originFilter = new OriginFilter(leaderEpoch);
     this.queries = new QuorumQueries(context, pipeline);
     this.recovery =
         new UnverifiedRecovery(
@@ -81,7 +83,15 @@ final class Leadership {
     adminQueue.scheduleDrain();
   }
 
-  void handleRequest(ControllerRequest request, Consumer<ControllerResponse> sender) {
+  void handleRequest(
+      ControllerRequest.Origin origin,
+      ControllerRequest request,
+      Consumer<ControllerResponse> sender) {
+    if (!originFilter.admitOrigin(origin)) {
+      context.runtime().countEvent("controller.stale_attempt_refused");
+      sender.accept(new ControllerResponse.Unavailable());
+      return;
+    }
     Consumer<ControllerResponse> responder =
         response -> {
           openRequestCount--;

@@ -3,12 +3,14 @@ package io.quorumlog.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.controllerclient.QuorumStatus;
+import io.quorumlog.controllerclient.message.ControllerRequest.Origin;
 import io.quorumlog.metadata.BrokerRegistration.State;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.simulated.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -162,6 +164,21 @@ class ControllerFailoverTest {
     cluster.waitForState(4, State.FENCED, 15);
     assertThat(results).allMatch(cluster::waitForResult);
     assertThat(cluster.simulator.getEventCount("controller.request_refused")).isPositive();
+  }
+
+  /**
+   * A delayed copy of a creation could otherwise bring back a topic that has since been deleted.
+   */
+  @Test
+  void refusesAttemptsFromAbandonedConnectionsAndOtherEpochs() {
+    var filter = new OriginFilter(7);
+    var channelId = new UUID(1, 1);
+
+    assertThat(filter.admitOrigin(new Origin(7, channelId, 2))).isTrue();
+    assertThat(filter.admitOrigin(new Origin(7, channelId, 1))).isFalse();
+    assertThat(filter.admitOrigin(new Origin(7, channelId, 2))).isTrue();
+    assertThat(filter.admitOrigin(new Origin(6, new UUID(2, 2), 9))).isFalse();
+    assertThat(filter.admitOrigin(new Origin(7, new UUID(2, 2), 1))).isTrue();
   }
 
   @Test

@@ -110,6 +110,20 @@ class UnverifiedRecoveryTest {
   }
 
   @Test
+  void recoversPartitionCreatedBelowMinIsrAfterItsOnlyMemberIsWiped() {
+    crashBrokers(2, 3);
+    PartitionId created = cluster.createPartition(1, 2, 3);
+    crashBrokers(1);
+    cluster.getBroker(1).machine.getDisk().wipe();
+    startBrokers(1, 2, 3);
+
+    cluster.waitUntil(
+        "the partition has a leader",
+        500,
+        () -> cluster.getPartition(created).leaderId() != PartitionState.NO_LEADER);
+  }
+
+  @Test
   void skipsDamagedReplica() {
     crashBrokers(3, 2, 1);
     cluster.getBroker(1).position = new ReplicaPosition(0, 101, true);

@@ -150,12 +150,17 @@ final class ImageEditor {
 
   private void addPartitions(AddPartitions addition) {
     List<PartitionState> states = new ArrayList<>(addition.partitions().size());
+    TopicEditor editor = editTopic(addition.topicId()).editor;
+    int minIsr = editor.getConfig().minInSyncReplicas();
     for (NewPartition partition : addition.partitions()) {
+      int replicaMask = (1 << partition.replicas().length) - 1;
+      int elrMask =
+          Integer.bitCount(partition.isrMask()) < minIsr ? replicaMask & ~partition.isrMask() : 0;
       states.add(
           new PartitionState(
-              partition.replicas(), partition.leaderId(), 0, 0, partition.isrMask(), 0, 0));
+              partition.replicas(), partition.leaderId(), 0, 0, partition.isrMask(), elrMask, 0));
     }
-    editTopic(addition.topicId()).editor.appendPartitions(states);
+    editor.appendPartitions(states);
   }
 
   private void deleteTopic(UUID topicId) {

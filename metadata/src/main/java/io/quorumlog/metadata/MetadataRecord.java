@@ -26,7 +26,10 @@ public sealed interface MetadataRecord {
   record CreateTopic(UUID topicId, String name, Map<String, String> configOverrides)
       implements MetadataRecord {}
 
-  /** Appends partitions to a topic, with both epochs at 0. */
+  /**
+   * Appends partitions to a topic, with both epochs at 0. Where the ISR is below the minimum,
+   * nothing can commit, so all other replicas start in the ELR.
+   */
   @WireTag(5)
   record AddPartitions(UUID topicId, List<NewPartition> partitions) implements MetadataRecord {}
 

@@ -38,6 +38,10 @@ final class TopicEditor {
     pages = topic.copyPageTable();
   }
 
+  TopicConfig getConfig() {
+    return config;
+  }
+
   void setConfigOverrides(Map<String, String> configOverrides) {
     config = TopicConfigCatalog.createConfig(configOverrides);
   }

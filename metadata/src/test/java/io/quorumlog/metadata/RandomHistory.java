@@ -30,6 +30,7 @@ final class RandomHistory {
   final SortedMap<UUID, List<PartitionState>> expectedPartitions = new TreeMap<>();
   final SortedMap<UUID, String> expectedNames = new TreeMap<>();
   private final Set<Integer> brokerIds = new HashSet<>();
+  private final Map<UUID, Integer> minIsrs = new TreeMap<>();
   private final Random random;
   private long lastBrokerEpoch;
 
@@ -52,7 +53,7 @@ final class RandomHistory {
             switch (choice) {
               case 4, 5 -> generateDeletion(topicId);
               case 6 -> generatePartitions(topicId);
-              case 7 -> new SetTopicConfig(topicId, generateConfig());
+              case 7 -> new SetTopicConfig(topicId, generateConfig(topicId));
               default -> generateChanges(topicId);
             });
       }
@@ -94,7 +95,7 @@ final class RandomHistory {
       UUID topicId = Uuids.createRandomUuid(random);
       expectedNames.put(topicId, name);
       expectedPartitions.put(topicId, new ArrayList<>());
-      records.add(new CreateTopic(topicId, name, generateConfig()));
+      records.add(new CreateTopic(topicId, name, generateConfig(topicId)));
       records.add(generatePartitions(topicId));
     }
   }
@@ -105,10 +106,11 @@ final class RandomHistory {
     return new DeleteTopic(topicId);
   }
 
-  private Map<String, String> generateConfig() {
-    return random.nextBoolean()
-        ? Map.of()
-        : Map.of("min.insync.replicas", "" + random.nextInt(1, 3));
+  private Map<String, String> generateConfig(UUID topicId) {
+    Map<String, String> overrides =
+        random.nextBoolean() ? Map.of() : Map.of("min.insync.replicas", "" + random.nextInt(1, 3));
+    minIsrs.put(topicId, Integer.valueOf(overrides.getOrDefault("min.insync.replicas", "2")));
+    return overrides;
   }
 
   private MetadataRecord generatePartitions(UUID topicId) {
@@ -118,7 +120,10 @@ final class RandomHistory {
       int[] replicas =
           random.ints(0, BROKER_COUNT).distinct().limit(random.nextInt(1, 5)).toArray();
       partitions.add(new NewPartition(replicas, replicas[0], 1));
-      expectedPartitions.get(topicId).add(new PartitionState(replicas, replicas[0], 0, 0, 1, 0, 0));
+      int elrMask = minIsrs.get(topicId) > 1 ? (1 << replicas.length) - 2 : 0;
+      expectedPartitions
+          .get(topicId)
+          .add(new PartitionState(replicas, replicas[0], 0, 0, 1, elrMask, 0));
     }
     return new AddPartitions(topicId, partitions);
   }

@@ -9,8 +9,18 @@ import java.util.UUID;
 
 /** A request from a broker to the active controller. Every request may be delivered repeatedly. */
 public sealed interface ControllerRequest {
+  /**
+   * Identifies the connection of an attempt, so that one which was delayed on an abandoned
+   * connection cannot take effect after a later attempt has been answered.
+   *
+   * @param leaderEpoch the only epoch in which the attempt may run
+   * @param channelId random for each broker process
+   * @param connectionNumber grows with each connection of that process
+   */
+  record Origin(int leaderEpoch, UUID channelId, long connectionNumber) {}
+
   /** A request on the wire. */
-  record Envelope(long requestId, ControllerRequest request) {
+  record Envelope(long requestId, Origin origin, ControllerRequest request) {
     public static final WireCodec<Envelope> CODEC = WireCodec.forType(Envelope.class);
   }
 
