@@ -5,6 +5,7 @@ import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
+import io.quorumlog.raft.Observer;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.EventLoop;
@@ -35,6 +36,7 @@ final class ControllerChannel implements ConnectionHandler {
   private final EventLoop loop;
   private final long responseTimeoutNanos;
   private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+  private final Observer observer;
   private final UUID channelId;
   private long nextRequestId;
   private long connectionNumber;
@@ -45,7 +47,8 @@ final class ControllerChannel implements ConnectionHandler {
   /** Consecutive timeouts. Each doubles the next, so a slow request is not repeated without end. */
   private int timeoutCount;
 
-  ControllerChannel(NodeRuntime runtime, EventLoop loop, Settings settings) {
+  ControllerChannel(NodeRuntime runtime, EventLoop loop, Settings settings, Observer observer) {
+    this.observer = observer;
     this.runtime = runtime;
     this.loop = loop;
     this.channelId = Uuids.createRandomUuid(loop.getRandom());
@@ -115,6 +118,11 @@ final class ControllerChannel implements ConnectionHandler {
             }
           });
       return;
+    }
+    if (activeController != null) {
+      // The caller waits for this offset next, and the observer's source may be the failed
+      // predecessor.
+      observer.handleCommitHint(activeController.nodeId(), envelope.commitOffset());
     }
     PendingRequest pending = pendingRequests.remove(envelope.requestId());
     startResponseTimer();

@@ -63,7 +63,7 @@ public final class QuorumSession implements ControllerSession {
     this.brokerId = identity.nodeId();
     this.metadata = metadata;
     this.observer = observer;
-    this.channel = new ControllerChannel(runtime, loop, settings);
+    this.channel = new ControllerChannel(runtime, loop, settings, observer);
     this.registrar = new Registrar(runtime, loop, settings, identity, metadata, channel);
     this.barrier = new MetadataBarrier(loop, metadata, channel);
     this.stallTimeoutNanos = settings.get(SessionSettings.STALL_TIMEOUT).toNanos();

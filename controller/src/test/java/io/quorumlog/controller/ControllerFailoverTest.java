@@ -181,6 +181,27 @@ class ControllerFailoverTest {
     assertThat(filter.admitOrigin(new Origin(7, new UUID(2, 2), 1))).isTrue();
   }
 
+  /**
+   * Some brokers fetch metadata from the frozen controller, and must leave it to apply their
+   * results.
+   */
+  @Test
+  void completesRequestsOfAllBrokersSoonAfterFrozenControllerIsReplaced() {
+    var cluster = new ControlPlane(12, 3, 12);
+    SimulatedMachine frozen = cluster.getActiveMachine();
+    frozen.pause();
+    List<List<Boolean>> results =
+        cluster.brokers.stream().map(broker -> cluster.startTopicCreation(broker, 1)).toList();
+
+    cluster.waitUntil(
+        "another controller is active",
+        450,
+        () -> cluster.findActiveMachine().filter(machine -> !machine.equals(frozen)).isPresent());
+    cluster.waitUntil(
+        "all topics are created", 50, () -> results.stream().noneMatch(List::isEmpty));
+    assertThat(results).allMatch(List::getFirst);
+  }
+
   @Test
   void rejectsMalformedAdminRequest() {
     var cluster = new ControlPlane(10, 1, 3);
