@@ -62,7 +62,7 @@ final class CheckpointWriter {
     this.maxExtentCount = settings.get(StorageSettings.MAX_EXTENTS);
     this.producerExpirationMillis = settings.get(StorageSettings.PRODUCER_EXPIRATION).toMillis();
     this.readBuffer = ByteBuffer.allocateDirect(StorageSettings.getIoBufferBytes(settings));
-    this.window = allocateAlignedBuffer(WINDOW_BUFFER_COUNT * readBuffer.capacity());
+    this.window = UncachedReader.allocateAlignedBuffer(WINDOW_BUFFER_COUNT * readBuffer.capacity());
     this.previous = previous;
     this.state = state;
   }
@@ -144,12 +144,6 @@ final class CheckpointWriter {
         cutoffMillis,
         obsoleteFileNames.stream().sorted().toList(),
         obsoleteGenerations);
-  }
-
-  private static ByteBuffer allocateAlignedBuffer(int sizeBytes) {
-    return ByteBuffer.allocateDirect(sizeBytes + Disk.UNCACHED_ALIGNMENT_BYTES)
-        .alignedSlice(Disk.UNCACHED_ALIGNMENT_BYTES)
-        .slice(0, sizeBytes);
   }
 
   private static int countCommittedBatches(LogState log) {

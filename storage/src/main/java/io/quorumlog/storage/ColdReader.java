@@ -36,6 +36,7 @@ final class ColdReader {
 
   // Confined to the worker.
   private final OpenFiles files;
+  private final OpenFiles uncachedFiles;
   private final SegmentReader segmentReader;
   private @Nullable FrameReader frameReader;
 
@@ -46,7 +47,8 @@ final class ColdReader {
     this.ioBufferBytes = StorageSettings.getIoBufferBytes(settings);
     this.segments = segments;
     this.files = new OpenFiles(disk);
-    this.segmentReader = new SegmentReader(files);
+    this.uncachedFiles = OpenFiles.createUncached(disk);
+    this.segmentReader = new SegmentReader(files, uncachedFiles);
   }
 
   void setSegments(List<Segment> segments) {
@@ -140,13 +142,19 @@ final class ColdReader {
         () -> {
           for (String name : names) {
             files.closeFile(name);
+            uncachedFiles.closeFile(name);
           }
         },
         onClosed);
   }
 
   void close(Runnable onClosed) {
-    runAfterReads(files, onClosed);
+    runAfterReads(
+        () -> {
+          files.close();
+          uncachedFiles.close();
+        },
+        onClosed);
   }
 
   private void runAfterReads(Closeable closeable, Runnable onClosed) {

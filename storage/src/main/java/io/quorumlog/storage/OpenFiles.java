@@ -17,10 +17,21 @@ final class OpenFiles implements Closeable {
   private static final int MAX_READ_ATTEMPTS = 4;
 
   private final Disk disk;
+  private final boolean isUncached;
   private final LinkedHashMap<String, DiskFile> filesByName = new LinkedHashMap<>(16, 0.75f, true);
 
   OpenFiles(Disk disk) {
+    this(disk, false);
+  }
+
+  private OpenFiles(Disk disk, boolean isUncached) {
     this.disk = disk;
+    this.isUncached = isUncached;
+  }
+
+  /** Returns a cache whose files are opened with {@link Disk#openUncachedFile}. */
+  static OpenFiles createUncached(Disk disk) {
+    return new OpenFiles(disk, true);
   }
 
   /**
@@ -54,7 +65,7 @@ final class OpenFiles implements Closeable {
       if (filesByName.size() == MAX_OPEN_FILES) {
         filesByName.pollFirstEntry().getValue().close();
       }
-      file = disk.openFile(name);
+      file = isUncached ? disk.openUncachedFile(name) : disk.openFile(name);
       filesByName.put(name, file);
     }
     return file;

@@ -1,5 +1,6 @@
 package io.quorumlog.storage;
 
+import io.quorumlog.runtime.Disk;
 import java.util.List;
 
 /**
@@ -17,7 +18,8 @@ record Segment(
   }
 
   long getFileBytes() {
-    return indexFileOffset + (long) blockCount * SegmentBlock.ENCODED_BYTES;
+    long usedBytes = indexFileOffset + (long) blockCount * SegmentBlock.ENCODED_BYTES;
+    return Math.ceilDiv(usedBytes, Disk.UNCACHED_ALIGNMENT_BYTES) * Disk.UNCACHED_ALIGNMENT_BYTES;
   }
 
   /**

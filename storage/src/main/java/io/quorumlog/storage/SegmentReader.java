@@ -30,10 +30,15 @@ final class SegmentReader {
     Order compareElement(int index) throws IOException;
   }
 
+  /** Smaller blocks gain more from the kernel's read-ahead than they lose to the page cache. */
+  private static final int MIN_UNCACHED_BLOCK_BYTES = 128 * 1024;
+
   private final OpenFiles files;
+  private final UncachedReader uncachedReader;
   private final ByteBuffer entryBuffer = ByteBuffer.allocate(SegmentBlock.ENCODED_BYTES);
 
-  SegmentReader(OpenFiles files) {
+  SegmentReader(OpenFiles files, OpenFiles uncachedFiles) {
+    this.uncachedReader = new UncachedReader(uncachedFiles);
     this.files = files;
   }
 
@@ -72,7 +77,11 @@ final class SegmentReader {
   /** Returns the verified batches of {@code block}. */
   ByteBuf readBlock(Segment segment, SegmentBlock block) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(block.sizeBytes());
-    files.read(segment.getFileName(), block.fileOffset(), bytes);
+    if (block.sizeBytes() >= MIN_UNCACHED_BLOCK_BYTES) {
+      uncachedReader.readRange(segment.getFileName(), block.fileOffset(), bytes);
+    } else {
+      files.read(segment.getFileName(), block.fileOffset(), bytes);
+    }
     if (SegmentBlock.computeChecksum(bytes.flip()) != block.checksum()) {
       throw new DamagedDataException(
           "checksum mismatch in %s at fileOffset=%d"

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Covers what the simulated disk does not enforce, such as the alignment of uncached writes. */
+/** Covers what the simulated disk does not enforce, such as the alignment of uncached I/O. */
 class FileSystemTest {
   @Test
   void readsSegmentThatWasWrittenToRealDisk(@TempDir Path directory) throws IOException {
@@ -38,7 +38,8 @@ class FileSystemTest {
 
     try (SystemRuntime runtime =
             SystemRuntime.open(directory, new Endpoint("127.0.0.1", findFreePort()), _ -> {});
-        OpenFiles files = new OpenFiles(runtime.getDisk())) {
+        OpenFiles files = new OpenFiles(runtime.getDisk());
+        OpenFiles uncachedFiles = OpenFiles.createUncached(runtime.getDisk())) {
       Recovery.Result recovered =
           new Recovery(runtime, runtime.getDisk(), settings, 0).recoverStore();
       WalCursor end;
@@ -52,7 +53,7 @@ class FileSystemTest {
               .advanceTo(end, 0)
               .checkpoint();
 
-      SegmentReader reader = new SegmentReader(files);
+      SegmentReader reader = new SegmentReader(files, uncachedFiles);
       ByteBuf actual = Unpooled.buffer();
       reader.visitBlocks(
           checkpoint.segments(),
