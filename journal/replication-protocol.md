@@ -103,6 +103,8 @@ backed by two other checks: the link to a replaced incarnation is closed, and th
 stop their load before they require recovery, so they could not see it. The whole-cluster simulation keeps
 producing, and with 512-byte chunks a follower fell further behind for ever. With the default chunk and
 50 ms syncs the same would have happened above about 20 MB/s in one partition. Chunks are now pipelined.
+The catch-up window had the same flaw at a quarter of the live one, so it now doubles, up to twice the live
+window, while a partition's backlog is sent at less than twice the rate at which the partition grows.
 
 One run on real processes (3 brokers, 1,500 partitions, 15,000 records/s, no consumers, an external checker,
 32 cores that were 60 to 80% busy with other work): produce p50 9.2 ms and p99 18.7 ms over 5 s, with 5 ms of

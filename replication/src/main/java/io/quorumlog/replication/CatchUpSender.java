@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends the backlogs of one peer's sessions over a connection of their own, in rotation and without
  * waiting for each chunk's acknowledgement. Each frame after the {@link Hello} is one {@link
- * AppendEntry}. The small window keeps the follower's syncs, which live traffic shares, short.
+ * AppendEntry}. The small window keeps the follower's syncs, which live traffic shares, short. It
+ * grows only if a partition's appends outpace its catch-up.
  */
 final class CatchUpSender implements ConnectionHandler {
   private static final int MAX_READ_COUNT = 4;
@@ -33,6 +34,7 @@ final class CatchUpSender implements ConnectionHandler {
   private long unackedBytes;
   private int readCount;
   private long lastProgressNanos;
+  private long windowBytes;
 
   CatchUpSender(ReplicationContext context, Peer peer) {
     this.context = context;
@@ -40,6 +42,10 @@ final class CatchUpSender implements ConnectionHandler {
   }
 
   void enqueueSession(PushSession session) {
+    if (readySessions.isEmpty() && unackedChunks.isEmpty() && readCount == 0) {
+      windowBytes = Math.max(1, context.config.windowBytes() / 4);
+    }
+    session.getCatchUpRate().clearSample();
     readySessions.add(session);
     sendChunks();
   }
@@ -97,7 +103,7 @@ final class CatchUpSender implements ConnectionHandler {
     while (!readySessions.isEmpty()
         && readCount < MAX_READ_COUNT
         && unackedChunks.size() < MAX_UNACKED_CHUNK_COUNT
-        && unackedBytes <= context.config.windowBytes() / 4) {
+        && unackedBytes < windowBytes) {
       PushSession session = readySessions.remove();
       if (session.isCatchingUp() && !session.reopenIfBehindLogStart()) {
         readChunk(session);
@@ -149,6 +155,10 @@ final class CatchUpSender implements ConnectionHandler {
     }
     if (unackedChunks.isEmpty()) {
       lastProgressNanos = context.clock.getNanos();
+    }
+    if (session.getCatchUpRate().isTooSlow(context, session.getSentOffset(), endOffset)) {
+      // Appends are limited by the live window, so twice that always gains on them.
+      windowBytes = Math.min(2 * windowBytes, 2L * context.config.windowBytes());
     }
     boolean reachedEnd = slice.getEndOffset() >= endOffset;
     if (!reachedEnd) {

@@ -32,6 +32,7 @@ final class PushSession {
   private final FollowerProgress follower;
   private final LeaderState leader;
   private final ReadableLog log;
+  private final CatchUpRate catchUpRate = new CatchUpRate();
   private State state = State.OPENING;
   private long caughtUpOffset = Long.MAX_VALUE;
   private long acceptedSequence = Long.MAX_VALUE;
@@ -57,6 +58,10 @@ final class PushSession {
 
   ReadableLog getLog() {
     return log;
+  }
+
+  CatchUpRate getCatchUpRate() {
+    return catchUpRate;
   }
 
   long getSentOffset() {

@@ -30,7 +30,7 @@ public final class ReplicationSettings {
           8 << 20,
           1,
           1 << 30,
-          "The unacknowledged bytes at which a leader stops sending to one peer. Catch-up traffic has its own window of a quarter of this size.");
+          "The unacknowledged bytes at which a leader stops sending to one peer. Catch-up traffic has its own window, from a quarter of this size to twice it.");
   public static final Setting<Integer> CHUNK_BYTES =
       Setting.ofInt(
           "replica.chunk.bytes",
