@@ -4,6 +4,7 @@ import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.MetadataRecord.AddPartitions;
 import io.quorumlog.metadata.MetadataRecord.CreateTopic;
 import io.quorumlog.metadata.TopicConfigCatalog;
 import io.quorumlog.metadata.TopicImage;
@@ -67,8 +68,8 @@ final class OffsetsTopic {
     UUID topicId = Uuids.createRandomUuid(random);
     // The group coordinator trims the log itself, so nothing expires and nothing is compacted.
     Map<String, String> overrides = Map.of(TopicConfigCatalog.RETENTION_MILLIS.getName(), "-1");
-    return PartitionAllocator.planCreation(
+    return List.of(
         new CreateTopic(topicId, TopicImage.OFFSETS_TOPIC_NAME, overrides),
-        allocator.placePartitions(partitionCount, replicationFactor));
+        new AddPartitions(topicId, allocator.placePartitions(partitionCount, replicationFactor)));
   }
 }

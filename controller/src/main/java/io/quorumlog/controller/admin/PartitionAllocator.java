@@ -2,20 +2,12 @@ package io.quorumlog.controller.admin;
 
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
-import io.quorumlog.metadata.MetadataRecord;
-import io.quorumlog.metadata.MetadataRecord.AddPartitions;
-import io.quorumlog.metadata.MetadataRecord.ChangePartitions;
-import io.quorumlog.metadata.MetadataRecord.CreateTopic;
 import io.quorumlog.metadata.MetadataRecord.NewPartition;
-import io.quorumlog.metadata.MetadataRecord.PartitionChange;
 import io.quorumlog.metadata.PartitionState;
-import io.quorumlog.metadata.TopicConfig;
-import io.quorumlog.metadata.TopicConfigCatalog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Validates, places and limits the new partitions of one request. */
@@ -56,44 +48,6 @@ final class PartitionAllocator {
     List<NewPartition> partitions = createPartitions(assignments);
     assignments.forEach(replicas -> placer.countPartition(replicas, 1));
     return partitions;
-  }
-
-  /**
-   * Returns the records that append {@code partitions} to a topic at {@code firstIndex}. A
-   * partition that starts below its minimum ISR commits nothing, so its inactive replicas are
-   * complete and form the ELR. Without them, the loss of its one active replica would leave no
-   * candidate.
-   */
-  static List<MetadataRecord> planAddition(
-      UUID topicId, TopicConfig config, int firstIndex, List<NewPartition> partitions) {
-    List<PartitionChange> changes = new ArrayList<>();
-    for (int index = 0; index < partitions.size(); index++) {
-      NewPartition partition = partitions.get(index);
-      int replicaCount = partition.replicas().length;
-      if (Integer.bitCount(partition.isrMask())
-          < Math.min(config.minInSyncReplicas(), replicaCount)) {
-        int elrMask = ((1 << replicaCount) - 1) & ~partition.isrMask();
-        changes.add(
-            new PartitionChange(
-                firstIndex + index, partition.leaderId(), false, partition.isrMask(), elrMask, 0));
-      }
-    }
-    var addition = new AddPartitions(topicId, partitions);
-    return changes.isEmpty()
-        ? List.of(addition)
-        : List.of(addition, new ChangePartitions(topicId, changes));
-  }
-
-  /** Returns the records that create a topic with {@code partitions}. */
-  static List<MetadataRecord> planCreation(CreateTopic topic, List<NewPartition> partitions) {
-    List<MetadataRecord> records = new ArrayList<>(List.of(topic));
-    records.addAll(
-        planAddition(
-            topic.topicId(),
-            TopicConfigCatalog.createConfig(topic.configOverrides()),
-            0,
-            partitions));
-    return records;
   }
 
   /** Takes the partitions of a request that was only validated out of the placer's counters. */

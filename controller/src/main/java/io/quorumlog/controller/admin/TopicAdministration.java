@@ -7,6 +7,7 @@ import io.quorumlog.controller.Decision;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataBatches;
 import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.MetadataRecord.AddPartitions;
 import io.quorumlog.metadata.MetadataRecord.CreateTopic;
 import io.quorumlog.metadata.MetadataRecord.DeleteTopic;
 import io.quorumlog.metadata.MetadataRecord.NewPartition;
@@ -184,8 +185,9 @@ public final class TopicAdministration implements AdminOperations {
             : new UUID(
                 creation.idHighBits(), Uuids.createRandomUuid(random).getLeastSignificantBits());
     return new Decision<>(
-        PartitionAllocator.planCreation(
-            new CreateTopic(topicId, creation.name(), overrides), partitions),
+        List.of(
+            new CreateTopic(topicId, creation.name(), overrides),
+            new AddPartitions(topicId, partitions)),
         describeCreation(topicId, partitions.size(), partitions.getFirst().replicas(), overrides));
   }
 
@@ -234,9 +236,7 @@ public final class TopicAdministration implements AdminOperations {
             ? allocator.placePartitions(addedCount, replicationFactor)
             : allocator.assignPartitions(growth.assignments(), replicationFactor);
     return new Decision<>(
-        PartitionAllocator.planAddition(
-            topic.getId(), topic.getConfig(), topic.getPartitionCount(), partitions),
-        TopicResult.SUCCESS);
+        List.of(new AddPartitions(topic.getId(), partitions)), TopicResult.SUCCESS);
   }
 
   private static boolean isGrowthApplied(TopicImage topic, TopicGrowth growth) {
