@@ -15,8 +15,8 @@ import java.util.Objects;
  * @param elrMask the eligible leader replicas (KIP-966): dropped while the ISR was below the
  *     minimum, so they hold every committed record
  * @param unverifiedMask candidates that may lead only after their logs have been compared. One that
- *     is also in the ELR has restarted, so its disk may have been rolled back. Any other has recently
- *     left the ISR, so it is complete only if the leader has committed nothing since.
+ *     is also in the ELR has restarted, so its disk may have been rolled back. Any other has
+ *     recently left the ISR, so it is complete only if the leader has committed nothing since.
  */
 public record PartitionState(
     int[] replicas,
