@@ -27,10 +27,28 @@ configuration changes, retention and record deletion.
 |---|---|---|
 | A follower never rejoins the ISR under steady writes | 51 of the first 400 seeds | Catch-up sent one chunk per round trip and sync, which with small chunks is below the write rate |
 | A deleted topic comes back | 5 of 1,500 seeds | A broker resent CreateTopics on a new connection, and the copy held on the old connection arrived after the deletion |
-| A partition has no candidate after a single disk wipe | 1 of 1,500 seeds | Its only candidate was the wiped broker; apparently it was created with one active replica and an empty ELR |
+| A partition has no candidate after a single disk wipe | 1 of 1,500 seeds | Its only candidate was the wiped broker; it was created with one active replica and an empty ELR |
 
 **Wrong guess.** The first failure looked like an unfair setting, because all 12 failing seeds that were examined had 512-byte chunks. With
 4 KiB chunks 2 of 1,500 seeds still failed. The limit was in the protocol, so the protocol changed and the setting stayed at 512 bytes.
+
+At commit 0e639d4, which fixes the second and third bug, 2 of 1,200 seeds fail. In both (42 and 1150) a follower does not rejoin the ISR within
+60 s of steady writes. The cause is not known yet.
+
+## Does it find bugs?
+
+Five safety rules were disabled in turn, in a scratch copy, and seeds 1 to 40 were run.
+
+| Disabled rule | Failing seeds | First symptom |
+|---|---|---|
+| The WAL is synced before a write counts | 40 | A broker halts on an incomplete WAL frame |
+| Retried batches are deduplicated | 30 | `LogAgreementChecker` |
+| The high watermark waits for followers | 8 | `FreshnessChecker` |
+| The metadata log is synced | 4 | `MetadataAgreementChecker` |
+| A leader confirms its leadership before it reports the end offset | 0 | Not caught, nor by 120 seeds of the network profile |
+
+The last row is a gap: it needs a client that writes to the new leader while another reads from the old one, before the old one notices that
+it is isolated.
 
 ## Cost
 
