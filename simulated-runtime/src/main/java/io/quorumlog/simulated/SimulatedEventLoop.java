@@ -113,6 +113,11 @@ public final class SimulatedEventLoop implements EventLoop, Network {
     readyInput.add(callback);
   }
 
+  /** Delays the next iteration until {@code durationNanos} from now. */
+  void stallFor(long durationNanos) {
+    busyUntilNanos = queue.getNanos() + durationNanos;
+  }
+
   /** Schedules an iteration. Safe to call from the code of any process. */
   void wakeLater() {
     if (!awake) {
@@ -145,6 +150,11 @@ public final class SimulatedEventLoop implements EventLoop, Network {
   }
 
   private void runIteration() {
+    if (busyUntilNanos > queue.getNanos()) {
+      // A stall began after this iteration was scheduled.
+      process.scheduleOnThread(busyUntilNanos - queue.getNanos(), iteration);
+      return;
+    }
     runQueued(readyInput);
     runQueued(expiredTimers);
     runQueued(tasks);

@@ -2,6 +2,7 @@ package io.quorumlog.simulated;
 
 import io.quorumlog.common.Endpoint;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -150,6 +151,14 @@ public final class SimulatedMachine {
   public void setThreadStalls(double probability, Duration maxStall) {
     threadStallProbability = probability;
     maxThreadStallNanos = maxStall.toNanos();
+  }
+
+  /**
+   * Keeps the event loop {@code loopName} busy for {@code duration}, while the other threads run.
+   */
+  public void stallEventLoop(String loopName, Duration duration) {
+    SimulatedEventLoop loop = Objects.requireNonNull(process).eventLoops.get(loopName);
+    Objects.requireNonNull(loop, loopName).stallFor(duration.toNanos());
   }
 
   @Override

@@ -30,6 +30,7 @@ public final class SimulatedProcess implements NodeRuntime {
   final SimulatedMachine machine;
   final Map<Service, Binding> services = new EnumMap<>(Service.class);
   final Map<Integer, Binding> clientPorts = new HashMap<>();
+  final Map<String, SimulatedEventLoop> eventLoops = new HashMap<>();
   final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private final SplittableRandom random;
   private final List<Runnable> suspendedActions = new ArrayList<>();
@@ -44,7 +45,9 @@ public final class SimulatedProcess implements NodeRuntime {
 
   @Override
   public SimulatedEventLoop createEventLoop(String name) {
-    return new SimulatedEventLoop(this, random.split());
+    SimulatedEventLoop loop = new SimulatedEventLoop(this, random.split());
+    eventLoops.put(name, loop);
+    return loop;
   }
 
   @Override

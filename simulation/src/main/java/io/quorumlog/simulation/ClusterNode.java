@@ -55,6 +55,11 @@ public final class ClusterNode {
     return machine;
   }
 
+  /** Returns the running process, or the last one. */
+  public Node getNode() {
+    return Objects.requireNonNull(node);
+  }
+
   /** Starts a process over whatever the disk holds. */
   public void start() {
     node = null;

@@ -345,6 +345,22 @@ public final class SimulatedClient {
                         new Observation.TopicChanged(topic, Existence.DELETED), topic)));
   }
 
+  /** Sends any request. Its response is not recorded in the history. */
+  public <R extends ApiMessage> void sendRequest(
+      int brokerId,
+      ApiMessage request,
+      int version,
+      Class<R> responseType,
+      Consumer<Outcome<R>> callback) {
+    exchange(
+        brokerId,
+        request,
+        version,
+        responseType,
+        callback,
+        response -> new Outcome<>(Errors.NONE, response));
+  }
+
   private <R extends ApiMessage, T> void exchange(
       int brokerId,
       ApiMessage request,
