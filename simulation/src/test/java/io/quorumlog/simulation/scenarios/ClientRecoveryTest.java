@@ -1,0 +1,176 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.simulated.UnsyncedSurvival;
+import io.quorumlog.simulation.check.Observation;
+import io.quorumlog.simulation.client.Outcome;
+import io.quorumlog.simulation.client.ProducerBatch;
+import io.quorumlog.simulation.client.SimulatedClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Failovers that have misled clients, or duplicated or blocked their writes, in other systems. */
+class ClientRecoveryTest {
+  private static final String GROUP_ID = "billing";
+
+  /** Clients reach a leader that the cluster does not, and ask it who leads (KIP-343). */
+  @Test
+  void stopsNamingItselfAsLeaderWhileIsolated() {
+    var scenario = new Scenario();
+    scenario.cluster.isolateNode(scenario.cluster.getBroker(1));
+    int leaderId = scenario.waitForLeaderOtherThan(1);
+
+    assertThat(scenario.startProduce(1, "refused").waitForResult().error())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(scenario.cluster.getBroker(1).getImage().getEndOffset())
+        .isLessThan(scenario.cluster.getImage().getEndOffset());
+    // A closed connection makes a client ask another broker.
+    assertThat(findLeader(scenario, 1).error()).isEqualTo(Errors.NETWORK_EXCEPTION);
+    assertThat(findLeader(scenario, 4).getResult().brokerId()).isEqualTo(leaderId);
+    scenario.produceValues("accepted");
+  }
+
+  /**
+   * Five batches are replicated, and the leader dies before it answers any (Redpanda issue 3039).
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnsOriginalOffsetsForRetriedBatches(boolean followersRestart) {
+    var scenario = new Scenario();
+    List<String> values = Scenario.createValues("once", 5);
+    List<ProducerBatch> batches = createIdempotentBatches(scenario, values);
+    scenario.getDisk(1).setStalled(true);
+    var appends = batches.stream().map(batch -> scenario.startProduce(1, batch, false)).toList();
+    scenario.runForMillis(200);
+    assertThat(scenario.getLog(2).getEndOffset()).isEqualTo(5);
+    scenario.getMachine(1).losePower(UnsyncedSurvival.NONE);
+    scenario.getDisk(1).setStalled(false);
+    if (followersRestart) {
+      scenario.getMachine(2).losePower();
+      scenario.getMachine(3).losePower();
+    }
+    scenario.startStoppedNodes();
+    assertThat(appends).noneMatch(append -> append.waitForResult().isSuccess());
+    scenario.waitForLeaderOtherThan(1);
+    scenario.waitUntilConverged();
+
+    for (int index = 0; index < batches.size(); index++) {
+      assertThat(
+              scenario
+                  .startProduce(scenario.waitForLeader(), batches.get(index), true)
+                  .waitForResult()
+                  .getResult())
+          .isEqualTo(index);
+    }
+
+    assertThat(scenario.getEventCount("replication.duplicate_batch")).isEqualTo(5);
+    scenario.assertReplicasHold(values);
+  }
+
+  /** A producer's first batch is refused, and its second reaches the leader first (KAFKA-15591). */
+  @Test
+  void refusesSecondBatchOfNewProducerUntilFirstIsStored() {
+    var scenario = new Scenario();
+    List<ProducerBatch> batches = createIdempotentBatches(scenario, List.of("first", "second"));
+    assertThat(scenario.startProduce(2, batches.getFirst(), false).waitForResult().error())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    scenario.crashAndFence(3);
+    scenario.crashAndFence(1);
+    scenario.startBrokers(1, 3);
+    scenario.waitUntilConverged();
+    assertThat(scenario.waitForLeader()).isEqualTo(2);
+
+    assertThat(scenario.startProduce(2, batches.getLast(), false).waitForResult().error())
+        .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+
+    assertThat(batches)
+        .allMatch(batch -> scenario.startProduce(2, batch, true).waitForResult().isSuccess());
+    scenario.assertReplicasHold("first", "second");
+  }
+
+  /**
+   * Commits span many segments, and every successor has to read them from a slow disk (KAFKA-5600).
+   */
+  @Test
+  void returnsOnlyLastCommittedOffsetWhileCoordinatorReplaysItsLog() {
+    var scenario =
+        new Scenario(
+            Scenario.createBuilder()
+                .setting("log.checkpoint.bytes", 4096)
+                .setting("log.cache.retention.ms", 0));
+    int coordinatorId =
+        scenario
+            .<SimulatedClient.Leader>callClient(
+                callback -> scenario.client.findCoordinator(1, GROUP_ID, callback))
+            .getResult()
+            .brokerId();
+    long lastOffset = 200;
+    for (long offset = 1; offset <= lastOffset; offset++) {
+      long committedOffset = offset;
+      assertThat(
+              scenario
+                  .<Long>callClient(
+                      callback ->
+                          scenario.client.commitOffset(
+                              coordinatorId,
+                              GROUP_ID,
+                              scenario.partition,
+                              committedOffset,
+                              callback))
+                  .isSuccess())
+          .isTrue();
+    }
+    assertThat(scenario.getDisk(coordinatorId).listPaths())
+        .filteredOn(path -> path.contains("segment-"))
+        .hasSizeGreaterThan(3);
+
+    scenario.cluster.getBrokers().forEach(broker -> broker.getMachine().losePower());
+    scenario.startStoppedNodes();
+    List<Outcome<Long>> outcomes = new ArrayList<>();
+    for (int attempt = 0;
+        attempt < 5000 && outcomes.stream().noneMatch(Outcome::isSuccess);
+        attempt++) {
+      scenario
+          .cluster
+          .getBrokers()
+          .forEach(
+              broker ->
+                  scenario.client.readCommittedOffset(
+                      broker.getId(), GROUP_ID, scenario.partition, outcomes::add));
+      scenario.runForMillis(1);
+    }
+
+    assertThat(outcomes)
+        .extracting(Outcome::error)
+        .containsAnyOf(Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.COORDINATOR_NOT_AVAILABLE);
+    assertThat(outcomes)
+        .filteredOn(Outcome::isSuccess)
+        .extracting(Outcome::getResult)
+        .containsOnly(lastOffset);
+  }
+
+  private static List<ProducerBatch> createIdempotentBatches(
+      Scenario scenario, List<String> values) {
+    long producerId =
+        scenario
+            .<Long>callClient(callback -> scenario.client.createProducerId(4, callback))
+            .getResult();
+    return IntStream.range(0, values.size())
+        .mapToObj(
+            sequence ->
+                scenario.createBatch(
+                    values.get(sequence), new Observation.ProducerSequence(producerId, sequence)))
+        .toList();
+  }
+
+  private static Outcome<SimulatedClient.Leader> findLeader(Scenario scenario, int brokerId) {
+    return scenario.callClient(
+        callback -> scenario.client.findLeader(brokerId, scenario.partition, callback));
+  }
+}

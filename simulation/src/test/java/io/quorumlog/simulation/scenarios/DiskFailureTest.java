@@ -1,0 +1,219 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.common.StartupException;
+import io.quorumlog.replication.Replica;
+import io.quorumlog.simulated.Halt;
+import io.quorumlog.simulated.SimulatedDisk;
+import io.quorumlog.simulated.UnsyncedSurvival;
+import io.quorumlog.simulation.client.SimulatedClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * I/O errors, stalls and power losses that have lost records or blocked partitions in other
+ * systems.
+ */
+class DiskFailureTest {
+  /**
+   * More writes are queued behind the one that fails, and the disk works again for them
+   * (KAFKA-10778).
+   */
+  @ParameterizedTest
+  @CsvSource({"1, WRITE", "1, SYNC", "2, WRITE", "2, SYNC"})
+  void acknowledgesNothingMoreAfterFirstIoError(int brokerId, SimulatedDisk.Operation operation) {
+    var scenario = new Scenario();
+    scenario.simulator.allowHalts(halt -> halt.cause() instanceof IOException);
+    scenario.produceValues("before");
+    scenario.getDisk(brokerId).failNext(operation, 1);
+
+    var appends =
+        Scenario.createValues("queued", 10).stream()
+            .map(value -> scenario.startProduce(1, value))
+            .toList();
+    scenario.cluster.waitUntil(
+        "the broker halts", () -> !scenario.getMachine(brokerId).isRunning());
+    scenario.cluster.waitUntil(
+        "it has left the ISR", () -> !scenario.getState().isInSync(brokerId));
+
+    assertThat(appends).noneMatch(append -> append.isDone() && append.waitForResult().isSuccess());
+    scenario.waitForLeaderOtherThan(brokerId);
+    scenario.produceValues("after");
+    List<String> values = scenario.cluster.readCommittedValues(scenario.partition);
+    scenario.startBrokers(brokerId);
+    scenario.assertReplicasHold(values);
+  }
+
+  /** A failed start must leave nothing that makes the next one skip recovery (KAFKA-13773). */
+  @Test
+  void recoversFullyAfterFailedStartOnFullDisk() {
+    var scenario = new Scenario();
+    scenario.simulator.allowHalts(halt -> halt.cause() instanceof IOException);
+    List<String> values = Scenario.createValues("acknowledged", 20);
+    scenario.produceValues(values);
+    scenario.getMachine(1).losePower();
+    scenario.getDisk(1).setFull(true);
+    try {
+      scenario.startBrokers(1);
+      scenario.cluster.waitUntil("broker 1 halts", () -> !scenario.getMachine(1).isRunning());
+      assertThat(scenario.simulator.getHalts().getLast().cause())
+          .hasMessageContaining("No space left");
+    } catch (StartupException e) {
+      assertThat(e).hasMessageContaining("No space left");
+    }
+
+    scenario.getDisk(1).setFull(false);
+    // With the other copies gone, only this recovery can supply the records.
+    for (int brokerId : List.of(2, 3)) {
+      scenario.getMachine(brokerId).crash();
+      scenario.getDisk(brokerId).wipe();
+    }
+    scenario.startStoppedNodes();
+
+    scenario.assertReplicasHold(values);
+  }
+
+  /**
+   * All nodes lose power between any two disk operations of the leader, across WAL files and
+   * checkpoints (KAFKA-3968, KAFKA-16541, Jepsen's report on NATS 2.12.1).
+   */
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "RANDOM"})
+  void keepsAcknowledgedRecordsOnEveryDiskWhenAllNodesLosePower(UnsyncedSurvival survival) {
+    var scenario =
+        new Scenario(
+            Scenario.createBuilder()
+                .voterCount(3)
+                .brokerCount(3)
+                .setting("log.wal.file.bytes", 16_384)
+                .setting("log.checkpoint.bytes", 4096));
+    for (int operationCount = 0; operationCount < 50; operationCount++) {
+      int leaderId = scenario.waitForLeader();
+      scenario
+          .getDisk(leaderId)
+          .interruptOperation(
+              operationCount,
+              () ->
+                  scenario
+                      .cluster
+                      .getNodes()
+                      .forEach(node -> node.getMachine().losePower(survival)));
+      List<String> acknowledgedValues = new ArrayList<>();
+      while (scenario.getMachine(leaderId).isRunning()) {
+        String value = "sent-at-" + scenario.simulator.getNanos();
+        if (scenario.startProduce(leaderId, value).waitForResult().isSuccess()) {
+          acknowledgedValues.add(value);
+        }
+      }
+
+      // Without links between the brokers, each log shows what its own disk kept.
+      scenario.cutLink(1, 2);
+      scenario.cutLink(1, 3);
+      scenario.cutLink(2, 3);
+      scenario.startStoppedNodes();
+      for (int brokerId : List.of(1, 2, 3)) {
+        scenario.waitForReplica(brokerId);
+        assertThat(scenario.readLog(brokerId)).containsAll(acknowledgedValues);
+      }
+      scenario.network.heal();
+      scenario.waitUntilConverged();
+    }
+
+    assertThat(scenario.getEventCount("storage.checkpoint_written")).isGreaterThan(10);
+    assertThat(scenario.getEventCount("storage.wal_damage_found")).isZero();
+    scenario.assertReplicasHold(scenario.cluster.readCommittedValues(scenario.partition));
+  }
+
+  /**
+   * One replica loses power while a second is paused and the third is cut off (Jepsen's report on
+   * NATS 2.12.1).
+   */
+  @Test
+  void keepsAcknowledgedRecordWhenOneReplicaLosesPowerDuringPauseAndPartition() {
+    var scenario = new Scenario();
+    scenario.cluster.isolateNode(scenario.cluster.getBroker(3));
+    scenario.produceValues("acknowledged");
+    scenario.getMachine(1).pause();
+    scenario.getMachine(2).losePower(UnsyncedSurvival.NONE);
+    assertThat(scenario.getLog(3).getEndOffset()).isZero();
+
+    scenario.network.heal();
+    scenario.startBrokers(2);
+
+    assertThat(scenario.waitForLeaderOtherThan(1)).isEqualTo(2);
+    scenario.getMachine(1).resume();
+    scenario.assertReplicasHold("acknowledged");
+  }
+
+  /** A sync does not return, on the leader or on a follower (KAFKA-15046). */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void givesUpLeadershipAndIsrMembershipWhileDiskIsStalled(int brokerId) {
+    var scenario = new Scenario();
+    scenario.produceValues("before");
+    scenario.getDisk(brokerId).setStalled(true);
+    var append = scenario.startProduce(1, "stalled");
+    scenario.runForMillis(100);
+    assertThat(append.isDone()).isFalse();
+
+    var otherClient = scenario.cluster.createClient(Duration.ofMillis(200));
+    assertThat(
+            scenario
+                .<SimulatedClient.Leader>callClient(
+                    callback -> otherClient.findLeader(brokerId, scenario.partition, callback))
+                .isSuccess())
+        .isTrue();
+    scenario.simulator.waitUntil(
+        "the broker has left the ISR",
+        Duration.ofSeconds(3),
+        () -> !scenario.getState().isInSync(brokerId));
+    scenario.waitForLeaderOtherThan(brokerId);
+    scenario.produceValues("during");
+    scenario.runForMillis(30_000);
+    assertThat(scenario.getState().isInSync(brokerId)).isFalse();
+
+    scenario.getDisk(brokerId).setStalled(false);
+    scenario.assertReplicasHold("before", "stalled", "during");
+  }
+
+  /**
+   * A follower throws in the middle of applying a leader's frame, and the leader is then paused.
+   */
+  @Test
+  void neverElectsFollowerWhoseAppendThrew() {
+    var scenario = new Scenario();
+    var failure = new IllegalStateException("failure injected into an append");
+    scenario.simulator.allowHalts(halt -> failure.equals(halt.cause()));
+    scenario
+        .getReplica(2)
+        .addListener(
+            new Replica.Listener() {
+              @Override
+              public void handleHighWatermarkAdvance(Replica replica) {
+                throw failure;
+              }
+
+              @Override
+              public void handleRoleChange(Replica replica) {}
+            });
+
+    scenario.produceValues("first", "second", "third");
+    assertThat(scenario.simulator.getHalts())
+        .extracting(Halt::machine)
+        .containsExactly(scenario.getMachine(2));
+    scenario.getMachine(1).pause();
+
+    assertThat(scenario.waitForLeaderOtherThan(1)).isEqualTo(3);
+    scenario.getMachine(1).resume();
+    scenario.startBrokers(2);
+    scenario.assertReplicasHold("first", "second", "third");
+  }
+}

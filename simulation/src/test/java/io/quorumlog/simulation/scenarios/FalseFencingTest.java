@@ -1,0 +1,96 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.simulation.ClusterNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Controller and network faults that have fenced healthy brokers in other systems. */
+class FalseFencingTest {
+  private final Scenario scenario = new Scenario();
+  private final PartitionState initialState = scenario.getState();
+  private final ClusterNode active = scenario.waitForActiveController();
+
+  /** Brokers still reach a leader that the other voters have replaced (KAFKA-15489). */
+  @Test
+  void fencesNobodyWhenActiveControllerIsCutOffFromVotersOnly() {
+    scenario.network.partition(List.of(active.getMachine()), scenario.getControllerMachines());
+
+    scenario.simulator.waitUntil(
+        "it has stepped down and been replaced",
+        Duration.ofSeconds(1),
+        () -> !active.isActiveController() && isAnotherControllerActive());
+    scenario.runForMillis(5000);
+    assertNobodyWasFenced();
+
+    scenario.crashAndFence(1);
+    scenario.produceValues("after");
+  }
+
+  /** One thread of the active controller is busy for many sessions (KAFKA-15019, KAFKA-17793). */
+  @ParameterizedTest
+  @ValueSource(strings = {"controller", "heartbeat", "raft", "metadata-fetch"})
+  void fencesNobodyWhileOneControllerThreadIsBusy(String loopName) {
+    active.getMachine().stallEventLoop(loopName, Duration.ofSeconds(5));
+
+    for (String value : Scenario.createValues("during", 16)) {
+      scenario.produceValues(value);
+      scenario.runForMillis(500);
+    }
+
+    assertNobodyWasFenced();
+  }
+
+  /**
+   * A controller decides to fence, freezes, is replaced, and wakes when the broker is healthy (etcd
+   * issue 15247).
+   */
+  @Test
+  void discardsFencingDecisionOfReplacedController() {
+    scenario.getMachine(1).pause();
+    scenario.waitForEvent("controller.broker_fenced");
+    active.getMachine().pause();
+    scenario.getMachine(1).resume();
+    scenario.cluster.waitUntil("another controller is active", this::isAnotherControllerActive);
+    scenario.runForMillis(1000);
+
+    active.getMachine().resume();
+    scenario.runForMillis(3000);
+
+    scenario.waitUntilConverged();
+    assertThat(scenario.getState()).isEqualTo(initialState);
+    assertThat(scenario.getEventCount("controller.broker_fenced")).isOne();
+  }
+
+  /** Heartbeats are lost on the way to some controllers, or briefly to all (KAFKA-14392). */
+  @ParameterizedTest
+  @CsvSource({"1, 3000", "4, 1000", "5, 200"})
+  void fencesNobodyForLostHeartbeats(int controllerCount, int durationMillis) {
+    Stream.concat(Stream.of(active.getMachine()), scenario.getControllerMachines().stream())
+        .distinct()
+        .limit(controllerCount)
+        .forEach(controller -> scenario.network.block(scenario.getMachine(1), controller));
+    scenario.runForMillis(durationMillis);
+    scenario.network.heal();
+    scenario.runForMillis(2000);
+
+    assertNobodyWasFenced();
+  }
+
+  private boolean isAnotherControllerActive() {
+    return scenario.cluster.getControllers().stream()
+        .anyMatch(controller -> !controller.equals(active) && controller.isActiveController());
+  }
+
+  private void assertNobodyWasFenced() {
+    assertThat(scenario.getEventCount("controller.broker_fenced")).isZero();
+    assertThat(scenario.getState()).isEqualTo(initialState);
+  }
+}
