@@ -1,6 +1,7 @@
 package io.quorumlog.replication;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.storage.PartitionLog;
@@ -78,7 +79,11 @@ final class PartitionReplica implements Replica {
   @Override
   public void appendBatch(ByteBuf batch, AppendCallback callback) {
     if (leader != null && leader.isServing()) {
-      leader.appendBatch(batch, callback);
+      try {
+        leader.appendBatch(batch, callback);
+      } catch (RuntimeException e) {
+        throw createMutationFailure("append", e);
+      }
     } else {
       WaitingRequests.failAppend(callback, Errors.NOT_LEADER_OR_FOLLOWER);
     }
@@ -96,7 +101,11 @@ final class PartitionReplica implements Replica {
   @Override
   public void deleteRecordsBefore(long startOffset, Consumer<Errors> callback) {
     if (leader != null && leader.isServing()) {
-      leader.deleteRecordsBefore(startOffset, callback);
+      try {
+        leader.deleteRecordsBefore(startOffset, callback);
+      } catch (RuntimeException e) {
+        throw createMutationFailure("deletion before startOffset=" + startOffset, e);
+      }
     } else {
       callback.accept(Errors.NOT_LEADER_OR_FOLLOWER);
     }
@@ -251,5 +260,18 @@ final class PartitionReplica implements Replica {
     if (previous != null) {
       previous.close();
     }
+  }
+
+  /**
+   * The log may be half updated, so the node must halt and recover it. Any other exception from a
+   * request handler would only close that client's connection.
+   */
+  private InvariantViolationException createMutationFailure(
+      String mutation, RuntimeException cause) {
+    var violation =
+        new InvariantViolationException(
+            "%s failed on partition %s: %s".formatted(mutation, getPartitionId(), cause));
+    violation.initCause(cause);
+    return violation;
   }
 }

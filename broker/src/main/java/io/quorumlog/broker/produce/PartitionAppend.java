@@ -2,7 +2,6 @@ package io.quorumlog.broker.produce;
 
 import io.netty.buffer.Unpooled;
 import io.quorumlog.broker.request.LeaderHint;
-import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.replication.Replica;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.protocol.Errors;
@@ -34,16 +33,7 @@ final class PartitionAppend implements Replica.AppendCallback {
   void appendTo(Replica leader, ByteBuffer batch, boolean usesLogAppendTime) {
     this.usesLogAppendTime = usesLogAppendTime;
     logStartOffset = leader.getLog().getStartOffset();
-    try {
-      leader.appendBatch(Unpooled.wrappedBuffer(batch), this);
-    } catch (RuntimeException e) {
-      // The server would close one connection and carry on, but the log may be half updated.
-      InvariantViolationException violation =
-          new InvariantViolationException(
-              "append to %s-%d failed: %s".formatted(topicName, partitionIndex, e));
-      violation.initCause(e);
-      throw violation;
-    }
+    leader.appendBatch(Unpooled.wrappedBuffer(batch), this);
   }
 
   void refuseBatch(Errors error, @Nullable String message) {

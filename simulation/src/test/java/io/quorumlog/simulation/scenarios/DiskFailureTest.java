@@ -1,7 +1,10 @@
 package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.simulated.Halt;
@@ -215,5 +218,26 @@ class DiskFailureTest {
     scenario.getMachine(1).resume();
     scenario.startBrokers(2);
     scenario.assertReplicasHold("first", "second", "third");
+  }
+
+  /**
+   * Whichever request caused the mutation, the server must not treat its failure as the client's.
+   */
+  @Test
+  void escalatesAnyExceptionInLeaderMutationToInvariantViolation() {
+    Replica leader = new Scenario().getReplica(1);
+
+    assertThatThrownBy(() -> leader.appendBatch(Unpooled.EMPTY_BUFFER, (_, _, _) -> {}))
+        .isInstanceOf(InvariantViolationException.class)
+        .hasCauseInstanceOf(IndexOutOfBoundsException.class);
+    assertThatThrownBy(
+            () ->
+                leader.deleteRecordsBefore(
+                    0,
+                    _ -> {
+                      throw new IllegalStateException("injected");
+                    }))
+        .isInstanceOf(InvariantViolationException.class)
+        .hasCauseInstanceOf(IllegalStateException.class);
   }
 }

@@ -283,7 +283,7 @@ final class Scenario {
   /**
    * Also breaks the client's connection to the previous process, which a power loss leaves open.
    */
-  private void startNode(ClusterNode node) {
+  void startNode(ClusterNode node) {
     simulator.getMachines().stream()
         .filter(machine -> machine.getHost().equals("client"))
         .forEach(machine -> network.resetConnections(machine, node.getMachine()));

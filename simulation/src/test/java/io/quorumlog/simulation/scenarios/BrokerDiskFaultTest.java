@@ -1,0 +1,216 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.simulated.SimulatedDisk;
+import io.quorumlog.simulation.check.Observation;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The combinations of faults on one partition's disks that docs/guarantees.md lists. */
+class BrokerDiskFaultTest {
+  /** What happens to the disk of a stopped broker. Each fault destroys acknowledged records. */
+  enum DiskFault {
+    WIPE,
+    /** To before the WAL position that the controllers have recorded. */
+    OLD_ROLLBACK,
+    /** To a moment before the last acknowledgement. */
+    RECENT_ROLLBACK,
+    WAL_BIT_FLIP,
+    WAL_TRUNCATION,
+    /** Not noticed at start-up. */
+    SEGMENT_BIT_FLIP,
+    SEGMENT_TRUNCATION
+  }
+
+  private static final List<Integer> REPLICA_IDS = List.of(1, 2, 3);
+
+  private final Scenario scenario =
+      new Scenario(
+          Scenario.createBuilder()
+              .setting("log.scrub.interval.ms", 3000)
+              .setting("log.cache.retention.ms", 0)
+              .setting("offsets.topic.replication.factor", 5));
+  private final List<String> values = new ArrayList<>();
+  private final List<DiskFault> injectedFaults = new ArrayList<>();
+  private List<SimulatedDisk.Snapshot> oldImages = List.of();
+  private List<SimulatedDisk.Snapshot> recentImages = List.of();
+
+  /** Leaves the first values in a segment and the last ones in the WAL. */
+  @BeforeEach
+  void produceValues() {
+    oldImages = takeImages();
+
+    while (REPLICA_IDS.stream().anyMatch(brokerId -> listFiles(brokerId, "segment-").isEmpty())) {
+      produceValue();
+    }
+    scenario.runForMillis(2500);
+    recentImages = takeImages();
+    produceValue();
+  }
+
+  /** A damaged node must not lead or spread its damage (Jepsen's report on NATS 2.12.1). */
+  @ParameterizedTest
+  @EnumSource
+  void repairsOneReplicaWhileTheOthersRun(DiskFault fault) {
+    scenario.getMachine(1).losePower();
+    injectFault(1, fault);
+    scenario.startBrokers(1);
+
+    scenario.waitForLeaderOtherThan(1);
+    assertAllReplicasAreRepaired();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void repairsTwoReplicasFromTheThirdAfterPowerLossOfAllNodes(DiskFault fault) {
+    losePowerOnAllNodes();
+    injectFault(1, fault);
+    injectFault(2, fault);
+    scenario.startStoppedNodes();
+
+    assertAllReplicasAreRepaired();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void recoversWithOneBrokerMissingWhenDisksAreIntact(int missingId) {
+    losePowerOnAllNodes();
+    startAllNodesExcept(missingId);
+
+    assertThat(scenario.cluster.readCommittedValues(scenario.partition)).isEqualTo(values);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void losesNothingWhenOneDiskIsFaultyAndAnotherBrokerIsLate(DiskFault fault) {
+    losePowerOnAllNodes();
+    injectFault(1, fault);
+    startAllNodesExcept(3);
+    scenario.runForMillis(10_000);
+    assertThat(scenario.getState().leaderId()).isIn(2, PartitionState.NO_LEADER);
+
+    scenario.startBrokers(3);
+    assertAllReplicasAreRepaired();
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {"RECENT_ROLLBACK", "SEGMENT_BIT_FLIP"},
+      mode = EnumSource.Mode.EXCLUDE)
+  void waitsForTheOnlyIntactReplica(DiskFault fault) {
+    losePowerOnAllNodes();
+    injectFault(1, fault);
+    injectFault(2, fault);
+    startAllNodesExcept(3);
+    scenario.assertStaysLeaderless();
+
+    scenario.startBrokers(3);
+    assertAllReplicasAreRepaired();
+  }
+
+  @Test
+  void servesNoDamagedRecordWhileTheOnlyIntactReplicaIsLate() {
+    losePowerOnAllNodes();
+    injectFault(1, DiskFault.SEGMENT_BIT_FLIP);
+    injectFault(2, DiskFault.SEGMENT_BIT_FLIP);
+    startAllNodesExcept(3);
+    scenario.runForMillis(10_000);
+    assertThat(scenario.getEventCount("storage.unreadable_range_found")).isGreaterThanOrEqualTo(2);
+    int leaderId = scenario.waitForLeader();
+    assertThat(
+            scenario
+                .<List<Observation.StoredRecord>>callClient(
+                    callback ->
+                        scenario.client.fetchRecords(
+                            leaderId, scenario.partition, -1, 0, 1 << 20, callback))
+                .isSuccess())
+        .isFalse();
+
+    scenario.startBrokers(3);
+    assertAllReplicasAreRepaired();
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {"RECENT_ROLLBACK", "SEGMENT_BIT_FLIP"},
+      mode = EnumSource.Mode.EXCLUDE)
+  void electsNobodyWhenEveryReplicaIsKnownToBeIncomplete(DiskFault fault) {
+    losePowerOnAllNodes();
+    REPLICA_IDS.forEach(brokerId -> injectFault(brokerId, fault));
+    scenario.startStoppedNodes();
+    scenario.waitForActiveController();
+
+    scenario.assertStaysLeaderless();
+  }
+
+  private void produceValue() {
+    values.add("acknowledged-" + values.size());
+    scenario.produceValues(values.getLast());
+  }
+
+  private void assertAllReplicasAreRepaired() {
+    // The scrubber finds damage that no client reads.
+    scenario.runForMillis(10_000);
+    scenario.assertReplicasHold(values);
+    assertThat(scenario.getEventCount("storage.wal_damage_found"))
+        .isEqualTo(countFaults(DiskFault.WAL_BIT_FLIP, DiskFault.WAL_TRUNCATION));
+    assertThat(scenario.getEventCount("replication.log_reset"))
+        .isGreaterThanOrEqualTo(
+            countFaults(DiskFault.SEGMENT_BIT_FLIP, DiskFault.SEGMENT_TRUNCATION));
+  }
+
+  private long countFaults(DiskFault... kinds) {
+    return injectedFaults.stream().filter(List.of(kinds)::contains).count();
+  }
+
+  private void losePowerOnAllNodes() {
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+  }
+
+  private void startAllNodesExcept(int brokerId) {
+    scenario.cluster.getNodes().stream()
+        .filter(node -> node.getId() != brokerId)
+        .forEach(scenario::startNode);
+    scenario.waitForActiveController();
+  }
+
+  private void injectFault(int brokerId, DiskFault fault) {
+    SimulatedDisk disk = scenario.getDisk(brokerId);
+    String segmentPath = listFiles(brokerId, "segment-").getFirst();
+    injectedFaults.add(fault);
+    switch (fault) {
+      case WIPE -> disk.wipe();
+      case OLD_ROLLBACK -> disk.restoreSnapshot(oldImages.get(brokerId - 1));
+      case RECENT_ROLLBACK -> disk.restoreSnapshot(recentImages.get(brokerId - 1));
+      case WAL_BIT_FLIP -> {
+        // Frames start on page boundaries, so this reaches the frames after the checkpoint.
+        for (String path : listFiles(brokerId, "wal-")) {
+          for (long position = 100; position < disk.getWrittenBytes(path); position += 4096) {
+            disk.flipBit(path, position);
+          }
+        }
+      }
+      case WAL_TRUNCATION ->
+          listFiles(brokerId, "wal-").forEach(path -> disk.truncateFile(path, 0));
+      case SEGMENT_BIT_FLIP -> disk.flipBit(segmentPath, 100);
+      case SEGMENT_TRUNCATION -> disk.truncateFile(segmentPath, 100);
+    }
+  }
+
+  private List<SimulatedDisk.Snapshot> takeImages() {
+    return REPLICA_IDS.stream().map(brokerId -> scenario.getDisk(brokerId).takeSnapshot()).toList();
+  }
+
+  private List<String> listFiles(int brokerId, String prefix) {
+    return scenario.getDisk(brokerId).listPaths().stream()
+        .filter(path -> path.startsWith("records/" + prefix))
+        .toList();
+  }
+}

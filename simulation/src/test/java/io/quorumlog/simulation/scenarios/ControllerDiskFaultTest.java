@@ -1,0 +1,130 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.simulated.SimulatedDisk;
+import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulation.ClusterNode;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The combinations of faults on five controllers' disks that docs/guarantees.md lists. */
+class ControllerDiskFaultTest {
+  /**
+   * What happens to the disk of a stopped controller. Each fault destroys an acknowledged change.
+   */
+  enum DiskFault {
+    WIPE,
+    ROLLBACK,
+    DAMAGE
+  }
+
+  private static final String TOPIC_NAME = "acknowledged";
+
+  private final Scenario scenario = new Scenario();
+  private final List<ClusterNode> controllers = scenario.cluster.getControllers();
+  private final List<SimulatedDisk.Snapshot> images =
+      controllers.stream()
+          .map(controller -> controller.getMachine().getDisk().takeSnapshot())
+          .toList();
+
+  @BeforeEach
+  void createTopicAndRecord() {
+    scenario.cluster.createPartition(TOPIC_NAME, List.of(3, 4, 5));
+    scenario.produceValues("record");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void repairsTwoControllersWhileThreeRun(DiskFault fault) {
+    int activeIndex = controllers.indexOf(scenario.waitForActiveController());
+    injectFault(activeIndex, fault);
+    injectFault((activeIndex + 1) % controllers.size(), fault);
+    scenario.startStoppedNodes();
+
+    assertNothingIsLost();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void repairsFourControllersFromTheFifthAfterPowerLossOfAllNodes(DiskFault fault) {
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+    IntStream.range(0, 4).forEach(index -> injectFault(index, fault));
+    scenario.startStoppedNodes();
+
+    assertNothingIsLost();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void repairsTwoControllersAfterPowerLossWithoutAnyBroker(DiskFault fault) {
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+    IntStream.range(0, 2).forEach(index -> injectFault(index, fault));
+    controllers.forEach(scenario::startNode);
+
+    assertThat(scenario.waitForActiveController().getImage().getTopic(TOPIC_NAME)).isNotNull();
+    scenario.startStoppedNodes();
+    assertNothingIsLost();
+  }
+
+  @Test
+  void recoversWithThreeIntactControllersAndOneBrokerMissing() {
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+    controllers.subList(0, 3).forEach(scenario::startNode);
+    scenario.startBrokers(1, 2, 3, 4);
+
+    assertThat(scenario.waitForActiveController().getImage().getTopic(TOPIC_NAME)).isNotNull();
+    assertThat(scenario.cluster.readCommittedValues(scenario.partition)).containsExactly("record");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WIPE", "DAMAGE"})
+  void waitsForTheOnlyIntactControllerWhileBrokersKeepServing(DiskFault fault) {
+    controllers.getLast().getMachine().losePower();
+    IntStream.range(0, 4).forEach(index -> injectFault(index, fault));
+    controllers.subList(0, 4).forEach(scenario::startNode);
+
+    assertThat(
+            scenario.simulator.runUntil(
+                Duration.ofSeconds(20),
+                () -> controllers.stream().anyMatch(ClusterNode::isActiveController)))
+        .isFalse();
+    assertThat(scenario.startProduce(1, "without-quorum").waitForResult().isSuccess()).isTrue();
+
+    scenario.startStoppedNodes();
+    assertNothingIsLost("without-quorum");
+  }
+
+  /** Stops the controller and changes its disk. */
+  private void injectFault(int controllerIndex, DiskFault fault) {
+    SimulatedMachine machine = controllers.get(controllerIndex).getMachine();
+    machine.losePower();
+    SimulatedDisk disk = machine.getDisk();
+    switch (fault) {
+      case WIPE -> disk.wipe();
+      case ROLLBACK -> disk.restoreSnapshot(images.get(controllerIndex));
+      case DAMAGE -> {
+        String logPath =
+            disk.listPaths().stream()
+                .filter(path -> path.startsWith("metadata/"))
+                .max(Comparator.comparingLong(disk::getWrittenBytes))
+                .orElseThrow();
+        disk.flipBit(logPath, disk.getWrittenBytes(logPath) / 2);
+      }
+    }
+  }
+
+  private void assertNothingIsLost(String... laterValues) {
+    scenario.assertReplicasHold(
+        Stream.concat(Stream.of("record"), Stream.of(laterValues)).toList());
+    assertThat(scenario.cluster.getNodes())
+        .allMatch(node -> node.getImage().getTopic(TOPIC_NAME) != null);
+  }
+}

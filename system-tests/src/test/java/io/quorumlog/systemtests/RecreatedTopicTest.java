@@ -1,0 +1,82 @@
+package io.quorumlog.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.launcher.TemporaryCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** Stock clients that stay running while their topic is deleted and created again. */
+class RecreatedTopicTest {
+  private static final TopicPartition PARTITION = new TopicPartition("reused", 0);
+
+  /** The new partition has a lower leader epoch and another leader (KAFKA-12257, KAFKA-13488). */
+  @Test
+  void runningClientsFollowTopicWhoseLeaderEpochStartsAgain() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 3, Map.of("auto.create.topics.enable", "false"));
+        Admin admin = Clients.createAdmin(cluster);
+        var producer = Clients.createProducer(cluster, Map.of());
+        var consumer = Clients.createConsumer(cluster, Map.of("auto.offset.reset", "earliest"))) {
+      createTopic(admin, List.of(1, 2));
+      cluster.killNode(1);
+      cluster.startStoppedNodes();
+      for (int count = 0; count < 3; count++) {
+        producer.send(new ProducerRecord<>(PARTITION.topic(), "old")).get();
+      }
+      consumer.assign(List.of(PARTITION));
+      Clients.waitUntil(
+          "the old records are read",
+          () -> {
+            consumer.poll(Duration.ofMillis(100));
+            return consumer.position(PARTITION) == 3;
+          });
+      int oldLeaderEpoch = fetchLeaderEpoch(admin);
+
+      admin.deleteTopics(List.of(PARTITION.topic())).all().get();
+      createTopic(admin, List.of(3));
+      assertThat(fetchLeaderEpoch(admin)).isLessThan(oldLeaderEpoch);
+
+      assertThat(producer.send(new ProducerRecord<>(PARTITION.topic(), "new")).get().offset())
+          .isZero();
+      List<String> values = new ArrayList<>();
+      Clients.waitUntil(
+          "the new record is read",
+          () -> {
+            consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
+            return !values.isEmpty();
+          });
+      assertThat(values).containsExactly("new");
+    }
+  }
+
+  private static void createTopic(Admin admin, List<Integer> replicaIds) throws Exception {
+    admin.createTopics(List.of(new NewTopic(PARTITION.topic(), Map.of(0, replicaIds)))).all().get();
+    Clients.waitUntil(
+        "the partition has a leader",
+        () -> {
+          try {
+            return fetchLeaderEpoch(admin) >= 0;
+          } catch (ExecutionException _) {
+            return false;
+          }
+        });
+  }
+
+  private static int fetchLeaderEpoch(Admin admin) throws Exception {
+    return admin
+        .listOffsets(Map.of(PARTITION, OffsetSpec.latest()))
+        .partitionResult(PARTITION)
+        .get()
+        .leaderEpoch()
+        .orElseThrow();
+  }
+}
