@@ -158,6 +158,11 @@ final class LeaderState {
             original.baseOffset(), original.endOffset(), original.maxTimestampMillis(), callback);
         advanceHighWatermark();
       }
+      case PartitionLog.SequenceCheck.OldDuplicate _ -> {
+        // Clients take this as a success without an offset. Java would retry OUT_OF_ORDER for ever.
+        context.runtime.countEvent("replication.old_duplicate_batch");
+        WaitingRequests.failAppend(callback, Errors.DUPLICATE_SEQUENCE_NUMBER);
+      }
       case PartitionLog.SequenceCheck.OutOfOrder _ ->
           WaitingRequests.failAppend(callback, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
       case PartitionLog.SequenceCheck.StaleEpoch _ ->

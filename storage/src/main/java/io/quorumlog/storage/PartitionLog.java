@@ -70,6 +70,9 @@ public interface PartitionLog extends ReadableLog {
     record Duplicate(long baseOffset, long endOffset, long maxTimestampMillis)
         implements SequenceCheck {}
 
+    /** The batch is committed, but so old that its offsets are no longer known. */
+    record OldDuplicate() implements SequenceCheck {}
+
     /** The batch leaves a gap in the producer's sequence. */
     record OutOfOrder() implements SequenceCheck {}
 

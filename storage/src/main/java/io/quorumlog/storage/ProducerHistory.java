@@ -8,6 +8,10 @@ import java.util.Arrays;
  * The recent batches of one idempotent producer in one partition: all uncommitted ones and the five
  * before them. Truncation removes uncommitted batches only, so it restores the earlier state
  * exactly.
+ *
+ * <p>After a leader change, the last five batches of the earlier leader epoch stay too. A client
+ * that still waits for the old leader's answer goes on sending later batches to the new one, and
+ * retries the earlier batch afterwards.
  */
 final class ProducerHistory {
   static final SequenceCheck ACCEPTED = new SequenceCheck.Accepted();
@@ -15,23 +19,33 @@ final class ProducerHistory {
   /** Clients keep at most this many batches in flight per partition. */
   private static final int RETAINED_BATCH_COUNT = 5;
 
+  /** How many leader epochs before the current one keep their last batches. */
+  private static final int RETAINED_EARLIER_EPOCH_COUNT = 3;
+
+  /** How long they are kept. A client gives up on a batch after 2 to 5 minutes by default. */
+  private static final long EARLIER_EPOCH_RETENTION_MILLIS = 5 * 60 * 1000;
+
   private static final int BASE_OFFSET = 0;
   private static final int MAX_TIMESTAMP = 1;
 
   /** The producer epoch in the high half and the base sequence in the low half. */
   private static final int EPOCH_AND_SEQUENCE = 2;
 
-  private static final int LAST_OFFSET_DELTA = 3;
+  /** The leader epoch in the high half and the last offset delta in the low half. */
+  private static final int LEADER_EPOCH_AND_DELTA = 3;
+
   private static final int FIELD_COUNT = 4;
 
   private long[] fields;
   private int batchCount;
   private long lastAppendMillis;
+  private long leaderChangeMillis;
 
   ProducerHistory(long[] storedFields, long lastAppendMillis) {
     this.fields = storedFields.clone();
     this.batchCount = storedFields.length / FIELD_COUNT;
     this.lastAppendMillis = lastAppendMillis;
+    this.leaderChangeMillis = lastAppendMillis;
   }
 
   long[] copyFields() {
@@ -63,20 +77,46 @@ final class ProducerHistory {
     fields[base + EPOCH_AND_SEQUENCE] =
         ((long) batches.getShort(batchIndex + BatchHeader.PRODUCER_EPOCH) << Integer.SIZE)
             | batches.getUnsignedInt(batchIndex + BatchHeader.BASE_SEQUENCE);
-    fields[base + LAST_OFFSET_DELTA] = batches.getInt(batchIndex + BatchHeader.LAST_OFFSET_DELTA);
+    fields[base + LEADER_EPOCH_AND_DELTA] =
+        ((long) batches.getInt(batchIndex + BatchHeader.LEADER_EPOCH) << Integer.SIZE)
+            | batches.getUnsignedInt(batchIndex + BatchHeader.LAST_OFFSET_DELTA);
+    if (batchCount > 0 && getLeaderEpoch(batchCount - 1) != getLeaderEpoch(batchCount)) {
+      leaderChangeMillis = nowMillis;
+    }
     batchCount++;
     lastAppendMillis = nowMillis;
   }
 
-  /** Removes the batches that five later committed ones have superseded. */
+  /** Removes the batches that no retry is expected for. Uncommitted batches supersede none. */
   void removeObsoleteBatches(long highWatermark) {
-    int count = 0;
-    while (count + RETAINED_BATCH_COUNT < batchCount
-        && getEndOffset(count + RETAINED_BATCH_COUNT) <= highWatermark) {
-      count++;
+    int earlierEpochLimit =
+        lastAppendMillis - leaderChangeMillis < EARLIER_EPOCH_RETENTION_MILLIS
+            ? RETAINED_EARLIER_EPOCH_COUNT
+            : 0;
+    int committedCount = 0;
+    int earlierEpochCount = 0;
+    int countInEpoch = 0;
+    int laterEpoch = 0;
+    // The kept batches collect at the end of the array, newest first.
+    int firstKeptIndex = batchCount;
+    for (int index = batchCount - 1; index >= 0; index--) {
+      if (getEndOffset(index) <= highWatermark) {
+        if (committedCount > 0 && getLeaderEpoch(index) != laterEpoch) {
+          earlierEpochCount++;
+          countInEpoch = 0;
+        }
+        laterEpoch = getLeaderEpoch(index);
+        committedCount++;
+        countInEpoch++;
+      }
+      if (committedCount <= RETAINED_BATCH_COUNT
+          || (countInEpoch <= RETAINED_BATCH_COUNT && earlierEpochCount <= earlierEpochLimit)) {
+        System.arraycopy(
+            fields, index * FIELD_COUNT, fields, --firstKeptIndex * FIELD_COUNT, FIELD_COUNT);
+      }
     }
-    batchCount -= count;
-    System.arraycopy(fields, count * FIELD_COUNT, fields, 0, batchCount * FIELD_COUNT);
+    batchCount -= firstKeptIndex;
+    System.arraycopy(fields, firstKeptIndex * FIELD_COUNT, fields, 0, batchCount * FIELD_COUNT);
   }
 
   void truncateTo(long endOffset) {
@@ -85,7 +125,13 @@ final class ProducerHistory {
     }
   }
 
-  SequenceCheck checkSequence(short producerEpoch, int baseSequence, int lastSequence) {
+  /**
+   * Classifies a batch.
+   *
+   * @param isComplete whether the log is known to have accepted this producer's sequences from 0
+   */
+  SequenceCheck checkSequence(
+      short producerEpoch, int baseSequence, int lastSequence, boolean isComplete) {
     int newest = batchCount - 1;
     if (producerEpoch < getProducerEpoch(newest)) {
       return new SequenceCheck.StaleEpoch();
@@ -97,7 +143,7 @@ final class ProducerHistory {
     if (baseSequence == addToSequence(getLastSequence(newest), 1)) {
       return ACCEPTED;
     }
-    for (int index = newest; index >= Math.max(0, batchCount - RETAINED_BATCH_COUNT); index--) {
+    for (int index = newest; index >= 0; index--) {
       if (getProducerEpoch(index) == producerEpoch
           && getBaseSequence(index) == baseSequence
           && getLastSequence(index) == lastSequence) {
@@ -105,7 +151,27 @@ final class ProducerHistory {
             getField(index, BASE_OFFSET), getEndOffset(index), getField(index, MAX_TIMESTAMP));
       }
     }
-    return new SequenceCheck.OutOfOrder();
+    return isComplete && precedesRecentBatches(producerEpoch, lastSequence)
+        ? new SequenceCheck.OldDuplicate()
+        : new SequenceCheck.OutOfOrder();
+  }
+
+  /**
+   * Returns whether {@code sequence} lies before the last five batches and in no retained one. Only
+   * committed batches are removed, so it is committed.
+   */
+  private boolean precedesRecentBatches(short producerEpoch, int sequence) {
+    int index = batchCount - 1;
+    while (index > 0
+        && getProducerEpoch(index - 1) == producerEpoch
+        && getLastSequence(index - 1) >= sequence) {
+      index--;
+    }
+    // A sequence that is far below is ahead, across the wrap.
+    int distance = getBaseSequence(index) - sequence;
+    return index <= batchCount - RETAINED_BATCH_COUNT
+        && distance > 0
+        && distance < Integer.MAX_VALUE / 2;
   }
 
   private long getField(int index, int field) {
@@ -113,7 +179,15 @@ final class ProducerHistory {
   }
 
   private long getEndOffset(int index) {
-    return getField(index, BASE_OFFSET) + getField(index, LAST_OFFSET_DELTA) + 1;
+    return getField(index, BASE_OFFSET) + getLastOffsetDelta(index) + 1;
+  }
+
+  private int getLeaderEpoch(int index) {
+    return (int) (getField(index, LEADER_EPOCH_AND_DELTA) >> Integer.SIZE);
+  }
+
+  private int getLastOffsetDelta(int index) {
+    return (int) getField(index, LEADER_EPOCH_AND_DELTA);
   }
 
   private short getProducerEpoch(int index) {
@@ -125,7 +199,7 @@ final class ProducerHistory {
   }
 
   private int getLastSequence(int index) {
-    return addToSequence(getBaseSequence(index), (int) getField(index, LAST_OFFSET_DELTA));
+    return addToSequence(getBaseSequence(index), getLastOffsetDelta(index));
   }
 
   /** Sequences wrap from 2^31-1 to 0. */

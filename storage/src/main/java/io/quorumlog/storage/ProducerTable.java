@@ -100,7 +100,8 @@ final class ProducerTable {
       long producerId, short producerEpoch, int baseSequence, int lastSequence) {
     ProducerHistory history = producers.get(producerId);
     if (history != null) {
-      return history.checkSequence(producerEpoch, baseSequence, lastSequence);
+      return history.checkSequence(
+          producerEpoch, baseSequence, lastSequence, producerId > maxForgottenProducerId);
     }
     return baseSequence == 0 || producerId <= maxForgottenProducerId
         ? ProducerHistory.ACCEPTED

@@ -91,16 +91,18 @@ record ModelLog(
             .orElse(0));
   }
 
-  /** Returns the answer to a retry of {@code batch}, which is in the log. */
-  SequenceCheck checkRetry(TestBatch batch) {
+  /** Returns the correct answers to a retry of {@code batch}, which is in the log. */
+  List<SequenceCheck> listRetryAnswers(TestBatch batch) {
     List<TestBatch> history = selectBatchesOf(batch.producerId());
     if (batch.producerEpoch() < history.getLast().producerEpoch()) {
-      return new SequenceCheck.StaleEpoch();
+      return List.of(new SequenceCheck.StaleEpoch());
     }
-    return history.indexOf(batch) < history.size() - 5
-        ? new SequenceCheck.OutOfOrder()
-        : new SequenceCheck.Duplicate(
+    SequenceCheck duplicate =
+        new SequenceCheck.Duplicate(
             batch.baseOffset(), batch.getEndOffset(), Collections.max(batch.timestamps()));
+    return history.indexOf(batch) >= history.size() - 5 || batch.getEndOffset() > highWatermark
+        ? List.of(duplicate)
+        : List.of(duplicate, new SequenceCheck.OldDuplicate(), new SequenceCheck.OutOfOrder());
   }
 
   private List<TimestampSearch.Found> listCommittedRecords() {

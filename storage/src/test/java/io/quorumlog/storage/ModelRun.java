@@ -214,7 +214,7 @@ final class ModelRun {
                     batch.producerEpoch(),
                     batch.baseSequence(),
                     batch.getLastSequence()))
-            .isEqualTo(model.checkRetry(batch));
+            .isIn(model.listRetryAnswers(batch));
       }
     }
     checkUnlessUnreadable(

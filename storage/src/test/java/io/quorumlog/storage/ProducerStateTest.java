@@ -15,6 +15,7 @@ class ProducerStateTest {
   private static final SequenceCheck OUT_OF_ORDER = new SequenceCheck.OutOfOrder();
 
   private final StoreHarness harness = new StoreHarness(4);
+  private int leaderEpoch;
 
   @BeforeEach
   void startStore() {
@@ -34,7 +35,7 @@ class ProducerStateTest {
 
     harness.restartAfterPowerLoss();
 
-    assertThat(checkSequence(0, 2, 2)).isEqualTo(OUT_OF_ORDER);
+    assertThat(checkSequence(0, 2, 2)).isEqualTo(new SequenceCheck.OldDuplicate());
     assertThat(checkSequence(0, 3, 3)).isEqualTo(new SequenceCheck.Duplicate(3, 4, 5));
     assertThat(checkSequence(0, 8, 8)).isEqualTo(ACCEPTED);
     assertThat(checkSequence(0, 9, 9)).isEqualTo(OUT_OF_ORDER);
@@ -50,6 +51,41 @@ class ProducerStateTest {
     harness.appendSynced(0, 1, 10);
     assertThat(checkSequence(0, 1, 1)).isEqualTo(OUT_OF_ORDER);
     assertThat(checkSequence(0, 0, 0)).isEqualTo(ACCEPTED);
+  }
+
+  /**
+   * A client writes on through the new leader while its last batches to the old one are unanswered.
+   */
+  @Test
+  void recognizesLastBatchesOfEarlierLeaderEpoch() {
+    for (int sequence = 0; sequence < 100; sequence++) {
+      leaderEpoch = sequence / 20;
+      appendBatch(0, sequence, 1);
+    }
+    harness.openLog(0).advanceHighWatermark(100);
+    harness.waitForCheckpoint();
+    harness.restartAfterPowerLoss();
+
+    for (int sequence = 0; sequence < 100; sequence++) {
+      assertThat(checkSequence(0, sequence, sequence))
+          .isEqualTo(
+              sequence >= 20 && sequence % 20 >= 15
+                  ? new SequenceCheck.Duplicate(sequence, sequence + 1, 5)
+                  : new SequenceCheck.OldDuplicate());
+    }
+    assertThat(checkSequence(0, 99, 100)).isEqualTo(OUT_OF_ORDER);
+  }
+
+  /**
+   * A forgotten producer's batch may have been refused and then overtaken, so it is not known to be
+   * stored.
+   */
+  @Test
+  void doesNotReportSequenceBeforeFirstKnownOneAsStored() {
+    harness.openLog(0).resetTo(100);
+    IntStream.range(41, 50).forEach(sequence -> appendBatch(0, sequence, 1));
+
+    assertThat(checkSequence(0, 40, 40)).isEqualTo(OUT_OF_ORDER);
   }
 
   @Test
@@ -113,7 +149,7 @@ class ProducerStateTest {
     log.appendBatches(
         new TestBatch(
                 log.getEndOffset(),
-                0,
+                leaderEpoch,
                 PRODUCER_ID,
                 (short) producerEpoch,
                 baseSequence,

@@ -73,6 +73,29 @@ class ClientRecoveryTest {
     scenario.assertReplicasHold(values);
   }
 
+  /** The Java producer writes on through the new leader while one batch waits at the old one. */
+  @Test
+  void answersRetryThatManyLaterBatchesHaveOvertaken() {
+    var scenario = new Scenario();
+    List<String> values = Scenario.createValues("once", 40);
+    List<ProducerBatch> batches = createIdempotentBatches(scenario, values);
+    assertThat(scenario.startProduce(1, batches.getFirst(), false).waitForResult().isSuccess())
+        .isTrue();
+    scenario.crashAndFence(1);
+    int leaderId = scenario.waitForLeaderOtherThan(1);
+    assertThat(batches.subList(1, 40))
+        .allMatch(
+            batch -> scenario.startProduce(leaderId, batch, false).waitForResult().isSuccess());
+
+    assertThat(
+            scenario.startProduce(leaderId, batches.getFirst(), true).waitForResult().getResult())
+        .isZero();
+    assertThat(scenario.startProduce(leaderId, batches.get(1), true).waitForResult().error())
+        .isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+    scenario.startStoppedNodes();
+    scenario.assertReplicasHold(values);
+  }
+
   /** A producer's first batch is refused, and its second reaches the leader first (KAFKA-15591). */
   @Test
   void refusesSecondBatchOfNewProducerUntilFirstIsStored() {

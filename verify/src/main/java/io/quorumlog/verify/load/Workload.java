@@ -75,7 +75,12 @@ public final class Workload {
       context.startClient(
           writer,
           BURST_INTERVAL,
-          () -> IntStream.range(0, RECORDS_PER_BURST).forEach(_ -> writer.sendRecord()));
+          () ->
+              IntStream.range(0, RECORDS_PER_BURST)
+                  .forEach(
+                      _ -> {
+                        var _ = writer.sendRecord();
+                      }));
     }
     for (int member = 0; member < MEMBER_COUNT; member++) {
       StockReader reader = StockReader.joinGroup(context, group);
