@@ -10,6 +10,7 @@ import io.quorumlog.verify.fault.FaultKind;
 import io.quorumlog.verify.fault.FaultScheduler;
 import io.quorumlog.verify.fault.FaultyCluster;
 import io.quorumlog.verify.fault.NamespaceNetwork;
+import io.quorumlog.verify.fault.OutageObserver;
 import io.quorumlog.verify.history.Event.FaultEpisode;
 import io.quorumlog.verify.history.History;
 import io.quorumlog.verify.load.Workload;
@@ -49,6 +50,7 @@ import picocli.CommandLine.Spec;
 public final class VerifyCommand implements Callable<Integer> {
   private static final int MIN_NODE_COUNT = 3;
   private static final int MAX_NODE_COUNT = 100;
+  private static final int MAX_PADDING_BYTES = 65_536;
   private static final String HISTORY_FILE_NAME = "history.jsonl.gz";
 
   @Spec private @Nullable CommandSpec spec;
@@ -124,6 +126,13 @@ public final class VerifyCommand implements Callable<Integer> {
   private int loadSeconds = 60;
 
   @Option(
+      names = "--padding-bytes",
+      paramLabel = "N",
+      description =
+          "Adds N random bytes to each record of the stock producers, which write about 1,000 records/s (default: ${DEFAULT-VALUE}).")
+  private int paddingBytes = 0;
+
+  @Option(
       names = "--check",
       paramLabel = "FILE",
       description = "Checks a recorded " + HISTORY_FILE_NAME + " instead of running anything.")
@@ -144,11 +153,17 @@ public final class VerifyCommand implements Callable<Integer> {
     if (historyFile != null) {
       return printVerdicts(History.readFrom(historyFile)) ? 0 : 1;
     }
+    if (paddingBytes < 0 || paddingBytes > MAX_PADDING_BYTES) {
+      throw new StartupException(
+          "--padding-bytes %d is outside [0, %d]".formatted(paddingBytes, MAX_PADDING_BYTES));
+    }
     if (bootstrapServers != null) {
       return recordAndCheck(
               bootstrapServers,
               createOutputDirectory(),
-              (_, _, _) -> Thread.sleep(Duration.ofSeconds(loadSeconds)))
+              (_, health, history) ->
+                  new OutageObserver(health, history)
+                      .observeOutages(Duration.ofSeconds(loadSeconds), VerifyCommand::printOutage))
           ? 0
           : 1;
     }
@@ -212,7 +227,7 @@ public final class VerifyCommand implements Callable<Integer> {
           .nodes()
           .get()
           .forEach(node -> brokers.put(node.id(), new Endpoint(node.host(), node.port())));
-      workload = new Workload(history, servers, brokers, admin);
+      workload = new Workload(history, servers, brokers, admin, paddingBytes);
     }
     ClusterHealth health = new ClusterHealth(brokers);
     if (!health.waitUntilHealthy()) {
@@ -244,6 +259,17 @@ public final class VerifyCommand implements Callable<Integer> {
     List<Verdict> verdicts = Verdict.checkHistory(history, Duration.ofMillis(failoverBoundMillis));
     verdicts.forEach(verdict -> System.out.println(verdict.formatReport()));
     return verdicts.stream().allMatch(verdict -> verdict.violations().isEmpty());
+  }
+
+  private static void printOutage(FaultEpisode outage) {
+    System.out.printf(
+        "%s %s, at %.3f s of the history%n",
+        Instant.now().truncatedTo(ChronoUnit.MILLIS),
+        outage.recoveredMicros() < 0
+            ? "did not recover from the outage"
+            : "healthy again after an outage of %.1f s"
+                .formatted((outage.recoveredMicros() - outage.injectedMicros()) / 1e6),
+        Math.max(outage.injectedMicros(), outage.recoveredMicros()) / 1e6);
   }
 
   private static void printEpisode(FaultEpisode episode) {

@@ -46,15 +46,7 @@ public final class ClusterHealth {
   public boolean waitUntilHealthy() throws InterruptedException {
     long startNanos = System.nanoTime();
     for (int stablePollCount = 0; stablePollCount < STABLE_POLL_COUNT; ) {
-      Thread.sleep(POLL_INTERVAL);
-      Optional<String> problem =
-          brokers.keySet().stream()
-              .flatMap(
-                  brokerId ->
-                      findProblem(brokerId)
-                          .map(text -> "broker " + brokerId + ": " + text)
-                          .stream())
-              .findFirst();
+      Optional<String> problem = pollProblem();
       stablePollCount = problem.isEmpty() ? stablePollCount + 1 : 0;
       if (problem.isPresent() && System.nanoTime() - startNanos > RECOVERY_TIMEOUT.toNanos()) {
         LOG.warn(
@@ -63,6 +55,16 @@ public final class ClusterHealth {
       }
     }
     return true;
+  }
+
+  /** Waits one poll interval, and returns why the cluster is not healthy, if it is not. */
+  Optional<String> pollProblem() throws InterruptedException {
+    Thread.sleep(POLL_INTERVAL);
+    return brokers.keySet().stream()
+        .flatMap(
+            brokerId ->
+                findProblem(brokerId).map(text -> "broker " + brokerId + ": " + text).stream())
+        .findFirst();
   }
 
   private Optional<String> findProblem(int brokerId) {

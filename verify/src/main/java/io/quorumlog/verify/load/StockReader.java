@@ -12,6 +12,7 @@ import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.LongDeserializer;
 
 /** A Java consumer of the test topic. */
@@ -19,13 +20,13 @@ final class StockReader implements Closeable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
 
-  private final KafkaConsumer<Long, Long> consumer;
-  private final Consumer<ConsumerRecord<Long, Long>> recordHandler;
+  private final KafkaConsumer<byte[], Long> consumer;
+  private final Consumer<ConsumerRecord<byte[], Long>> recordHandler;
 
   private StockReader(
       LoadContext context,
       Map<String, Object> overrides,
-      Consumer<ConsumerRecord<Long, Long>> recordHandler) {
+      Consumer<ConsumerRecord<byte[], Long>> recordHandler) {
     Map<String, Object> config = context.createClientConfig(overrides);
     config.putAll(
         Map.of(
@@ -35,7 +36,8 @@ final class StockReader implements Closeable {
             5000,
             "allow.auto.create.topics",
             false));
-    this.consumer = new KafkaConsumer<>(config, new LongDeserializer(), new LongDeserializer());
+    this.consumer =
+        new KafkaConsumer<>(config, new ByteArrayDeserializer(), new LongDeserializer());
     this.recordHandler = recordHandler;
   }
 

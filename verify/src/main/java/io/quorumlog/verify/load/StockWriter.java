@@ -6,10 +6,12 @@ import java.io.Closeable;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.LongSerializer;
 
 /** An idempotent Java producer whose writes go into the history. */
@@ -18,9 +20,11 @@ final class StockWriter implements Closeable {
 
   private final LoadContext context;
   private final AtomicLong values;
-  private final KafkaProducer<Long, Long> producer;
+  private final int paddingBytes;
+  private final KafkaProducer<byte[], Long> producer;
 
-  StockWriter(LoadContext context, String compressionType) {
+  StockWriter(LoadContext context, String compressionType, int paddingBytes) {
+    this.paddingBytes = paddingBytes;
     this.context = context;
     this.values = context.createValueSource();
     // A batch that expires may still be stored later, which would excuse a reordering, so none may
@@ -30,7 +34,7 @@ final class StockWriter implements Closeable {
             context.createClientConfig(
                 Map.of(
                     "compression.type", compressionType, "delivery.timeout.ms", Integer.MAX_VALUE)),
-            new LongSerializer(),
+            new ByteArraySerializer(),
             new LongSerializer());
   }
 
@@ -42,7 +46,7 @@ final class StockWriter implements Closeable {
     CompletableFuture<Write> result = new CompletableFuture<>();
     var _ =
         producer.send(
-            new ProducerRecord<>(context.topic, partition, null, value),
+            new ProducerRecord<>(context.topic, partition, createPadding(), value),
             (metadata, failure) -> {
               Write write =
                   new Write(
@@ -59,6 +63,13 @@ final class StockWriter implements Closeable {
               result.complete(write);
             });
     return result;
+  }
+
+  /** Returns a key that does not compress. */
+  private byte[] createPadding() {
+    byte[] padding = new byte[paddingBytes];
+    ThreadLocalRandom.current().nextBytes(padding);
+    return padding;
   }
 
   @Override

@@ -41,9 +41,16 @@ public final class Workload {
   private final AtomicInteger markerCount = new AtomicInteger();
   private final List<Future<?>> markerCreations = Collections.synchronizedList(new ArrayList<>());
 
-  /** Creates the test topic and starts the clients. */
+  /**
+   * Creates the test topic and starts the clients. Stock producers add {@code paddingBytes} to each
+   * record.
+   */
   public Workload(
-      History history, String bootstrapServers, SortedMap<Integer, Endpoint> brokers, Admin admin)
+      History history,
+      String bootstrapServers,
+      SortedMap<Integer, Endpoint> brokers,
+      Admin admin,
+      int paddingBytes)
       throws InterruptedException, ExecutionException {
     context =
         new LoadContext(
@@ -71,7 +78,7 @@ public final class Workload {
     metadataClients.forEach(DirectMetadataClient::startReading);
     context.startClient(() -> {}, MARKER_INTERVAL, this::requestMetadataChange);
     for (String compressionType : List.of("none", "lz4", "zstd")) {
-      StockWriter writer = new StockWriter(context, compressionType);
+      StockWriter writer = new StockWriter(context, compressionType, paddingBytes);
       context.startClient(
           writer,
           BURST_INTERVAL,
@@ -103,7 +110,7 @@ public final class Workload {
   public void startNewClients() throws InterruptedException {
     long startMicros = context.history.getMicros();
     boolean succeeded;
-    try (StockWriter writer = new StockWriter(context, "none")) {
+    try (StockWriter writer = new StockWriter(context, "none", /* paddingBytes= */ 0)) {
       succeeded =
           writer.sendRecord().get(CLIENT_START_TIMEOUT.toSeconds(), TimeUnit.SECONDS).outcome()
                   == Event.Outcome.ACKNOWLEDGED
