@@ -153,7 +153,7 @@ public record ClusterDirectory(Path path) {
       node.role().validateSettings(values);
     }
     for (Map.Entry<Integer, Map<String, String>> entry : valuesByNode.entrySet()) {
-      Files.createDirectories(getDataDirectory(entry.getKey()));
+      DurableFiles.createDirectories(getDataDirectory(entry.getKey()));
       PropertiesFiles.writeValues(getConfigFile(entry.getKey()), entry.getValue());
     }
   }

@@ -7,8 +7,6 @@ import io.quorumlog.common.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 
 /** Reads and writes the launcher's JSON files. */
 public final class JsonFiles {
@@ -37,14 +35,7 @@ public final class JsonFiles {
 
   /** Replaces {@code file} atomically, so that a concurrent reader never sees half of it. */
   public static void writeValue(Path file, Object value) throws IOException {
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.writeString(
-        temporaryFile,
-        formatValue(value) + "\n",
-        StandardOpenOption.CREATE,
-        StandardOpenOption.TRUNCATE_EXISTING,
-        StandardOpenOption.DSYNC);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.replaceFile(file, formatValue(value) + "\n");
   }
 
   public static String formatValue(Object value) throws IOException {

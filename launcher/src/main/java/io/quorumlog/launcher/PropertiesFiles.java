@@ -3,6 +3,7 @@ package io.quorumlog.launcher;
 import io.quorumlog.common.StartupException;
 import java.io.IOException;
 import java.io.StringReader;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -28,11 +29,12 @@ public final class PropertiesFiles {
     return values;
   }
 
+  /** Replaces {@code file} atomically and durably. */
   public static void writeValues(Path file, Map<String, String> values) throws IOException {
     Properties properties = new Properties();
     properties.putAll(values);
-    try (var writer = Files.newBufferedWriter(file)) {
-      properties.store(writer, null);
-    }
+    StringWriter contents = new StringWriter();
+    properties.store(contents, null);
+    DurableFiles.replaceFile(file, contents.toString());
   }
 }

@@ -7,6 +7,8 @@ import io.quorumlog.common.StartupException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,6 +23,24 @@ class PropertiesFilesTest {
             "\uFEFFnode.id = 4\r\n\r\n# comment\r\nbroker.rack=Zürich\r\n");
     assertThat(PropertiesFiles.readValues(file))
         .containsExactly(Map.entry("broker.rack", "Zürich"), Map.entry("node.id", "4"));
+  }
+
+  /** An unsynced file is empty after a power loss, and its node cannot restart. */
+  @Test
+  void syncsContentsAndDirectoryEntry() throws Exception {
+    Path file = directory.resolve("node.properties");
+    Path recordingFile = directory.resolve("syncs.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      PropertiesFiles.writeValues(file, Map.of("node.id", "4"));
+      recording.stop();
+      recording.dump(recordingFile);
+    }
+    assertThat(RecordingFile.readAllEvents(recordingFile))
+        .extracting(event -> event.getString("path"))
+        .containsExactlyInAnyOrder(file + ".tmp", directory.toString());
+    assertThat(PropertiesFiles.readValues(file)).containsExactly(Map.entry("node.id", "4"));
   }
 
   @Test

@@ -96,6 +96,63 @@ class DurabilityTest {
     }
   }
 
+  /**
+   * Recovery deletes the previous checkpoint's files, so it must first make durable the rename of a
+   * checkpoint copy that a crashed process left unsynced.
+   */
+  @Test
+  void keepsBothCheckpointCopiesUsableAfterCrashThenPowerLoss() {
+    for (int seed = 0; seed < 20; seed++) {
+      for (int operationCount = 0; ; operationCount++) {
+        StoreHarness crashed = new StoreHarness(seed);
+        crashed.startStore();
+        List<TestBatch> batches = crashed.appendSynced(0, 3, 100);
+        crashed.waitForCheckpoint();
+        crashed.openLog(0).advanceHighWatermark(3);
+        crashed.disk.interruptOperation(operationCount, crashed.machine::crash);
+        crashed.waitForCheckpoint();
+        if (crashed.machine.isRunning()) {
+          break;
+        }
+        crashed.startStore();
+        crashed.machine.losePower(UnsyncedSurvival.RANDOM);
+        crashed.disk.flipBit(crashed.listPaths("checkpoint-a").getFirst(), 10);
+        crashed.startStore();
+        assertThat(crashed.store.hasLostSyncedData())
+            .as("seed=%d, operationCount=%d", seed, operationCount)
+            .isFalse();
+        crashed.assertContents(0, batches);
+      }
+    }
+  }
+
+  /** A false damage mark on all replicas of a partition would leave it without a leader. */
+  @Test
+  void neverReportsTornWriteInRecycledFileAsDamage() {
+    for (int seed = 0; seed < 10; seed++) {
+      StoreHarness torn = new StoreHarness(seed);
+      torn.startStore();
+      torn.appendCheckpointed(1, 40, 3_000);
+      for (int operationCount = 0; operationCount < 16; operationCount++) {
+        List<TestBatch> batches =
+            torn.appendCheckpointed(2 + operationCount, 1 + (seed + operationCount) % 5, 5_000);
+        torn.disk.interruptOperation(
+            operationCount, () -> torn.machine.losePower(UnsyncedSurvival.RANDOM));
+        while (torn.machine.isRunning()) {
+          PartitionLog log = torn.openLog(0);
+          log.appendBatches(TestBatch.createPlain(log.getEndOffset(), 0, 6_000).encode());
+          torn.store.requestSync();
+          torn.simulator.runFor(Duration.ofMillis(100));
+        }
+        torn.startStore();
+        assertThat(torn.store.hasLostSyncedData())
+            .as("seed=%d, operationCount=%d", seed, operationCount)
+            .isFalse();
+        torn.assertContents(2 + operationCount, batches);
+      }
+    }
+  }
+
   @Test
   void ignoresSurvivingSectorsOfTornWriteAfterLaterAppends() {
     int tornCount = 0;
