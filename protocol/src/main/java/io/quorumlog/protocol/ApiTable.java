@@ -1,7 +1,9 @@
 package io.quorumlog.protocol;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -17,6 +19,7 @@ final class ApiTable {
   private final ApiBinding<ApiVersionsRequestData> apiVersions =
       new ApiBinding<>(
           ApiKeys.API_VERSIONS, 0, 5, ApiVersionsRequestData.class, this::handleApiVersions);
+  private final Map<Integer, KeyCollisionGuard> collisionGuards = new HashMap<>();
   private final int nodeId;
   private final Supplier<@Nullable UUID> clusterIdSource;
 
@@ -48,6 +51,11 @@ final class ApiTable {
         new ApiVersionsResponseData().setErrorCode(Errors.UNSUPPORTED_VERSION.code());
     response.apiKeys().add(describeBinding(apiVersions));
     return response;
+  }
+
+  KeyCollisionGuard getCollisionGuard(ApiKeys apiKey, short version) {
+    return collisionGuards.computeIfAbsent(
+        apiKey.id << Short.SIZE | version, _ -> new KeyCollisionGuard(apiKey, version));
   }
 
   private void handleApiVersions(ApiVersionsRequestData request, RequestContext context) {

@@ -20,17 +20,27 @@ import org.apache.kafka.common.protocol.ApiMessage;
  */
 final class ClientConnection implements ConnectionHandler {
   /** The bounds on what one client can make the broker hold. */
-  record Limits(int maxInFlightRequests, int maxBufferedBytes) {}
+  record Limits(int maxInFlightRequests, int maxBufferedBytes, int maxRequestFields) {}
+
+  /** An estimate of the heap that a request in progress takes, as a base and per decoded field. */
+  private static final int REQUEST_BASE_BYTES = 256;
+
+  private static final int REQUEST_FIELD_BYTES = 32;
+
+  /** A longer id is cut, because groups store it and build member ids from it. */
+  private static final int MAX_CLIENT_ID_BYTES = 1024;
 
   private final KafkaServer server;
   private final Connection transport;
   private final ApiTable apis;
   private final Limits limits;
+  private final ClientMemory.Account memoryAccount;
 
   /** The requests whose responses have not been passed to the transport, in arrival order. */
   private final ArrayDeque<ClientRequest> inFlightRequests = new ArrayDeque<>(4);
 
   private long bufferedBytes;
+  private long inFlightRequestBytes;
   private int readSuspensionCount;
   private boolean readEnabled = true;
   private boolean open = true;
@@ -40,16 +50,19 @@ final class ClientConnection implements ConnectionHandler {
   private byte[] clientIdBytes = new byte[0];
   private String clientId = "";
 
-  ClientConnection(KafkaServer server, Connection transport, ApiTable apis, Limits limits) {
+  ClientConnection(
+      KafkaServer server, Connection transport, ApiTable apis, Limits limits, ClientMemory memory) {
     this.server = server;
     this.transport = transport;
     this.apis = apis;
     this.limits = limits;
+    memoryAccount = memory.openAccount(this);
   }
 
   @Override
   public void handleFrame(ByteBuf frame) {
     idleSweepCount = 0;
+    memoryAccount.releaseRequest();
     Runnable invocation;
     try {
       invocation = decodeRequest(frame);
@@ -60,12 +73,24 @@ final class ClientConnection implements ConnectionHandler {
       return;
     }
     runContained(invocation);
-    updateReadEnabled();
+    handleBufferChange();
   }
 
   @Override
   public void handleWritable() {
     sendCompletedResponses();
+  }
+
+  @Override
+  public void handleIncompleteFrame(int frameBytes) {
+    memoryAccount.reserveRequest(frameBytes);
+    updateReadEnabled();
+  }
+
+  @Override
+  public void handleBufferChange() {
+    memoryAccount.updateHeldBytes();
+    updateReadEnabled();
   }
 
   @Override
@@ -75,6 +100,15 @@ final class ClientConnection implements ConnectionHandler {
 
   boolean isOpen() {
     return open;
+  }
+
+  long getHeldBytes() {
+    return open
+        ? inFlightRequestBytes
+            + bufferedBytes
+            + transport.getUnsentBytes()
+            + transport.getUndeliveredBytes()
+        : 0;
   }
 
   String getRemoteHost() {
@@ -130,9 +164,9 @@ final class ClientConnection implements ConnectionHandler {
         oldest.bufferedResponse = null;
         transport.sendFrame(output -> output.writeBytes(response));
       }
-      inFlightRequests.removeFirst();
+      inFlightRequestBytes -= inFlightRequests.removeFirst().heapBytes;
     }
-    updateReadEnabled();
+    handleBufferChange();
   }
 
   void addReadSuspension() {
@@ -145,14 +179,17 @@ final class ClientConnection implements ConnectionHandler {
     readSuspensionCount--;
   }
 
-  void closeForHandler(String reason) {
-    server.abortConnection(this, "protocol.closed_by_handler", reason, null);
+  void abortConnection(String eventName, String reason) {
+    server.abortConnection(this, eventName, reason, null);
   }
 
   void close() {
     if (open) {
       open = false;
+      // A handler may keep a request for long after this.
+      inFlightRequests.forEach(request -> request.bufferedResponse = null);
       inFlightRequests.clear();
+      memoryAccount.close();
       transport.close();
       server.removeConnection(this);
     }
@@ -175,17 +212,28 @@ final class ClientConnection implements ConnectionHandler {
             "%s version=%d is outside the supported range %d to %d"
                 .formatted(apiKey, version, binding.minVersion(), binding.maxVersion()));
       }
-      ClientRequest request = enqueueRequest(apiKey, (short) 0, correlationId);
+      ClientRequest request = enqueueRequest(apiKey, (short) 0, correlationId, 0);
       return () -> request.sendResponse(apis.createUnsupportedVersionResponse());
     }
-    ByteBufReader reader = new ByteBufReader(frame);
-    readClientId(frame, reader);
+    ByteBufReader headerReader = new ByteBufReader(frame, limits.maxRequestFields());
+    readClientId(frame, headerReader);
     if (apiKey.requestHeaderVersion(version) >= 2) {
-      reader.skipTaggedFields();
+      headerReader.skipTaggedFields();
     }
+    int bodyIndex = frame.readerIndex();
+    ByteBufReader reader = new ByteBufReader(frame, limits.maxRequestFields());
+    reader.setLargeInputCheck(
+        () ->
+            apis.getCollisionGuard(apiKey, version)
+                .checkBody(frame.duplicate().readerIndex(bodyIndex), limits.maxRequestFields()));
     ApiMessage body = apiKey.messageType.newRequest();
     body.read(reader, version);
-    ClientRequest request = enqueueRequest(apiKey, version, correlationId);
+    ClientRequest request =
+        enqueueRequest(
+            apiKey,
+            version,
+            correlationId,
+            (long) REQUEST_FIELD_BYTES * reader.getFieldCount() + reader.getCopiedBytes());
     return () -> invokeHandler(binding, body, request);
   }
 
@@ -194,8 +242,11 @@ final class ClientConnection implements ConnectionHandler {
     binding.handler().accept(binding.requestType().cast(body), context);
   }
 
-  private ClientRequest enqueueRequest(ApiKeys apiKey, short version, int correlationId) {
+  private ClientRequest enqueueRequest(
+      ApiKeys apiKey, short version, int correlationId, long decodedBytes) {
     ClientRequest request = new ClientRequest(this, apiKey, version, correlationId, clientId);
+    request.heapBytes = REQUEST_BASE_BYTES + decodedBytes;
+    inFlightRequestBytes += request.heapBytes;
     inFlightRequests.addLast(request);
     return request;
   }
@@ -210,7 +261,9 @@ final class ClientConnection implements ConnectionHandler {
       frame.skipBytes(length);
     } else {
       clientIdBytes = reader.readArray(length);
-      clientId = new String(clientIdBytes, StandardCharsets.UTF_8);
+      clientId =
+          new String(
+              clientIdBytes, 0, Math.min(length, MAX_CLIENT_ID_BYTES), StandardCharsets.UTF_8);
     }
   }
 
@@ -225,11 +278,13 @@ final class ClientConnection implements ConnectionHandler {
     }
   }
 
-  private void updateReadEnabled() {
+  void updateReadEnabled() {
     boolean hasCapacity =
         readSuspensionCount == 0
             && inFlightRequests.size() < limits.maxInFlightRequests()
-            && bufferedBytes < limits.maxBufferedBytes() / 16;
+            && bufferedBytes < limits.maxBufferedBytes() / 16
+            && memoryAccount.permitsReading(
+                !inFlightRequests.isEmpty() || transport.getUnsentBytes() > 0);
     if (open && hasCapacity != readEnabled) {
       readEnabled = hasCapacity;
       transport.setReadEnabled(hasCapacity);

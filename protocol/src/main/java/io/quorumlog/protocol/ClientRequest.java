@@ -20,6 +20,9 @@ final class ClientRequest implements RequestContext {
   /** The encoded response while it waits for its turn. Managed by the connection. */
   @Nullable ByteBuf bufferedResponse;
 
+  /** What the connection charges for this request while it is in flight. */
+  long heapBytes;
+
   ClientRequest(
       ClientConnection connection,
       ApiKeys apiKey,
@@ -83,7 +86,7 @@ final class ClientRequest implements RequestContext {
   @Override
   public void closeConnection(String reason) {
     if (markCompleted()) {
-      connection.closeForHandler(reason);
+      connection.abortConnection("protocol.closed_by_handler", reason);
     }
   }
 

@@ -34,6 +34,7 @@ public final class KafkaServer {
   private final EventLoop loop;
   private final ApiTable apis;
   private final ClientConnection.Limits limits;
+  private final ClientMemory memory;
   private final int maxRequestBytes;
   private final int maxConnectionCount;
   private final long sweepIntervalNanos;
@@ -41,6 +42,7 @@ public final class KafkaServer {
   private Network.@Nullable Listener listener;
   private boolean sweepScheduled;
   private long nextLogNanos;
+  private long nextFailureLogNanos;
 
   /**
    * Creates a server that is not listening yet. {@code clusterIdSource} returns null while the id
@@ -58,8 +60,11 @@ public final class KafkaServer {
     limits =
         new ClientConnection.Limits(
             settings.get(ProtocolSettings.MAX_IN_FLIGHT_REQUESTS),
-            settings.get(ProtocolSettings.MAX_BUFFERED_RESPONSE_BYTES));
-    maxRequestBytes = settings.get(ProtocolSettings.MAX_REQUEST_BYTES);
+            settings.get(ProtocolSettings.MAX_BUFFERED_RESPONSE_BYTES),
+            settings.get(ProtocolSettings.MAX_REQUEST_FIELDS));
+    memory = new ClientMemory(runtime, loop, settings);
+    maxRequestBytes =
+        Math.min(settings.get(ProtocolSettings.MAX_REQUEST_BYTES), memory.getMaxReservedBytes());
     maxConnectionCount = settings.get(ProtocolSettings.MAX_CONNECTIONS);
     sweepIntervalNanos =
         settings.get(ProtocolSettings.MAX_IDLE_TIME).toNanos() / SWEEPS_PER_IDLE_TIME;
@@ -100,8 +105,10 @@ public final class KafkaServer {
       ClientConnection connection, String eventName, String reason, @Nullable Throwable cause) {
     runtime.countEvent(eventName);
     long nowNanos = loop.getNanos();
-    if (nowNanos >= nextLogNanos) {
+    // Bad input from other clients must not hide a handler's exception.
+    if (nowNanos >= (cause == null ? nextLogNanos : nextFailureLogNanos)) {
       nextLogNanos = nowNanos + MIN_LOG_INTERVAL_NANOS;
+      nextFailureLogNanos = cause == null ? nextFailureLogNanos : nextLogNanos;
       LOG.atLevel(cause == null ? org.slf4j.event.Level.INFO : org.slf4j.event.Level.ERROR)
           .setCause(cause)
           .log("Closing the connection of client {}: {}", connection.getRemoteHost(), reason);
@@ -110,7 +117,7 @@ public final class KafkaServer {
   }
 
   private ConnectionHandler acceptConnection(Connection transport) {
-    ClientConnection connection = new ClientConnection(this, transport, apis, limits);
+    ClientConnection connection = new ClientConnection(this, transport, apis, limits, memory);
     connections.add(connection);
     if (connections.size() > maxConnectionCount) {
       abortConnection(

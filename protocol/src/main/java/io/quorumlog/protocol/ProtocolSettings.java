@@ -19,7 +19,7 @@ public final class ProtocolSettings {
           100_000,
           1,
           Integer.MAX_VALUE,
-          "The most client connections. Further ones are closed on arrival.");
+          "The most client connections. Further ones are closed on arrival, as are those beyond half of the file descriptor limit.");
   public static final Setting<Duration> MAX_IDLE_TIME =
       Setting.ofMillis(
           "connections.max.idle.ms",
@@ -41,13 +41,37 @@ public final class ProtocolSettings {
           1 << 30,
           "The limit on responses that wait for an earlier response or for the client to read. The broker stops reading from the connection at a sixteenth of it, and closes the connection if requests that it has already read exceed it.");
 
+  public static final Setting<Integer> MAX_CLIENT_MEMORY_BYTES =
+      Setting.ofInt(
+          "connections.max.memory.bytes",
+          256 << 20,
+          1 << 17,
+          Integer.MAX_VALUE,
+          "The limit on requests and unsent responses of all client connections together, in heap and direct memory. Above half of it the broker reads more slowly, and above it the broker closes the connections that have held the most for the longest. A request may have at most half of it.");
+  public static final Setting<Duration> REQUEST_READ_TIMEOUT =
+      Setting.ofMillis(
+          "request.read.timeout.ms",
+          5_000,
+          10,
+          "How long a client may take to send a large request while other requests wait for memory, before its connection is closed.");
+  public static final Setting<Integer> MAX_REQUEST_FIELDS =
+      Setting.ofInt(
+          "request.max.fields",
+          500_000,
+          100,
+          Integer.MAX_VALUE,
+          "The most fields in a request, which bounds its size once decoded. A partition takes 4 to 8. A request with more closes its connection.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           MAX_REQUEST_BYTES,
           MAX_CONNECTIONS,
           MAX_IDLE_TIME,
           MAX_IN_FLIGHT_REQUESTS,
-          MAX_BUFFERED_RESPONSE_BYTES);
+          MAX_BUFFERED_RESPONSE_BYTES,
+          MAX_CLIENT_MEMORY_BYTES,
+          REQUEST_READ_TIMEOUT,
+          MAX_REQUEST_FIELDS);
 
   private ProtocolSettings() {}
 }

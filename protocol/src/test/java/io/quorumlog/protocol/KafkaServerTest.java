@@ -14,6 +14,7 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.simulated.SimulatedEventLoop;
 import io.quorumlog.simulated.Simulator;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +60,11 @@ class KafkaServerTest {
                 "connections.max.idle.ms",
                 "8000",
                 "socket.request.max.bytes",
-                "4096",
+                "20000",
+                "connections.max.memory.bytes",
+                "4000000",
+                "request.max.fields",
+                "2500",
                 "max.connections",
                 "3"));
     new KafkaServer(
@@ -169,7 +174,25 @@ class KafkaServerTest {
     List<ByteBuf> frames =
         List.of(
             Unpooled.buffer(),
-            Unpooled.buffer().writeZero(5000),
+            Unpooled.buffer().writeZero(25_000),
+            // A group id of invalid UTF-8, which no response could repeat.
+            createHeader(ApiKeys.HEARTBEAT.id, 1)
+                .writeShort(11_000)
+                .writeBytes("\u00ff".repeat(11_000).getBytes(StandardCharsets.ISO_8859_1))
+                .writeZero(6),
+            // 900 topics with the same name, and then one topic with too many partitions.
+            createHeader(ApiKeys.PRODUCE.id, 3)
+                .writeShort(-1)
+                .writeZero(6)
+                .writeInt(900)
+                .writeZero(900 * 6),
+            createHeader(ApiKeys.PRODUCE.id, 3)
+                .writeShort(-1)
+                .writeZero(6)
+                .writeInt(1)
+                .writeShort(0)
+                .writeInt(2000)
+                .writeZero(2000 * 8),
             createHeader(-1, 0),
             createHeader(ApiKeys.FETCH.id, 4),
             createHeader(ApiKeys.PRODUCE.id, 2).writeZero(10),
@@ -223,6 +246,38 @@ class KafkaServerTest {
     List<Client> clients = List.of(new Client(), new Client(), new Client(), new Client());
     simulator.runFor(Duration.ofMillis(100));
     assertThat(clients).filteredOn(client -> client.closed).hasSize(1);
+  }
+
+  @Test
+  void pausesAndThenClosesClientsThatReadNoResponses() {
+    Client slow = new Client();
+    Client bystander = new Client();
+    slow.connection.setReadEnabled(false);
+    slow.sendHeartbeats(1);
+    completeRequest(0, 2_500_000);
+
+    slow.sendHeartbeats(1);
+    assertThat(contexts).hasSize(1);
+    bystander.sendHeartbeats(1);
+    assertThat(contexts).hasSize(2);
+
+    completeRequest(1, 2_600_000);
+    assertThat(contexts.getFirst().isConnected()).isFalse();
+    assertThat(bystander.frames).hasSize(1);
+    assertThat(bystander.closed).isFalse();
+  }
+
+  @Test
+  void resumesPausedClientOnceItReads() {
+    Client slow = new Client();
+    slow.connection.setReadEnabled(false);
+    slow.sendHeartbeats(1);
+    completeRequest(0, 2_500_000);
+    slow.sendHeartbeats(1);
+
+    slow.connection.setReadEnabled(true);
+    simulator.waitUntil("the second request is handled", () -> contexts.size() == 2);
+    assertThat(slow.closed).isFalse();
   }
 
   private static ByteBuf createHeader(int apiKeyId, int version) {

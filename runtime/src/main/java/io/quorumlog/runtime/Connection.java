@@ -27,6 +27,14 @@ public interface Connection {
    */
   boolean isWritable();
 
+  /** Returns the memory that holds frames which have been sent but have not left this process. */
+  long getUnsentBytes();
+
+  /** Returns the memory that holds received bytes which have not been delivered. */
+  default int getUndeliveredBytes() {
+    return 0;
+  }
+
   /** Suspends or resumes the delivery of frames, which applies TCP backpressure to the peer. */
   void setReadEnabled(boolean enabled);
 

@@ -31,6 +31,18 @@ public interface ConnectionHandler {
   /** Called when {@link Connection#isWritable} becomes true again. */
   default void handleWritable() {}
 
+  /**
+   * Called after each read that ends inside a frame of {@code frameBytes}. Disabling reads then
+   * leaves the rest of the frame in the socket.
+   */
+  default void handleIncompleteFrame(int frameBytes) {}
+
+  /**
+   * Called after a read or a flush, which change {@link Connection#getUndeliveredBytes} and {@link
+   * Connection#getUnsentBytes}.
+   */
+  default void handleBufferChange() {}
+
   /** Called once, unless the connection was closed locally. */
   void handleClose(CloseReason reason);
 }

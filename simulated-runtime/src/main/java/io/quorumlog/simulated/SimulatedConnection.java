@@ -32,6 +32,10 @@ final class SimulatedConnection implements Connection {
 
   private @Nullable ConnectionHandler handler;
   private SimulatedProcess.@Nullable Binding binding;
+
+  /** Null for a client's connection. */
+  private @Nullable Service service;
+
   private boolean open = true;
   private boolean closeSent;
   private boolean readEnabled = true;
@@ -64,6 +68,8 @@ final class SimulatedConnection implements Connection {
       return local;
     }
     SimulatedConnection remote = new SimulatedConnection(simulator, target, source.getHost());
+    local.service = service;
+    remote.service = service;
     local.peer = remote;
     remote.peer = local;
     local.output = new SegmentStream(simulator, source, target, remote);
@@ -86,6 +92,11 @@ final class SimulatedConnection implements Connection {
   @Override
   public boolean isWritable() {
     return open && writable;
+  }
+
+  @Override
+  public long getUnsentBytes() {
+    return open ? unconsumedBytes : 0;
   }
 
   @Override
@@ -233,8 +244,10 @@ final class SimulatedConnection implements Connection {
     }
   }
 
-  private void handleFrame(byte[] bytes) {
-    Objects.requireNonNull(peer).recordConsumption(bytes.length);
+  private void handleFrame(byte[] sentBytes) {
+    Objects.requireNonNull(peer).recordConsumption(sentBytes.length);
+    byte[] bytes =
+        service == null ? sentBytes : simulator.getNetwork().filterFrame(service, sentBytes);
     if (bytes.length - Integer.BYTES
         > (binding == null ? Network.MAX_NODE_FRAME_BYTES : binding.maxFrameBytes())) {
       closeAndNotify(CloseReason.ERROR);

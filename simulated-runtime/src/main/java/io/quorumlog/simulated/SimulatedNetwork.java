@@ -4,12 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.Service;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ public final class SimulatedNetwork {
   private long maxDelaySpikeNanos;
   private long maxRetransmissionDelayNanos = 20_000_000;
   private int writeBufferBytes = 1 << 20;
+  private BiFunction<Service, byte[], byte[]> frameFilter = (_, frame) -> frame;
 
   /** The buffer into which frames are encoded, or null while an encoder uses it. */
   private @Nullable ByteBuf idleEncodingBuffer;
@@ -71,6 +74,14 @@ public final class SimulatedNetwork {
    */
   public void setWriteBufferBytes(int sizeBytes) {
     writeBufferBytes = sizeBytes;
+  }
+
+  /**
+   * Replaces each node-to-node frame with the result of {@code filter}, just before its handler
+   * runs. Both start with a four-byte placeholder for the length prefix.
+   */
+  public void setFrameFilter(BiFunction<Service, byte[], byte[]> filter) {
+    frameFilter = filter;
   }
 
   /** Blocks one direction. */
@@ -125,6 +136,10 @@ public final class SimulatedNetwork {
 
   boolean isReachable(SimulatedMachine source, SimulatedMachine target) {
     return target.isPowered() && !blockedLinks.get(getLinkIndex(source, target));
+  }
+
+  byte[] filterFrame(Service service, byte[] frame) {
+    return frameFilter.apply(service, frame);
   }
 
   int getWriteBufferBytes() {

@@ -4,6 +4,7 @@ import io.quorumlog.broker.admin.ControllerChannel.Translation;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.protocol.KafkaUuids;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseTables;
 import io.quorumlog.protocol.admin.AdminRequest.ConfigChange;
 import io.quorumlog.protocol.admin.AdminRequest.CreateTopics;
 import io.quorumlog.protocol.admin.AdminRequest.TopicCreation;
@@ -52,9 +53,13 @@ final class CreateTopicsHandler {
   private static CreateTopicsResponseData buildResponse(
       List<CreatableTopic> topics, List<TopicResult> results) {
     var response = new CreateTopicsResponseData();
+    List<CreatableTopicResult> converted = new ArrayList<>();
     for (int index = 0; index < topics.size(); index++) {
-      response.topics().add(convertResult(topics.get(index).name(), results.get(index)));
+      converted.add(convertResult(topics.get(index).name(), results.get(index)));
     }
+    ResponseTables.fillByName(
+        response.topics(), converted, CreatableTopicResult::name, CreatableTopicResult::setName);
+
     return response;
   }
 

@@ -4,6 +4,7 @@ import io.quorumlog.broker.admin.ControllerChannel.Translation;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.KafkaUuids;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseTables;
 import io.quorumlog.protocol.admin.AdminRequest.DeleteTopics;
 import io.quorumlog.protocol.admin.TopicResult;
 import java.util.ArrayList;
@@ -42,14 +43,17 @@ final class DeleteTopicsHandler {
           var response = new DeleteTopicsResponseData();
           for (int index = 0; index < topics.size(); index++) {
             TopicResult result = results.get(index);
-            response
-                .responses()
-                .add(
-                    topics
-                        .get(index)
-                        .setErrorCode(result.errorCode())
-                        .setErrorMessage(result.errorMessage()));
+            topics
+                .get(index)
+                .setErrorCode(result.errorCode())
+                .setErrorMessage(result.errorMessage());
           }
+          ResponseTables.fillByName(
+              response.responses(),
+              topics,
+              DeletableTopicResult::name,
+              DeletableTopicResult::setName);
+
           context.sendResponse(response);
         });
   }

@@ -6,7 +6,10 @@ import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseTables;
 import io.quorumlog.replication.Replica;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
@@ -37,15 +40,17 @@ public final class DeleteRecordsHandler {
   private void handleDeleteRecords(DeleteRecordsRequestData request, RequestContext context) {
     DeleteRecordsResponseData response = new DeleteRecordsResponseData();
     PartitionTasks tasks = new PartitionTasks(leaders, context, response);
+    List<DeleteRecordsTopicResult> topicResults = new ArrayList<>();
     for (DeleteRecordsTopic topic : request.topics()) {
       DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(topic.name());
-      response.topics().add(topicResult);
+      topicResults.add(topicResult);
+      List<DeleteRecordsPartitionResult> partitionResults = new ArrayList<>();
       for (DeleteRecordsPartition partition : topic.partitions()) {
         DeleteRecordsPartitionResult result =
             new DeleteRecordsPartitionResult()
                 .setPartitionIndex(partition.partitionIndex())
                 .setLowWatermark(-1);
-        topicResult.partitions().add(result);
+        partitionResults.add(result);
         tasks.addTask(
             topic.name(),
             partition.partitionIndex(),
@@ -57,7 +62,17 @@ public final class DeleteRecordsHandler {
                     onComplete,
                     () -> deleteRecords(leader, partition.offset(), result, onComplete)));
       }
+      ResponseTables.fillByIndex(
+          topicResult.partitions(),
+          partitionResults,
+          DeleteRecordsPartitionResult::partitionIndex,
+          DeleteRecordsPartitionResult::setPartitionIndex);
     }
+    ResponseTables.fillByName(
+        response.topics(),
+        topicResults,
+        DeleteRecordsTopicResult::name,
+        DeleteRecordsTopicResult::setName);
     tasks.start(deadlines, request.timeoutMs());
   }
 

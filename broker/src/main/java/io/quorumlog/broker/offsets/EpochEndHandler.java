@@ -5,8 +5,11 @@ import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseTables;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.ReadableLog.EpochEnd;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
@@ -43,10 +46,11 @@ public final class EpochEndHandler {
       OffsetForLeaderEpochRequestData request, RequestContext context) {
     OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
     PartitionTasks tasks = new PartitionTasks(leaders, context, response);
+    List<OffsetForLeaderTopicResult> topicResults = new ArrayList<>();
     for (OffsetForLeaderTopic topic : request.topics()) {
       OffsetForLeaderTopicResult topicResult =
           new OffsetForLeaderTopicResult().setTopic(topic.topic());
-      response.topics().add(topicResult);
+      topicResults.add(topicResult);
       for (OffsetForLeaderPartition partition : topic.partitions()) {
         EpochEndOffset result = new EpochEndOffset().setPartition(partition.partition());
         topicResult.partitions().add(result);
@@ -59,6 +63,11 @@ public final class EpochEndHandler {
                 findEpochEnd(leader, partition.leaderEpoch(), result, onComplete));
       }
     }
+    ResponseTables.fillByName(
+        response.topics(),
+        topicResults,
+        OffsetForLeaderTopicResult::topic,
+        OffsetForLeaderTopicResult::setTopic);
     tasks.start(deadlines, PartitionTasks.DEFAULT_TIMEOUT_MILLIS);
   }
 

@@ -44,7 +44,7 @@ public final class ConsumerGroupApis {
   public void describeGroups(ConsumerGroupDescribeRequestData request, RequestContext context) {
     context.sendResponse(
         new ConsumerGroupDescribeResponseData()
-            .setGroups(request.groupIds().stream().map(this::describeGroup).toList()));
+            .setGroups(request.groupIds().stream().distinct().map(this::describeGroup).toList()));
   }
 
   private DescribedGroup describeGroup(String groupId) {

@@ -8,6 +8,7 @@ import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseTables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -43,7 +44,12 @@ public final class GroupDeletionApis {
                         new DeletableGroupResult().setGroupId(groupId).setErrorCode(error.code()))),
         results -> {
           var response = new DeleteGroupsResponseData();
-          response.results().addAll(results);
+          ResponseTables.fillByName(
+              response.results(),
+              results,
+              DeletableGroupResult::groupId,
+              DeletableGroupResult::setGroupId);
+
           context.sendResponse(response);
         });
   }
@@ -63,10 +69,12 @@ public final class GroupDeletionApis {
       return;
     }
     var response = new OffsetDeleteResponseData();
+    List<OffsetDeleteResponseTopic> topicResults = new ArrayList<>();
     List<PartitionId> partitions = new ArrayList<>();
     for (var requested : request.topics()) {
       TopicImage topic = metadata.getImage().getTopic(requested.name());
       var result = new OffsetDeleteResponseTopic().setName(requested.name());
+      List<OffsetDeleteResponsePartition> partitionResults = new ArrayList<>();
       for (var partition : requested.partitions()) {
         int partitionIndex = partition.partitionIndex();
         Errors error = Errors.NONE;
@@ -77,15 +85,24 @@ public final class GroupDeletionApis {
         } else {
           partitions.add(new PartitionId(topic.getId(), partitionIndex));
         }
-        result
-            .partitions()
-            .add(
-                new OffsetDeleteResponsePartition()
-                    .setPartitionIndex(partitionIndex)
-                    .setErrorCode(error.code()));
+        partitionResults.add(
+            new OffsetDeleteResponsePartition()
+                .setPartitionIndex(partitionIndex)
+                .setErrorCode(error.code()));
       }
-      response.topics().add(result);
+      ResponseTables.fillByIndex(
+          result.partitions(),
+          partitionResults,
+          OffsetDeleteResponsePartition::partitionIndex,
+          OffsetDeleteResponsePartition::setPartitionIndex);
+      topicResults.add(result);
     }
+    ResponseTables.fillByName(
+        response.topics(),
+        topicResults,
+        OffsetDeleteResponseTopic::name,
+        OffsetDeleteResponseTopic::setName);
+
     shard.writeRecord(
         new GroupRecord.DeleteOffsets(groupId, partitions),
         error -> {

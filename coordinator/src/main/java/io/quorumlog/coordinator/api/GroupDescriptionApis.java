@@ -33,6 +33,7 @@ public final class GroupDescriptionApis {
         new DescribeGroupsResponseData()
             .setGroups(
                 request.groups().stream()
+                    .distinct()
                     .map(groupId -> describeGroup(groupId, context.getApiVersion()))
                     .toList()));
   }

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -74,7 +75,11 @@ final class Acceptor {
   /** Binds the port. Connections wait in its backlog until {@link #startAcceptingNodes}. */
   void bindInternalPort(Endpoint endpoint) {
     internalListener =
-        bind(endpoint, loop, channel -> channel.pipeline().addLast(new HandshakeHandler()));
+        bind(
+            endpoint,
+            new ChannelInboundHandlerAdapter(),
+            loop,
+            channel -> channel.pipeline().addLast(new HandshakeHandler()));
   }
 
   void startAcceptingNodes() {
@@ -89,7 +94,8 @@ final class Acceptor {
   }
 
   Network.Listener listenForClients(Endpoint endpoint, Binding binding) {
-    Channel listener = bind(endpoint, binding.loop, binding::adoptChannel);
+    Channel listener =
+        bind(endpoint, new DescriptorLimit(loop.runtime), binding.loop, binding::adoptChannel);
     listener.config().setAutoRead(true);
     return () -> {
       if (listener.isOpen() && !loop.runtime.isStopped()) {
@@ -102,7 +108,10 @@ final class Acceptor {
   }
 
   private Channel bind(
-      Endpoint endpoint, SystemEventLoop childLoop, Consumer<Channel> initializer) {
+      Endpoint endpoint,
+      ChannelHandler acceptFilter,
+      SystemEventLoop childLoop,
+      Consumer<Channel> initializer) {
     InetSocketAddress address = new InetSocketAddress(endpoint.host(), endpoint.port());
     if (address.isUnresolved()) {
       throw new StartupException("cannot listen on %s: unknown host".formatted(endpoint));
@@ -114,6 +123,7 @@ final class Acceptor {
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .option(ChannelOption.AUTO_READ, false)
+            .handler(acceptFilter)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * claimed length.
  */
 final class FrameReader {
+  private static final int MAX_SPARE_BYTES = 64 << 10;
+
   private final ByteBufAllocator allocator;
   private final int maxFrameBytes;
 
@@ -37,7 +39,13 @@ final class FrameReader {
       return;
     }
     if (buffer.writableBytes() < input.readableBytes()) {
-      buffer = moveBytes(buffer, input.readableBytes() + buffer.readableBytes());
+      // Doubles the buffer, but not far beyond the end of the frame.
+      long missingBytes = Math.max(0, (long) getFrameBytes() - buffer.readableBytes());
+      buffer =
+          moveBytes(
+              buffer,
+              input.readableBytes()
+                  + (int) Math.min(buffer.readableBytes(), missingBytes + MAX_SPARE_BYTES));
     }
     buffer.writeBytes(input);
     input.release();
@@ -45,6 +53,17 @@ final class FrameReader {
 
   int getBufferedBytes() {
     return buffer == null ? 0 : buffer.readableBytes();
+  }
+
+  int getCapacityBytes() {
+    return buffer == null ? 0 : buffer.capacity();
+  }
+
+  /** Returns the unchecked length of the next frame, or 0 if that has not arrived. */
+  int getFrameBytes() {
+    return buffer == null || buffer.readableBytes() < Integer.BYTES
+        ? 0
+        : buffer.getInt(buffer.readerIndex());
   }
 
   Handshake readHandshake() {
@@ -60,7 +79,7 @@ final class FrameReader {
     if (buffer == null || buffer.readableBytes() < Integer.BYTES) {
       return false;
     }
-    int frameBytes = buffer.getInt(buffer.readerIndex());
+    int frameBytes = getFrameBytes();
     if (frameBytes < 0 || frameBytes > maxFrameBytes) {
       throw new MalformedMessageException(
           "frame length %d is outside the range from 0 to %d".formatted(frameBytes, maxFrameBytes));
@@ -82,7 +101,8 @@ final class FrameReader {
   void trim() {
     if (buffer != null && !buffer.isReadable()) {
       release();
-    } else if (buffer != null && borrowed) {
+    } else if (buffer != null
+        && (borrowed || buffer.capacity() > 4L * buffer.readableBytes() + MAX_SPARE_BYTES)) {
       buffer = moveBytes(buffer, 0);
     }
   }

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -141,6 +142,18 @@ final class SystemConnection extends ChannelInboundHandlerAdapter implements Con
     return open && writable;
   }
 
+  @Override
+  public long getUnsentBytes() {
+    ChannelOutboundBuffer queued = channel == null ? null : channel.unsafe().outboundBuffer();
+    return (queued == null ? 0 : queued.totalPendingWriteBytes())
+        + (output == null ? 0 : output.capacity());
+  }
+
+  @Override
+  public int getUndeliveredBytes() {
+    return reader.getCapacityBytes();
+  }
+
   /** The socket is told only once input piles up, so a short suspension costs no system call. */
   @Override
   public void setReadEnabled(boolean enabled) {
@@ -230,6 +243,11 @@ final class SystemConnection extends ChannelInboundHandlerAdapter implements Con
       // Frames that arrived before the close are delivered first.
       if (closedByPeer && !hasFrame()) {
         closeAndNotify(CloseReason.CLOSED_BY_PEER);
+      } else if (open
+          && pendingHandshake == null
+          && reader.getBufferedBytes() >= Integer.BYTES
+          && !hasFrame()) {
+        getHandler().handleIncompleteFrame(reader.getFrameBytes());
       }
     } catch (MalformedMessageException e) {
       LOG.warn("Closing the connection with {}: {}", remoteHost, e.getMessage());
@@ -241,6 +259,7 @@ final class SystemConnection extends ChannelInboundHandlerAdapter implements Con
     if (open && channel != null) {
       reader.trim();
       channel.config().setAutoRead(readEnabled || reader.getBufferedBytes() < READ_BUFFER_BYTES);
+      getHandler().handleBufferChange();
     } else {
       reader.release();
     }
@@ -278,6 +297,9 @@ final class SystemConnection extends ChannelInboundHandlerAdapter implements Con
     writable = channel.isWritable();
     if (writable && !wasWritable) {
       getHandler().handleWritable();
+    }
+    if (open) {
+      getHandler().handleBufferChange();
     }
   }
 

@@ -113,7 +113,7 @@ record SystemDisk(Path directory) implements Disk {
 
   @Override
   public String getPath() {
-    return directory.toString();
+    return directory.toAbsolutePath().toString();
   }
 
   /**

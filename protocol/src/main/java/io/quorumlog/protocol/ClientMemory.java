@@ -1,0 +1,213 @@
+package io.quorumlog.protocol;
+
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The broker-wide bound on what client connections hold: request bytes, requests in progress and
+ * unsent responses. It has three stages.
+ *
+ * <ol>
+ *   <li>A large request is read only once its whole size is reserved, within half the limit. Every
+ *       request that is being read can therefore complete. While others wait, a connection that
+ *       keeps its reservation for too long is closed.
+ *   <li>Above half the limit, a connection is read only when it has no request in progress and no
+ *       unsent response.
+ *   <li>Above the limit, connections are closed in the order of held bytes times holding time.
+ * </ol>
+ */
+final class ClientMemory {
+  /**
+   * A request of up to one socket read needs no reservation, so it never waits behind large ones.
+   */
+  private static final int MAX_UNRESERVED_BYTES = 32 << 10;
+
+  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** One connection's share. */
+  final class Account {
+    private final ClientConnection connection;
+    private long heldBytes;
+
+    /** The consecutive sweeps that found {@link #heldBytes} above 0. */
+    private int holdingSweepCount;
+
+    /** The size of the large request that is being read or waits to be read, or 0. */
+    private int requestBytes;
+
+    private long requestSequence;
+    private boolean reserved;
+    private long reservationNanos;
+
+    private Account(ClientConnection connection) {
+      this.connection = connection;
+    }
+
+    /** Records what the connection holds now. This may close any connection. */
+    void updateHeldBytes() {
+      refreshHeldBytes();
+      if (totalBytes > maxBytes) {
+        closeLargestHolders();
+      }
+      if (isUnderPressure()) {
+        scheduleSweep();
+      }
+    }
+
+    /** Reserves memory for the request that is arriving, or joins the queue for it. */
+    void reserveRequest(int sizeBytes) {
+      if (sizeBytes > MAX_UNRESERVED_BYTES && requestBytes == 0) {
+        requestBytes = sizeBytes;
+        requestSequence = nextRequestSequence++;
+        waitingAccounts.add(this);
+        grantReservations();
+        if (!reserved) {
+          runtime.countEvent("protocol.request_waited_for_memory");
+          scheduleSweep();
+        }
+      }
+    }
+
+    /** Ends the reservation, or the wait for one. */
+    void releaseRequest() {
+      if (requestBytes > 0) {
+        waitingAccounts.remove(this);
+        reservedBytes -= reserved ? requestBytes : 0;
+        reserved = false;
+        requestBytes = 0;
+        grantReservations();
+      }
+    }
+
+    /**
+     * Returns whether to read from the connection, which is {@code busy} if it has an unanswered
+     * request or an unsent response.
+     */
+    boolean permitsReading(boolean busy) {
+      return (requestBytes == 0 || reserved) && !(busy && isUnderPressure());
+    }
+
+    void close() {
+      accounts.remove(this);
+      totalBytes -= heldBytes;
+      heldBytes = 0;
+      releaseRequest();
+    }
+
+    private void refreshHeldBytes() {
+      long currentBytes = connection.getHeldBytes();
+      totalBytes += currentBytes - heldBytes;
+      heldBytes = currentBytes;
+      if (currentBytes == 0) {
+        holdingSweepCount = 0;
+      }
+    }
+  }
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final long maxBytes;
+  private final long reservationTimeoutNanos;
+  private final Set<Account> accounts = new LinkedHashSet<>();
+
+  /** Smallest first, so that a queue of huge requests does not delay ordinary ones. */
+  private final TreeSet<Account> waitingAccounts =
+      new TreeSet<>(
+          Comparator.<Account>comparingInt(account -> account.requestBytes)
+              .thenComparingLong(account -> account.requestSequence));
+
+  /** An upper bound, because the transport does not report when a peer has read a response. */
+  private long totalBytes;
+
+  private long reservedBytes;
+  private long nextRequestSequence;
+  private boolean sweepScheduled;
+
+  ClientMemory(NodeRuntime runtime, EventLoop loop, Settings settings) {
+    this.runtime = runtime;
+    this.loop = loop;
+    maxBytes = settings.get(ProtocolSettings.MAX_CLIENT_MEMORY_BYTES);
+    reservationTimeoutNanos = settings.get(ProtocolSettings.REQUEST_READ_TIMEOUT).toNanos();
+  }
+
+  /** Returns the limit on all reservations together, and so on one request. */
+  int getMaxReservedBytes() {
+    return (int) (maxBytes / 2);
+  }
+
+  Account openAccount(ClientConnection connection) {
+    Account account = new Account(connection);
+    accounts.add(account);
+    return account;
+  }
+
+  private boolean isUnderPressure() {
+    return totalBytes > maxBytes / 2;
+  }
+
+  private void grantReservations() {
+    while (!waitingAccounts.isEmpty()
+        && reservedBytes + waitingAccounts.first().requestBytes <= getMaxReservedBytes()) {
+      Account account = waitingAccounts.removeFirst();
+      reservedBytes += account.requestBytes;
+      account.reserved = true;
+      account.reservationNanos = loop.getNanos();
+      account.connection.updateReadEnabled();
+    }
+  }
+
+  /** Frees a quarter of the limit, which amortizes the pass over all connections. */
+  private void closeLargestHolders() {
+    accounts.forEach(Account::refreshHeldBytes);
+    List<Account> holders =
+        accounts.stream()
+            .filter(account -> account.heldBytes > 0)
+            .sorted(
+                Comparator.comparingLong(
+                    account -> -account.heldBytes * (1 + account.holdingSweepCount)))
+            .toList();
+    for (int index = 0; index < holders.size() && totalBytes > maxBytes - maxBytes / 4; index++) {
+      Account account = holders.get(index);
+      account.connection.abortConnection(
+          "protocol.memory_limit",
+          "it holds %d of %d bytes, with connections.max.memory.bytes=%d"
+              .formatted(account.heldBytes, totalBytes, maxBytes));
+    }
+  }
+
+  private void scheduleSweep() {
+    if (!sweepScheduled) {
+      sweepScheduled = true;
+      loop.schedule(SWEEP_INTERVAL_NANOS, this::sweepAccounts);
+    }
+  }
+
+  /** Runs only under pressure or while requests wait, and once more to resume the connections. */
+  private void sweepAccounts() {
+    sweepScheduled = false;
+    runtime.countEvent("protocol.memory_pressure");
+    accounts.forEach(Account::refreshHeldBytes);
+    for (Account account : List.copyOf(accounts)) {
+      account.holdingSweepCount += account.heldBytes > 0 ? 1 : 0;
+      if (account.reserved
+          && !waitingAccounts.isEmpty()
+          && loop.getNanos() - account.reservationNanos > reservationTimeoutNanos) {
+        account.connection.abortConnection(
+            "protocol.request_read_timeout",
+            "its request of %d bytes is incomplete after request.read.timeout.ms, and %d others wait for memory"
+                .formatted(account.requestBytes, waitingAccounts.size()));
+      }
+      account.connection.updateReadEnabled();
+    }
+    if (isUnderPressure() || !waitingAccounts.isEmpty()) {
+      scheduleSweep();
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.quorumlog.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.function.IntFunction;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KeyCollisionGuardTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"%d", "t%d", "topic-%d", "load-%05d", "orders.%d.events", "%x"})
+  void admitsManyNumberedTopics(String nameFormat) {
+    for (int topicCount : new int[] {300, 999, 5_000, 20_000}) {
+      assertThatCode(
+              () ->
+                  checkProduce(topicCount, index -> String.format(Locale.ROOT, nameFormat, index)))
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void admitsManyConsecutivePartitionIndexes() {
+    var topic =
+        new CreateTopicsRequestData.CreatableTopic()
+            .setName("a")
+            .setAssignments(
+                new CreateTopicsRequestData.CreatableReplicaAssignmentCollection(20_001));
+    for (int index = 0; index < 20_000; index++) {
+      topic
+          .assignments()
+          .add(new CreateTopicsRequestData.CreatableReplicaAssignment().setPartitionIndex(index));
+    }
+    var request = new CreateTopicsRequestData();
+    request.topics().add(topic);
+    ByteBuf body = Unpooled.buffer();
+    ByteBufWriter.writeMessage(body, request, (short) 7);
+
+    new KeyCollisionGuard(ApiKeys.CREATE_TOPICS, (short) 7).checkBody(body, Integer.MAX_VALUE);
+    assertThat(body.readableBytes()).isZero();
+  }
+
+  @Test
+  void refusesEqualKeys() {
+    assertThatThrownBy(() -> checkProduce(900, _ -> "a")).hasMessageContaining("colliding");
+  }
+
+  @Test
+  void refusesDistinctKeysWithEqualHashCodes() {
+    assertThatThrownBy(
+            () ->
+                checkProduce(
+                    4096,
+                    index ->
+                        Integer.toBinaryString(4096 + index).replace("0", "Aa").replace("1", "BB")))
+        .hasMessageContaining("colliding");
+  }
+
+  private static void checkProduce(int topicCount, IntFunction<String> topicNames) {
+    ByteBuf body = Unpooled.buffer().writeShort(-1).writeShort(1).writeInt(0).writeInt(topicCount);
+    for (int index = 0; index < topicCount; index++) {
+      byte[] name = topicNames.apply(index).getBytes(StandardCharsets.UTF_8);
+      body.writeShort(name.length).writeBytes(name).writeInt(0);
+    }
+    new KeyCollisionGuard(ApiKeys.PRODUCE, (short) 3).checkBody(body, Integer.MAX_VALUE);
+  }
+}
