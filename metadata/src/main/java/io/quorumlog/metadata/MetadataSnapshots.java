@@ -8,8 +8,10 @@ import io.quorumlog.common.wire.Varints;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -64,8 +66,13 @@ public final class MetadataSnapshots {
           case HeaderV1 version1 -> version1;
         };
     var topics = new TopicCollections(ColumnarImage.EMPTY);
+    Set<UUID> topicIds = new HashSet<>();
     for (int index = 0; index < header.topicCount(); index++) {
       ColumnarTopic topic = readTopic(input);
+      if (!topicIds.add(topic.getId())) {
+        throw new MalformedMessageException(
+            "the snapshot has topicId=%s twice".formatted(topic.getId()));
+      }
       topics.putTopic(
           previous.getTopic(topic.getId()) instanceof ColumnarTopic existing
                   && existing.hasSameContents(topic)

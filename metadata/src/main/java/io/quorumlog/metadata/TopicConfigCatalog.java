@@ -1,6 +1,7 @@
 package io.quorumlog.metadata;
 
 import io.quorumlog.common.config.Setting;
+import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.metadata.TopicConfigKey.ValueType;
 import java.time.Duration;
 import java.util.Collection;
@@ -149,11 +150,20 @@ public final class TopicConfigCatalog {
     return KEYS.get(name);
   }
 
-  /** Returns the effective configuration of a topic whose {@code overrides} are valid. */
+  /**
+   * Returns the effective configuration of a topic.
+   *
+   * @throws MalformedMessageException if a value is invalid, which the controller never stores
+   */
   public static TopicConfig createConfig(Map<String, String> overrides) {
-    return overrides.isEmpty()
-        ? DEFAULT_CONFIG
-        : parseConfig(Collections.unmodifiableSortedMap(new TreeMap<>(overrides)));
+    try {
+      return overrides.isEmpty()
+          ? DEFAULT_CONFIG
+          : parseConfig(Collections.unmodifiableSortedMap(new TreeMap<>(overrides)));
+    } catch (IllegalArgumentException e) {
+      throw new MalformedMessageException(
+          "invalid topic configuration %s: %s".formatted(overrides, e.getMessage()), e);
+    }
   }
 
   private static TopicConfig parseConfig(Map<String, String> overrides) {

@@ -184,7 +184,13 @@ final class ColdReader {
       }
       byte[] bytes = new byte[sizeBytes];
       frameReader.readRange(frame, position, sizeBytes, 0, ByteBuffer.wrap(bytes), 0);
-      return Unpooled.wrappedBuffer(bytes);
+      ByteBuf batch = Unpooled.wrappedBuffer(bytes);
+      if (sizeBytes < BatchHeader.SIZE_BYTES
+          || BatchHeader.getBatchSizeBytes(batch, 0) != sizeBytes) {
+        throw new DamagedDataException(
+            "no batch of sizeBytes=%d starts at WAL position=%d".formatted(sizeBytes, position));
+      }
+      return batch;
     };
   }
 

@@ -14,6 +14,14 @@ record Extent(
     int lastCheckpoint,
     long sizeBytes,
     long maxTimestampMillis) {
+  Extent {
+    if (firstCheckpoint > lastCheckpoint) {
+      throw new IllegalArgumentException(
+          "firstCheckpoint=%d exceeds lastCheckpoint=%d"
+              .formatted(firstCheckpoint, lastCheckpoint));
+    }
+  }
+
   /**
    * Returns {@code extents} followed by {@code added}, with the smallest adjacent pair merged while
    * they exceed {@code maxCount}.

@@ -40,6 +40,9 @@ final class OpenFiles implements Closeable {
    * @throws DamagedDataException if the file is missing or too short, or the device keeps failing
    */
   void read(String name, long fileOffset, ByteBuffer target) throws IOException {
+    if (fileOffset < 0 || fileOffset + target.remaining() < 0) {
+      throw new DamagedDataException("fileOffset=%d is outside %s".formatted(fileOffset, name));
+    }
     DiskFile file = getFile(name);
     int startIndex = target.position();
     for (int attempt = 1; ; attempt++) {

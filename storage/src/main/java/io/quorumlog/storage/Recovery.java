@@ -172,13 +172,12 @@ final class Recovery {
     for (int index = 0; index < copiedCount; index++) {
       long position = log.tail.getPosition(index);
       int sizeBytes = log.tail.getSizeBytes(index);
-      reader.readRange(
-          WalFrame.findFrame(checkpoint.tailFrames(), position),
-          position,
-          sizeBytes,
-          0,
-          ByteBuffer.allocate(sizeBytes),
-          0);
+      WalFrame frame = WalFrame.findFrame(checkpoint.tailFrames(), position);
+      if (frame == null || position + sizeBytes > frame.getEndPosition()) {
+        throw new DamagedDataException(
+            "no tail frame holds sizeBytes=%d at position=%d".formatted(sizeBytes, position));
+      }
+      reader.readRange(frame, position, sizeBytes, 0, ByteBuffer.allocate(sizeBytes), 0);
     }
   }
 

@@ -87,7 +87,21 @@ final class SegmentReader {
           "checksum mismatch in %s at fileOffset=%d"
               .formatted(segment.getFileName(), block.fileOffset()));
     }
-    return Unpooled.wrappedBuffer(bytes.array());
+    ByteBuf batches = Unpooled.wrappedBuffer(bytes.array());
+    for (int index = 0; index < block.sizeBytes(); ) {
+      int remainingBytes = block.sizeBytes() - index;
+      int batchBytes =
+          remainingBytes < BatchHeader.SIZE_BYTES
+              ? 0
+              : BatchHeader.getBatchSizeBytes(batches, index);
+      if (batchBytes < BatchHeader.SIZE_BYTES || batchBytes > remainingBytes) {
+        throw new DamagedDataException(
+            "no whole batch in %s at fileOffset=%d"
+                .formatted(segment.getFileName(), block.fileOffset() + index));
+      }
+      index += batchBytes;
+    }
+    return batches;
   }
 
   private Order compareSegment(Segment segment, PartitionId partitionId, long offset)
@@ -139,7 +153,14 @@ final class SegmentReader {
         segment.getFileName(),
         segment.indexFileOffset() + (long) index * SegmentBlock.ENCODED_BYTES,
         entryBuffer.clear());
-    return SegmentBlock.decode(entryBuffer.flip());
+    SegmentBlock block = SegmentBlock.decode(entryBuffer.flip());
+    // The size is allocated before the block's checksum can be verified.
+    return block != null
+            && block.fileOffset() >= 0
+            && block.sizeBytes() > 0
+            && block.fileOffset() <= segment.indexFileOffset() - block.sizeBytes()
+        ? block
+        : null;
   }
 
   /** Returns the index after the last element that is known to be before the target. */

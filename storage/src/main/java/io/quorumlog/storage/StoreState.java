@@ -1,6 +1,7 @@
 package io.quorumlog.storage;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,7 +16,24 @@ final class StoreState {
   StoreState(Checkpoint checkpoint) {
     hasUnacknowledgedLoss = checkpoint.hasUnacknowledgedLoss();
     for (LogState.Stored stored : checkpoint.logs()) {
-      logs.put(stored.partitionId(), LogState.fromStored(stored));
+      LogState log = LogState.fromStored(stored);
+      for (int index = 0; index < log.tail.getBatchCount(); index++) {
+        long position = log.tail.getPosition(index);
+        int sizeBytes = log.tail.getSizeBytes(index);
+        if (position < 0
+            || sizeBytes < BatchHeader.SIZE_BYTES
+            || position > checkpoint.walStart().position() - sizeBytes) {
+          throw new InvariantViolationException(
+              "checkpoint %d at %s has a batch of %s with position=%d and sizeBytes=%d"
+                  .formatted(
+                      checkpoint.number(),
+                      checkpoint.walStart(),
+                      stored.partitionId(),
+                      position,
+                      sizeBytes));
+        }
+      }
+      logs.put(stored.partitionId(), log);
     }
   }
 
@@ -34,6 +52,14 @@ final class StoreState {
       LogState log = logs.computeIfAbsent(partitionId, _ -> new LogState());
       log.applyEntry(type, entries.getLong(entryIndex + WalEntry.VALUE));
       if (type == WalEntry.Type.BATCH) {
+        int payloadBytes = entries.getInt(entryIndex + WalEntry.PAYLOAD_SIZE);
+        if (payloadBytes < BatchHeader.SIZE_BYTES
+            || payloadBytes
+                != BatchHeader.getBatchSizeBytes(entries, entryIndex + WalEntry.HEADER_BYTES)) {
+          throw new InvariantViolationException(
+              "the WAL entry at position=%d has payloadBytes=%d, which is not the size of its batch"
+                  .formatted(position, payloadBytes));
+        }
         log.applyBatch(
             entries,
             entryIndex + WalEntry.HEADER_BYTES,

@@ -99,7 +99,10 @@ public final class WalLogStore implements LogStore {
           recovered.checkpoint().walStart().position(),
           recovered.end().position());
       return new WalLogStore(runtime, loop, settings, recovered);
-    } catch (IOException e) {
+    } catch (StartupException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      // A RuntimeException means that files with valid checksums contradict each other.
       throw new StartupException(
           "cannot recover the logs in %s: %s".formatted(runtime.getDisk().getPath(), e), e);
     }

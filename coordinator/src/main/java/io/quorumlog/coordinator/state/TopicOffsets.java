@@ -17,6 +17,14 @@ public record TopicOffsets(
     long[] offsets,
     int[] leaderEpochs,
     Map<Integer, String> metadata) {
+  public TopicOffsets {
+    if (offsets.length != partitionIndexes.length || leaderEpochs.length != offsets.length) {
+      throw new IllegalArgumentException(
+          "%d partition indexes have %d offsets and %d leader epochs"
+              .formatted(partitionIndexes.length, offsets.length, leaderEpochs.length));
+    }
+  }
+
   public CommittedOffset getOffset(int rowIndex) {
     return new CommittedOffset(
         offsets[rowIndex],

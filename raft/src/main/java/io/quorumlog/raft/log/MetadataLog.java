@@ -78,7 +78,10 @@ public final class MetadataLog {
     try {
       return new MetadataLog(
           runtime, loop, clock, RecoveredLog.recoverLog(runtime, hasOtherCopies));
-    } catch (IOException e) {
+    } catch (StartupException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      // A RuntimeException means that files with valid checksums contradict each other.
       throw new StartupException(
           "cannot open the metadata log in %s: %s"
               .formatted(runtime.getDisk().getPath(), e.getMessage()),
