@@ -32,12 +32,14 @@
     <module>verify</module>
     <module>cli</module>
     <module>simulation</module>
+    <module>fuzz</module>
     <module>system-tests</module>
   </modules>
 
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <jazzer.version>0.30.0</jazzer.version>
     <kafka.version>4.4.0</kafka.version>
     <!-- Wire messages are records that carry primitive arrays, and the wire codec encodes enums by ordinal. -->
     <errorprone.options>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
@@ -187,7 +189,12 @@
       <dependency>
         <groupId>com.code-intelligence</groupId>
         <artifactId>jazzer</artifactId>
-        <version>0.30.0</version>
+        <version>${jazzer.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.code-intelligence</groupId>
+        <artifactId>jazzer-api</artifactId>
+        <version>${jazzer.version}</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

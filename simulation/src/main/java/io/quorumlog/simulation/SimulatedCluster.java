@@ -95,6 +95,11 @@ public final class SimulatedCluster {
     return new Builder();
   }
 
+  /** Ends the safety checks, for a test that leaves the fault model or reuses topic names. */
+  public void stopCheckingHistory() {
+    history.stopChecking();
+  }
+
   public Simulator getSimulator() {
     return simulator;
   }

@@ -4,6 +4,7 @@ import java.util.List;
 
 /** Checks each observation against all safety properties as it is recorded. */
 public final class History {
+  private boolean checking = true;
   private final List<Checker> checkers =
       List.of(
           new LogAgreementChecker(),
@@ -18,8 +19,16 @@ public final class History {
 
   /** Throws an {@link AssertionError} that names the violated property. */
   public void recordObservation(Observation observation) {
+    if (!checking) {
+      return;
+    }
     for (Checker checker : checkers) {
       checker.checkObservation(observation);
     }
+  }
+
+  /** Ignores all further observations. */
+  public void stopChecking() {
+    checking = false;
   }
 }

@@ -1,0 +1,116 @@
+package io.quorumlog.fuzz;
+
+import io.quorumlog.common.StartupException;
+import io.quorumlog.runtime.Service;
+import io.quorumlog.simulated.Simulator;
+import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.SimulatedCluster;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Changes node-to-node frames while a cluster goes through failovers that use every {@link
+ * Service}.
+ *
+ * <p>A frame that its handler rejects must cost only the connection: the cluster converges and
+ * keeps every promise. An accepted one is a false statement by a peer, which is outside the fault
+ * model. A node may then halt deliberately, but may not fail in any other way.
+ */
+final class PeerTarget implements Target {
+  private static final String REJECTION_EVENT = "network.malformed_frame";
+
+  @Override
+  public void runInput(FuzzInput input) {
+    SimulatedCluster cluster = Clusters.startCluster(3, 3);
+    TopicPartition partition = cluster.createPartition("a", List.of(1, 2, 3));
+    Mutator mutator = new Mutator(input, cluster);
+    cluster.getSimulator().getNetwork().setFrameFilter(mutator::filterFrame);
+    cluster.getSimulator().addInvariantCheck(mutator::checkOutcome);
+    runFailovers(cluster, partition);
+    cluster.getSimulator().getNetwork().setFrameFilter((_, frame) -> frame);
+    if (!mutator.accepted) {
+      cluster.waitUntilConverged();
+      cluster.readCommittedValues(partition);
+    }
+  }
+
+  private static void runFailovers(SimulatedCluster cluster, TopicPartition partition) {
+    ClusterNode controller =
+        cluster.getControllers().stream()
+            .filter(ClusterNode::isActiveController)
+            .findFirst()
+            .orElseThrow();
+    Clusters.produceRecords(cluster, partition, 3);
+    for (List<ClusterNode> victims :
+        List.of(List.of(cluster.getBroker(1)), List.of(controller), cluster.getBrokers())) {
+      victims.forEach(node -> node.getMachine().crash());
+      cluster.getSimulator().runFor(Duration.ofMillis(300));
+      Clusters.produceRecords(cluster, partition, 2);
+      if (victims.size() == 1) {
+        victims.getFirst().getMachine().getDisk().wipe();
+      }
+      for (ClusterNode node : victims) {
+        try {
+          node.start();
+        } catch (StartupException e) {
+          // A node may have stored a false statement. Without one, the convergence check fails.
+          return;
+        }
+      }
+      cluster.getSimulator().runFor(Duration.ofMillis(700));
+    }
+  }
+
+  /** Changes frames of one service at intervals, until a handler accepts one. */
+  private static final class Mutator {
+    private static final int MAX_MUTATION_COUNT = 8;
+
+    private final FuzzInput input;
+    private final SimulatedCluster cluster;
+    private final Simulator simulator;
+    private final Service service;
+
+    /**
+     * Most frames are idle heartbeats. Each frame size is a candidate only once, which favors rare
+     * messages.
+     */
+    private final Set<Integer> seenSizes = new HashSet<>();
+
+    private int mutationCount;
+    private boolean accepted;
+
+    Mutator(FuzzInput input, SimulatedCluster cluster) {
+      this.input = input;
+      this.cluster = cluster;
+      simulator = cluster.getSimulator();
+      service = input.readChoice(List.of(Service.values()));
+      simulator.allowHalts(halt -> hasUnrejectedFrame() && Clusters.isDeliberateHalt(halt.cause()));
+    }
+
+    byte[] filterFrame(Service frameService, byte[] frame) {
+      if (frameService != service
+          || hasUnrejectedFrame()
+          || mutationCount == MAX_MUTATION_COUNT
+          || !seenSizes.add(frame.length)
+          || !input.readOneIn(4)) {
+        return frame;
+      }
+      mutationCount++;
+      return input.mutateBytes(frame, Integer.BYTES);
+    }
+
+    void checkOutcome() {
+      if (hasUnrejectedFrame()) {
+        accepted = true;
+        cluster.stopCheckingHistory();
+      }
+    }
+
+    private boolean hasUnrejectedFrame() {
+      return accepted || simulator.getEventCount(REJECTION_EVENT) < mutationCount;
+    }
+  }
+}

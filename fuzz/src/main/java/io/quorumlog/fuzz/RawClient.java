@@ -1,0 +1,131 @@
+package io.quorumlog.fuzz;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.protocol.ClientCodec;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.simulated.SimulatedEventLoop;
+import io.quorumlog.simulated.Simulator;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends arbitrary frames to one broker and reconnects when the broker closes the connection.
+ * Kafka's own classes must be able to decode every response, and every record in it.
+ */
+final class RawClient implements ConnectionHandler {
+  /** A decoded response and the version of its request. */
+  record Response(ApiMessage body, short version) {}
+
+  private record SentRequest(short apiKeyId, short version) {}
+
+  private static final int MAX_DECODED_TABLE_BYTES = 2000;
+  private static final Set<ApiKeys> APIS_WITH_TABLES =
+      Set.of(
+          ApiKeys.DELETE_TOPICS,
+          ApiKeys.DELETE_RECORDS,
+          ApiKeys.OFFSET_DELETE,
+          ApiKeys.CREATE_TOPICS,
+          ApiKeys.OFFSET_FOR_LEADER_EPOCH);
+
+  private final Simulator simulator;
+  private final SimulatedEventLoop loop;
+  private final Endpoint endpoint;
+  private final Map<Integer, SentRequest> requestsByCorrelationId = new HashMap<>();
+  private final ArrayDeque<Response> responses = new ArrayDeque<>();
+  private @Nullable Connection connection;
+
+  RawClient(Simulator simulator, int brokerId) {
+    this.simulator = simulator;
+    loop =
+        simulator
+            .addMachine("raw-client-" + simulator.getMachines().size())
+            .startProcess()
+            .createEventLoop("client");
+    endpoint = new Endpoint("broker-" + brokerId, 9092);
+  }
+
+  /** Sends a valid API key, version and correlation id, followed by {@code remainder}. */
+  void sendBytes(ApiKeys apiKey, short version, byte[] remainder) {
+    int correlationId = registerRequest(apiKey.id, version);
+    getConnection()
+        .sendFrame(
+            output ->
+                output
+                    .writeShort(apiKey.id)
+                    .writeShort(version)
+                    .writeInt(correlationId)
+                    .writeBytes(remainder));
+  }
+
+  /** Sends {@code request} and waits for the first response that has not been taken. */
+  <T> T exchangeRequest(ApiMessage request, int version, Class<T> responseType) {
+    int correlationId = registerRequest(request.apiKey(), (short) version);
+    getConnection()
+        .sendFrame(
+            output ->
+                ClientCodec.encodeRequest(output, request, (short) version, correlationId, "fuzz"));
+    simulator.waitUntil("the response has arrived", () -> !responses.isEmpty());
+    return responseType.cast(responses.remove().body());
+  }
+
+  @Nullable Response pollResponse() {
+    return responses.poll();
+  }
+
+  void closeConnection() {
+    getConnection().close();
+  }
+
+  @Override
+  public void handleFrame(ByteBuf frame) {
+    int correlationId = frame.getInt(frame.readerIndex());
+    SentRequest request = Objects.requireNonNull(requestsByCorrelationId.get(correlationId));
+    // Kafka's decoder is cubic in the number of equal keys, which a large response may repeat.
+    if (frame.readableBytes() > MAX_DECODED_TABLE_BYTES
+        && APIS_WITH_TABLES.contains(ApiKeys.forId(request.apiKeyId()))) {
+      return;
+    }
+    ApiMessage body =
+        ClientCodec.decodeResponse(
+            frame, ApiKeys.forId(request.apiKeyId()), request.version(), correlationId);
+    if (body instanceof FetchResponseData fetched) {
+      fetched.responses().forEach(topic -> topic.partitions().forEach(RawClient::decodeRecords));
+    }
+    responses.add(new Response(body, request.version()));
+  }
+
+  @Override
+  public void handleClose(CloseReason reason) {}
+
+  private static void decodeRecords(FetchResponseData.PartitionData partition) {
+    if (partition.records() instanceof MemoryRecords records) {
+      for (var batch : records.batches()) {
+        batch.ensureValid();
+        batch.forEach(stored -> Objects.requireNonNull(stored.headers()));
+      }
+    }
+  }
+
+  private int registerRequest(short apiKeyId, short version) {
+    int correlationId = requestsByCorrelationId.size();
+    requestsByCorrelationId.put(correlationId, new SentRequest(apiKeyId, version));
+    return correlationId;
+  }
+
+  private Connection getConnection() {
+    if (connection == null || !connection.isOpen()) {
+      connection = loop.connectAsClient(endpoint, this);
+    }
+    return connection;
+  }
+}
