@@ -39,7 +39,6 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
-    <jazzer.version>0.30.0</jazzer.version>
     <kafka.version>4.4.0</kafka.version>
     <!-- Wire messages are records that carry primitive arrays, and the wire codec encodes enums by ordinal. -->
     <errorprone.options>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
@@ -189,12 +188,7 @@
       <dependency>
         <groupId>com.code-intelligence</groupId>
         <artifactId>jazzer</artifactId>
-        <version>${jazzer.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>com.code-intelligence</groupId>
-        <artifactId>jazzer-api</artifactId>
-        <version>${jazzer.version}</version>
+        <version>0.30.0</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

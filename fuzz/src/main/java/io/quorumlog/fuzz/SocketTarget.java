@@ -1,6 +1,5 @@
 package io.quorumlog.fuzz;
 
-import com.code_intelligence.jazzer.api.BugDetectors;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -68,11 +67,7 @@ final class SocketTarget implements Target {
           .writeZero(Math.max(0, sizeBytes - 20));
     }
     byte[] frames = ByteBufUtil.getBytes(stream);
-    // Jazzer reports every connection as a finding unless the target declares it.
-    try (var _ =
-            BugDetectors.allowNetworkConnections(
-                (host, targetPort) -> targetPort == port && LOOPBACK_HOST.equals(host));
-        Socket socket = new Socket(LOOPBACK_HOST, port)) {
+    try (Socket socket = new Socket(LOOPBACK_HOST, port)) {
       socket.setSoTimeout(30_000);
       socket.setTcpNoDelay(true);
       socket.setSoLinger(true, 0);

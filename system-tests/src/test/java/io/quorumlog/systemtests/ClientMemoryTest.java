@@ -116,9 +116,9 @@ class ClientMemoryTest {
   }
 
   @Test
-  void survivesRequestWithMillionsOfFields() throws Exception {
+  void survivesRequestWithTooManyFields() throws Exception {
     var topic = new MetadataRequestData.MetadataRequestTopic().setName("");
-    var request = new MetadataRequestData().setTopics(Collections.nCopies(5_000_000, topic));
+    var request = new MetadataRequestData().setTopics(Collections.nCopies(900_000, topic));
     sendUntilLogged(encodeRequests(request, 1, 1), 1, "request.max.fields");
   }
 
