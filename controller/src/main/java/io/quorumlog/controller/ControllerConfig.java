@@ -20,7 +20,8 @@ record ControllerConfig(
         new LivenessTimeouts(
             sessionNanos,
             Math.max(
-                sessionNanos, settings.get(ControllerSettings.WARMUP_SESSION_TIMEOUT).toNanos())),
+                sessionNanos, settings.get(ControllerSettings.WARMUP_SESSION_TIMEOUT).toNanos()),
+            settings.get(ControllerSettings.STALL_TIMEOUT).toNanos()),
         new Failback(
             settings.get(ControllerSettings.FAILBACK_DELAY).toNanos(),
             settings.get(ControllerSettings.FAILBACK_BATCH_SIZE)),

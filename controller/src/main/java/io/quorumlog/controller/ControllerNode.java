@@ -201,6 +201,15 @@ public final class ControllerNode implements Node {
       context.runtime().countEvent("controller.resigned_to_standby");
       context.voter().resign(leaderEpoch, controllerId);
     }
+
+    @Override
+    public void handleControllerStall(int leaderEpoch) {
+      LOGGER.warn(
+          "Resigning leaderEpoch={}, because the controller loop makes no progress", leaderEpoch);
+      context.runtime().countEvent("controller.loop_stalled");
+      // Safe on the heartbeat loop: it only passes a task to the Raft loop.
+      context.voter().resign(leaderEpoch, Voter.NO_LEADER);
+    }
   }
 
   /** Serves one broker's {@link Service#CONTROLLER} connection. */

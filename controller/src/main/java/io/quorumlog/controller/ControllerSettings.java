@@ -18,6 +18,13 @@ public final class ControllerSettings {
           1500,
           20,
           "The session timeout while a broker or controller has just started, or the controllers have just regained contact with most brokers.");
+  public static final Setting<Duration> STALL_TIMEOUT =
+      Setting.ofMillis(
+          "controller.stall.timeout.ms",
+          3000,
+          100,
+          "An active controller resigns when the thread that makes its decisions has made no progress for this long.");
+
   public static final Setting<Duration> FAILBACK_DELAY =
       Setting.ofMillis(
           "leader.failback.delay.ms",
@@ -55,6 +62,7 @@ public final class ControllerSettings {
       List.of(
           SESSION_TIMEOUT,
           WARMUP_SESSION_TIMEOUT,
+          STALL_TIMEOUT,
           FAILBACK_DELAY,
           FAILBACK_BATCH_SIZE,
           POSITION_CHECKPOINT_INTERVAL,

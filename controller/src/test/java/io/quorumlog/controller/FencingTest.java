@@ -16,6 +16,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Broker failures, and the evidence that each one needs. All times are simulated. */
 class FencingTest {
@@ -185,9 +187,15 @@ class FencingTest {
     assertThat(cluster.getFencingCount()).isEqualTo(1);
   }
 
-  @Test
-  void includesCrashInMetadataBarrier() {
-    var cluster = new ControlPlane(11, 3, 3);
+  /**
+   * The request leaves at the instant of the crash, and cannot overtake the closing of the
+   * connection.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {11, 12, 13, 14, 15, 16, 17, 18, 19, 20})
+  void includesCrashInMetadataBarrier(long seed) {
+    var cluster = new ControlPlane(seed, 3, 3);
+    cluster.simulator.getNetwork().setDelay(Duration.ofNanos(250_000), Duration.ofNanos(250_000));
     ScriptedBroker survivor = cluster.getBroker(2);
     cluster.getBroker(1).machine.crash();
 

@@ -18,7 +18,8 @@ import java.util.function.Consumer;
 
 /**
  * Runs the liveness checks on the heartbeat loop and hands their verdicts to the controller loop.
- * The public methods are called on the controller loop, where all callbacks run too.
+ * The public methods are called on the controller loop, where all callbacks but {@link
+ * Listener#handleControllerStall} run too.
  */
 public final class LivenessMonitor {
   /**
@@ -36,6 +37,9 @@ public final class LivenessMonitor {
 
     /** Reports that a standby hears far more brokers than this controller. */
     void handleBetterConnectedStandby(int leaderEpoch, int controllerId);
+
+    /** Reports, on the heartbeat loop, that the controller loop makes no progress. */
+    void handleControllerStall(int leaderEpoch);
   }
 
   private final EventLoop loop;
@@ -47,6 +51,7 @@ public final class LivenessMonitor {
   private final HeartbeatServer heartbeats;
   private final CrashDetector crashDetector;
   private final FencingPolicy policy;
+  private final LoopWatchdog watchdog;
   private final List<StandbyLink> standbys = new ArrayList<>();
   private final List<Runnable> crashWaiters = new ArrayList<>();
 
@@ -60,6 +65,7 @@ public final class LivenessMonitor {
   private boolean evaluationScheduled;
   private int undeliveredVerdictCount;
   private long tickCount;
+  private long firstWaiterTickCount;
 
   public LivenessMonitor(
       EventLoop loop,
@@ -79,6 +85,7 @@ public final class LivenessMonitor {
     this.heartbeats = new HeartbeatServer(clock, timeouts, new HeartbeatEvents());
     this.crashDetector = new CrashDetector(loop, timeouts, this::handleProbeResult);
     this.policy = new FencingPolicy(clock, timeouts, voters.size(), heartbeats, crashDetector);
+    this.watchdog = new LoopWatchdog(loop, controllerLoop, clock, timeouts.controllerStallNanos());
     voters.forEach(
         (controllerId, endpoint) -> {
           if (controllerId != nodeId) {
@@ -119,12 +126,13 @@ public final class LivenessMonitor {
         });
   }
 
-  /**
-   * Calls back after the verdicts on brokers that have just disconnected, or after about one tick.
-   */
+  /** Calls back after the verdicts on brokers that have just disconnected, or within two ticks. */
   public void waitForCrashVerdicts(Runnable callback) {
     loop.execute(
         () -> {
+          if (crashWaiters.isEmpty()) {
+            firstWaiterTickCount = tickCount;
+          }
           crashWaiters.add(callback);
           if (!evaluationScheduled) {
             releaseWaitersIfDecided();
@@ -155,6 +163,9 @@ public final class LivenessMonitor {
   private void runTick() {
     loop.schedule(timeouts.getTickNanos(), this::runTick);
     clock.recordTick();
+    if (active && watchdog.detectStall()) {
+      listener.handleControllerStall(leaderEpoch);
+    }
     if (++tickCount % TICKS_PER_CLEANUP == 0) {
       heartbeats.removeStaleEntries(image);
     }
@@ -167,7 +178,13 @@ public final class LivenessMonitor {
     } else {
       policy.observeFleet(new FleetSurvey(unfencedBrokers, heartbeats));
     }
-    releaseWaiters();
+    // A tick can fall just after a disconnection, so it ends only the waits that began before the
+    // previous one.
+    if (firstWaiterTickCount < tickCount - 1) {
+      releaseWaiters();
+    } else if (!evaluationScheduled) {
+      releaseWaitersIfDecided();
+    }
   }
 
   private void probeDisconnectedBrokers() {

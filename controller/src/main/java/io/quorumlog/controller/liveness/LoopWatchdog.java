@@ -1,0 +1,41 @@
+package io.quorumlog.controller.liveness;
+
+import io.quorumlog.runtime.EventLoop;
+
+/**
+ * Detects, from the heartbeat loop, that the controller loop makes no progress. Raft has its own
+ * loop, so such a controller would otherwise stay the leader and decide nothing.
+ */
+final class LoopWatchdog {
+  private final EventLoop loop;
+  private final EventLoop watchedLoop;
+  private final ObservedClock clock;
+  private final long timeoutNanos;
+  private boolean probePending;
+  private long timeoutStartNanos;
+
+  LoopWatchdog(EventLoop loop, EventLoop watchedLoop, ObservedClock clock, long timeoutNanos) {
+    this.loop = loop;
+    this.watchedLoop = watchedLoop;
+    this.clock = clock;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  /**
+   * Probes the watched loop, and returns true once for each {@code timeoutNanos} in which it has
+   * not answered. A pause of the whole process does not count.
+   */
+  boolean detectStall() {
+    if (!probePending) {
+      probePending = true;
+      timeoutStartNanos = clock.getNanos();
+      watchedLoop.execute(() -> loop.execute(() -> probePending = false));
+      return false;
+    }
+    if (clock.getNanos() - timeoutStartNanos < timeoutNanos) {
+      return false;
+    }
+    timeoutStartNanos = clock.getNanos();
+    return true;
+  }
+}
