@@ -105,6 +105,6 @@ final class ProducerTable {
     }
     return baseSequence == 0 || producerId <= maxForgottenProducerId
         ? ProducerHistory.ACCEPTED
-        : new SequenceCheck.OutOfOrder();
+        : new SequenceCheck.UnknownProducer();
   }
 }

@@ -47,9 +47,9 @@ class ProducerStateTest {
    */
   @Test
   void requiresSequenceZeroFromNewProducer() {
-    assertThat(checkSequence(0, 1, 1)).isEqualTo(OUT_OF_ORDER);
+    assertThat(checkSequence(0, 1, 1)).isEqualTo(new SequenceCheck.UnknownProducer());
     harness.appendSynced(0, 1, 10);
-    assertThat(checkSequence(0, 1, 1)).isEqualTo(OUT_OF_ORDER);
+    assertThat(checkSequence(0, 1, 1)).isEqualTo(new SequenceCheck.UnknownProducer());
     assertThat(checkSequence(0, 0, 0)).isEqualTo(ACCEPTED);
   }
 

@@ -3,8 +3,11 @@ package io.quorumlog.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.Writer;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +51,42 @@ class KcatTest extends SharedClusterTest {
                 "", "-G", "group-" + codec, "-X", "auto.offset.reset=earliest", "-e", "-q", topic))
         .isEmpty();
     assertThat(Clients.readValues(cluster, topic)).isEqualTo(values);
+  }
+
+  /** The producer's sequence continues from the deleted topic, which the new log cannot accept. */
+  @Test
+  void idempotentProducerContinuesInRecreatedTopic() throws Exception {
+    String topic = "kcat-recreated";
+    // kcat reads its input in blocks of 1,024 bytes, so a shorter line would wait for the next.
+    String value = "x".repeat(1023);
+    Clients.createTopic(cluster, topic, 1);
+    Process producer =
+        new ProcessBuilder(
+                "kcat",
+                "-b",
+                cluster.getBootstrapServers(),
+                "-P",
+                "-t",
+                topic,
+                "-X",
+                "enable.idempotence=true")
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    try (Admin admin = Clients.createAdmin(cluster)) {
+      try (Writer input = producer.outputWriter()) {
+        input.append(value).append('\n').flush();
+        Clients.waitUntil(
+            "the first record is stored", () -> !Clients.readValues(cluster, topic).isEmpty());
+        admin.deleteTopics(List.of(topic)).all().get();
+        Clients.createTopic(cluster, topic, 1);
+        input.append("new\n");
+      }
+      assertThat(producer.waitFor(Duration.ofMinutes(1))).isTrue();
+      assertThat(producer.exitValue()).isZero();
+    } finally {
+      producer.destroyForcibly();
+    }
+    assertThat(Clients.readValues(cluster, topic)).containsExactly("new");
   }
 
   @Test
