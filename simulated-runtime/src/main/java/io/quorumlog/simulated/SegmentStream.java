@@ -44,6 +44,11 @@ final class SegmentStream implements Runnable {
     scheduleDelivery();
   }
 
+  /** Holds back what is sent from now on until {@code durationNanos} have passed. */
+  void delayFor(long durationNanos) {
+    lastArrivalNanos = Math.max(lastArrivalNanos, queue.getNanos() + durationNanos);
+  }
+
   void dropAll() {
     inFlight.clear();
   }

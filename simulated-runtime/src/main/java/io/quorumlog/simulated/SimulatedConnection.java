@@ -143,6 +143,12 @@ final class SimulatedConnection implements Connection {
     failWith(CloseReason.CLOSED_BY_PEER);
   }
 
+  void delayOutput(long durationNanos) {
+    if (output != null) {
+      output.delayFor(durationNanos);
+    }
+  }
+
   /** Takes a segment off the wire, as the kernel does even while the process is paused. */
   void receiveSegment(Segment segment) {
     if (!open) {

@@ -68,6 +68,10 @@ public final class SimulatedNetwork {
     maxRetransmissionDelayNanos = maxDelay.toNanos();
   }
 
+  public Duration getMaxRetransmissionDelay() {
+    return Duration.ofNanos(maxRetransmissionDelayNanos);
+  }
+
   /**
    * Sets how many bytes a peer may leave unread before {@link Connection#isWritable} is false. The
    * default is 1 MiB.
@@ -126,8 +130,19 @@ public final class SimulatedNetwork {
    * told at once.
    */
   public void resetConnections(SimulatedMachine first, SimulatedMachine second) {
-    resetConnectionsTo(first, second);
-    resetConnectionsTo(second, first);
+    listConnections(first, second).forEach(SimulatedConnection::reset);
+    listConnections(second, first).forEach(SimulatedConnection::reset);
+  }
+
+  /**
+   * Holds back for {@code duration} what {@code source} sends to {@code target} on their existing
+   * connections. New connections work, so a request that is repeated on one overtakes its first
+   * copy.
+   */
+  public void delayConnections(
+      SimulatedMachine source, SimulatedMachine target, Duration duration) {
+    listConnections(source, target)
+        .forEach(connection -> connection.delayOutput(duration.toNanos()));
   }
 
   @Nullable SimulatedMachine findMachine(String host) {
@@ -183,15 +198,14 @@ public final class SimulatedNetwork {
         });
   }
 
-  private static void resetConnectionsTo(SimulatedMachine local, SimulatedMachine remote) {
+  private static List<SimulatedConnection> listConnections(
+      SimulatedMachine local, SimulatedMachine remote) {
     SimulatedProcess process = local.getProcess();
-    if (process != null) {
-      for (SimulatedConnection connection : process.connections) {
-        if (connection.getRemoteHost().equals(remote.getHost())) {
-          connection.reset();
-        }
-      }
-    }
+    return process == null
+        ? List.of()
+        : process.connections.stream()
+            .filter(connection -> connection.getRemoteHost().equals(remote.getHost()))
+            .toList();
   }
 
   /** Szudzik's pairing function, which stays dense as machines are added. */

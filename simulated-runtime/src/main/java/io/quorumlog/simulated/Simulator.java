@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class Simulator {
   private final Map<String, SimulatedMachine> machines = new LinkedHashMap<>();
   private final List<Runnable> invariantChecks = new ArrayList<>();
   private final Map<String, Long> eventCounts = new HashMap<>();
+  private final List<Consumer<String>> eventListeners = new ArrayList<>();
   private final List<Halt> halts = new ArrayList<>();
   private Predicate<Halt> haltFilter = _ -> false;
   private int checkedHaltCount;
@@ -147,6 +149,17 @@ public final class Simulator {
   /** Counts one occurrence of {@code eventName}, as {@link NodeRuntime#countEvent} does. */
   public void countEvent(String eventName) {
     eventCounts.merge(eventName, 1L, Long::sum);
+    for (int index = 0; index < eventListeners.size(); index++) {
+      eventListeners.get(index).accept(eventName);
+    }
+  }
+
+  /**
+   * Calls {@code listener} with the name of each counted event, while {@link #getCurrentMachine} is
+   * the machine that counts it.
+   */
+  public void addEventListener(Consumer<String> listener) {
+    eventListeners.add(listener);
   }
 
   public long getEventCount(String eventName) {

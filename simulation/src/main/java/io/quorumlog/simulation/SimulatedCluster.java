@@ -8,6 +8,7 @@ import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.simulated.SimulatedEventLoop;
+import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.check.History;
 import io.quorumlog.simulation.check.Observation;
@@ -25,7 +26,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -56,6 +56,7 @@ public final class SimulatedCluster {
   private final List<ClusterNode> controllers = new ArrayList<>();
   private final List<ClusterNode> brokers = new ArrayList<>();
   private final NavigableMap<Integer, Endpoint> clientEndpoints = new TreeMap<>();
+  private final SimulatedMachine clientMachine;
   private final SimulatedEventLoop clientLoop;
   private final SimulatedClient client;
 
@@ -86,7 +87,8 @@ public final class SimulatedCluster {
                   "listeners",
                   "PLAINTEXT://%s,INTERNAL://%s:9192".formatted(endpoint, endpoint.host()))));
     }
-    this.clientLoop = simulator.addMachine("client").startProcess().createEventLoop("client");
+    this.clientMachine = simulator.addMachine("client");
+    this.clientLoop = clientMachine.startProcess().createEventLoop("client");
     this.client = createClient(Duration.ofSeconds(3));
     simulator.addInvariantCheck(() -> controllers.forEach(ClusterNode::recordActivation));
   }
@@ -102,6 +104,15 @@ public final class SimulatedCluster {
 
   public Simulator getSimulator() {
     return simulator;
+  }
+
+  public History getHistory() {
+    return history;
+  }
+
+  /** Returns the machine on which all clients run. */
+  public SimulatedMachine getClientMachine() {
+    return clientMachine;
   }
 
   public List<ClusterNode> getControllers() {
@@ -173,8 +184,8 @@ public final class SimulatedCluster {
         history.recordObservation(
             new Observation.TopicsListed(
                 getImage().getTopics().stream()
-                    .map(TopicImage::getName)
-                    .collect(Collectors.toCollection(TreeSet::new))));
+                    .collect(
+                        Collectors.toMap(TopicImage::getName, TopicImage::getPartitionCount))));
         return;
       }
       simulator.runFor(RETRY_BACKOFF);
@@ -223,21 +234,27 @@ public final class SimulatedCluster {
             partition,
             (Integer leaderId, Consumer<Outcome<Long>> callback) ->
                 client.readEndOffset(leaderId, partition, callback));
+    long startOffset =
+        retryOnLeader(
+            partition,
+            (Integer leaderId, Consumer<Outcome<Long>> callback) ->
+                client.readStartOffset(leaderId, partition, callback));
     List<StoredRecord> records = new ArrayList<>();
-    for (int emptyCount = 0; records.size() < endOffset; ) {
+    for (int emptyCount = 0; startOffset + records.size() < endOffset; ) {
       List<StoredRecord> fetched =
           retryOnLeader(
               partition,
               (leaderId, callback) ->
-                  client.fetchRecords(leaderId, partition, -1, records.size(), 1 << 20, callback));
+                  client.fetchRecords(
+                      leaderId, partition, -1, startOffset + records.size(), 1 << 20, callback));
       if (!records.addAll(fetched) && ++emptyCount == MAX_ATTEMPT_COUNT) {
         throw simulator.createFailure(
             "%s returns no record at offset %d, below endOffset=%d"
-                .formatted(partition, records.size(), endOffset),
+                .formatted(partition, startOffset + records.size(), endOffset),
             null);
       }
     }
-    history.recordObservation(new Observation.LogRead(partition, records));
+    history.recordObservation(new Observation.LogRead(partition, startOffset, records));
     return records.stream().map(StoredRecord::value).toList();
   }
 

@@ -5,7 +5,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
 
-/** A record that was acknowledged or consumed is in every later read of the whole partition. */
+/**
+ * A record that was acknowledged or consumed is in every later read of the whole partition, unless
+ * it lies below the start offset.
+ */
 final class DurabilityChecker implements Checker {
   private final Map<TopicPartition, Map<Long, String>> promisedValues = new HashMap<>();
 
@@ -21,7 +24,8 @@ final class DurabilityChecker implements Checker {
                   stored ->
                       getPromisedValues(fetch.partition()).put(stored.offset(), stored.value()));
       case Observation.LogRead log -> {
-        Map<Long, String> missing = new TreeMap<>(getPromisedValues(log.partition()));
+        Map<Long, String> missing =
+            new TreeMap<>(getPromisedValues(log.partition())).tailMap(log.startOffset());
         log.records().forEach(stored -> missing.remove(stored.offset(), stored.value()));
         require(
             missing.isEmpty(), () -> "%s lost the records %s".formatted(log.partition(), missing));

@@ -9,6 +9,9 @@ public final class History {
       List.of(
           new LogAgreementChecker(),
           new DurabilityChecker(),
+          new StartOffsetChecker(),
+          new GroupGenerationChecker(),
+          new PartitionOwnershipChecker(),
           new ProducerOrderChecker(),
           new LeaderEpochChecker(),
           new FreshnessChecker(),

@@ -1,6 +1,7 @@
 package io.quorumlog.simulation.check;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +39,45 @@ public sealed interface Observation {
   record EndOffsetRead(TopicPartition partition, long endOffset, long sendNanos)
       implements Observation {}
 
-  /** A whole partition, read after everything observed so far. */
-  record LogRead(TopicPartition partition, List<StoredRecord> records) implements Observation {}
+  /** A whole partition from its start offset, read after everything observed so far. */
+  record LogRead(TopicPartition partition, long startOffset, List<StoredRecord> records)
+      implements Observation {}
+
+  /**
+   * A request to delete the records below {@code offset}, when it is sent and again when it is
+   * acknowledged.
+   */
+  record RecordsDeleted(TopicPartition partition, long offset, boolean acknowledged)
+      implements Observation {}
+
+  /** An answer to JoinGroup. */
+  record GroupJoined(String groupId, int generation, String leaderId) implements Observation {}
+
+  /**
+   * An assignment that a member received.
+   *
+   * @param generation a classic group's generation, or the member epoch of KIP-848
+   * @param assignmentId unique to each assignment that a classic group's leader computes, and empty
+   *     for KIP-848
+   */
+  record PartitionsAssigned(
+      String groupId,
+      int generation,
+      String memberId,
+      String assignmentId,
+      Set<Integer> partitionIndexes)
+      implements Observation {}
+
+  /**
+   * A member held a partition from {@code startNanos} on, and the commit that it sent at {@code
+   * endNanos} was accepted.
+   */
+  record OwnershipConfirmed(
+      String groupId, int partitionIndex, String memberId, long startNanos, long endNanos)
+      implements Observation {}
+
+  /** An acknowledged CreatePartitions. */
+  record TopicGrown(String topic, int partitionCount) implements Observation {}
 
   /**
    * A finished attempt to commit an offset that is unique in its group. Each group has one
@@ -62,7 +100,7 @@ public sealed interface Observation {
   record TopicChanged(String topic, Existence existence) implements Observation {}
 
   /** All topics of a converged cluster. */
-  record TopicsListed(Set<String> topics) implements Observation {}
+  record TopicsListed(Map<String, Integer> partitionCounts) implements Observation {}
 
   /** Whether a topic must exist. */
   enum Existence {

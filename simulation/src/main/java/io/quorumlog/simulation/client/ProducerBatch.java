@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,18 @@ public record ProducerBatch(
     List<String> values,
     int paddingBytes,
     Acks acks,
-    Observation.@Nullable ProducerSequence firstSequence) {
+    Observation.@Nullable ProducerSequence firstSequence,
+    CompressionType compressionType) {
+  /** Creates an uncompressed batch. */
+  public ProducerBatch(
+      TopicPartition partition,
+      List<String> values,
+      int paddingBytes,
+      Acks acks,
+      Observation.@Nullable ProducerSequence firstSequence) {
+    this(partition, values, paddingBytes, acks, firstSequence, CompressionType.NONE);
+  }
+
   MemoryRecords encode(long timestampMillis) {
     SimpleRecord[] records =
         values.stream()
@@ -29,14 +41,11 @@ public record ProducerBatch(
                     new SimpleRecord(
                         timestampMillis, value.getBytes(StandardCharsets.UTF_8), createPadding()))
             .toArray(SimpleRecord[]::new);
+    Compression compression = Compression.of(compressionType).build();
     return firstSequence == null
-        ? MemoryRecords.withRecords(Compression.NONE, records)
+        ? MemoryRecords.withRecords(compression, records)
         : MemoryRecords.withIdempotentRecords(
-            Compression.NONE,
-            firstSequence.producerId(),
-            (short) 0,
-            firstSequence.sequence(),
-            records);
+            compression, firstSequence.producerId(), (short) 0, firstSequence.sequence(), records);
   }
 
   Observation.@Nullable ProducerSequence getSequence(int recordIndex) {

@@ -39,6 +39,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /**
  * Sends each request to the broker that the caller names, without retries, and records every answer
@@ -147,21 +148,45 @@ public final class SimulatedClient {
         response -> {
           var result = response.responses().getFirst().partitions().getFirst();
           return Outcome.fromErrorCode(
-              result.errorCode(),
-              () -> {
-                List<StoredRecord> records =
-                    result.records() instanceof MemoryRecords batches
-                        ? decodeRecords(batches)
-                        : List.of();
-                history.recordObservation(
-                    new Observation.Fetched(partition, fetchOffset, records, simulator.getNanos()));
-                return records.stream().filter(stored -> stored.offset() >= fetchOffset).toList();
-              });
+              result.errorCode(), () -> recordFetch(partition, fetchOffset, result));
         });
+  }
+
+  /**
+   * Records a successful fetch of one partition, and returns its records from {@code fetchOffset}.
+   */
+  public List<StoredRecord> recordFetch(
+      TopicPartition partition, long fetchOffset, FetchResponseData.PartitionData result) {
+    List<StoredRecord> records =
+        result.records() instanceof MemoryRecords batches ? decodeRecords(batches) : List.of();
+    history.recordObservation(
+        new Observation.Fetched(partition, fetchOffset, records, simulator.getNanos()));
+    return records.stream().filter(stored -> stored.offset() >= fetchOffset).toList();
+  }
+
+  public void readStartOffset(
+      int brokerId, TopicPartition partition, Consumer<Outcome<Long>> callback) {
+    listOffset(brokerId, partition, ListOffsetsRequest.EARLIEST_TIMESTAMP, callback);
   }
 
   public void readEndOffset(
       int brokerId, TopicPartition partition, Consumer<Outcome<Long>> callback) {
+    long sendNanos = simulator.getNanos();
+    listOffset(
+        brokerId,
+        partition,
+        ListOffsetsRequest.LATEST_TIMESTAMP,
+        outcome -> {
+          if (outcome.isSuccess()) {
+            history.recordObservation(
+                new Observation.EndOffsetRead(partition, outcome.getResult(), sendNanos));
+          }
+          callback.accept(outcome);
+        });
+  }
+
+  private void listOffset(
+      int brokerId, TopicPartition partition, long timestamp, Consumer<Outcome<Long>> callback) {
     var request =
         new ListOffsetsRequestData()
             .setReplicaId(-1)
@@ -173,8 +198,7 @@ public final class SimulatedClient {
                             List.of(
                                 new ListOffsetsRequestData.ListOffsetsPartition()
                                     .setPartitionIndex(partition.partition())
-                                    .setTimestamp(-1)))));
-    long sendNanos = simulator.getNanos();
+                                    .setTimestamp(timestamp)))));
     exchange(
         brokerId,
         request,
@@ -183,12 +207,7 @@ public final class SimulatedClient {
         callback,
         response -> {
           var result = response.topics().getFirst().partitions().getFirst();
-          return Outcome.fromErrorCode(
-              result.errorCode(),
-              () ->
-                  recordAndReturn(
-                      new Observation.EndOffsetRead(partition, result.offset(), sendNanos),
-                      result.offset()));
+          return Outcome.fromErrorCode(result.errorCode(), result::offset);
         });
   }
 
@@ -343,6 +362,26 @@ public final class SimulatedClient {
                 () ->
                     recordAndReturn(
                         new Observation.TopicChanged(topic, Existence.DELETED), topic)));
+  }
+
+  /**
+   * Like {@link #sendRequest}, but reports the error that {@code errorCodeReader} finds in the
+   * response.
+   */
+  public <R extends ApiMessage> void sendCheckedRequest(
+      int brokerId,
+      ApiMessage request,
+      int version,
+      Class<R> responseType,
+      Function<R, Short> errorCodeReader,
+      Consumer<Outcome<R>> callback) {
+    exchange(
+        brokerId,
+        request,
+        version,
+        responseType,
+        callback,
+        response -> Outcome.fromErrorCode(errorCodeReader.apply(response), () -> response));
   }
 
   /** Sends any request. Its response is not recorded in the history. */

@@ -4,20 +4,27 @@ import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient.Leader;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Follows a partition, sometimes rereads its backlog, and asks for its end offset. */
 final class ConsumerWorkload extends Workload {
   private final TopicPartition partition;
+  private final LongSupplier maxStartOffset;
   private long position;
 
   /** Never decreases, as in Kafka's consumer (KIP-320). */
   private int leaderEpoch;
 
-  ConsumerWorkload(SimulatedCluster cluster, TopicPartition partition) {
+  /**
+   * {@code maxStartOffset} supplies the highest offset below which a client has asked to delete.
+   */
+  ConsumerWorkload(
+      SimulatedCluster cluster, TopicPartition partition, LongSupplier maxStartOffset) {
     super("consumer-" + partition, cluster);
     this.partition = partition;
+    this.maxStartOffset = maxStartOffset;
   }
 
   @Override
@@ -40,10 +47,23 @@ final class ConsumerWorkload extends Workload {
         fetchOffset,
         random.nextInt(1, 16_384),
         outcome -> {
-          if (outcome.error() == Errors.OFFSET_OUT_OF_RANGE) {
+          if (outcome.error() == Errors.OFFSET_OUT_OF_RANGE
+              && fetchOffset >= maxStartOffset.getAsLong()) {
             throw new AssertionError(
                 "broker %d would reset a consumer of %s at the valid offset %d in leaderEpoch=%d"
                     .formatted(target.brokerId(), partition, fetchOffset, leaderEpoch));
+          }
+          if (outcome.error() == Errors.OFFSET_OUT_OF_RANGE && fetchOffset == position) {
+            client.readStartOffset(
+                target.brokerId(),
+                partition,
+                start -> {
+                  if (start.isSuccess()) {
+                    position = Math.max(position, start.getResult());
+                  }
+                  finishOperation(outcome);
+                });
+            return;
           }
           if (outcome.isSuccess()) {
             position = Math.max(position, fetchOffset + outcome.getResult().size());

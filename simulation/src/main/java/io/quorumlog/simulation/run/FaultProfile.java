@@ -13,6 +13,10 @@ enum FaultProfile {
   NETWORK,
   POWER,
   DISK,
+  /**
+   * Faults of controllers alone, under which {@link ControllerFaultMonitor} checks availability.
+   */
+  CONTROLLERS,
   ALL;
 
   List<Fault> listFaults() {
@@ -22,6 +26,8 @@ enum FaultProfile {
       case NETWORK -> List.copyOf(EnumSet.range(Fault.ISOLATION, Fault.DELAY_SPIKES));
       case POWER -> List.copyOf(EnumSet.range(Fault.POWER_LOSS, Fault.DISK_ERROR));
       case DISK -> List.copyOf(EnumSet.range(Fault.POWER_LOSS_OF_MANY, Fault.FILE_TRUNCATION));
+      case CONTROLLERS ->
+          List.copyOf(EnumSet.complementOf(EnumSet.of(Fault.CLIENT_CUT, Fault.DELAY_SPIKES)));
       case ALL -> List.of(Fault.values());
     };
   }
@@ -30,6 +36,6 @@ enum FaultProfile {
   static FaultProfile selectForSeed(long seed) {
     return seed % 2 == 0
         ? ALL
-        : List.of(PROCESS, NETWORK, POWER, DISK).get(Math.floorMod(seed / 2, 4));
+        : List.of(PROCESS, NETWORK, POWER, DISK, CONTROLLERS).get(Math.floorMod(seed / 2, 5));
   }
 }

@@ -20,9 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Injects overlapping faults at random times, each of which ends by itself. Faults that destroy
- * synced data hit only one broker and one controller per run, so every acknowledged record has a
- * surviving replica. All other faults hit any number of nodes.
+ * Injects overlapping faults, at random times and through {@link FaultTriggers}. Each ends by
+ * itself. {@link DiskFaultBudget} limits those that destroy synced data, and all others hit any
+ * number of nodes.
  */
 final class FaultScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(FaultScheduler.class);
@@ -30,44 +30,53 @@ final class FaultScheduler {
   /** No fault lasts longer. */
   static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(3);
 
+  private static final Duration MAX_THREAD_STALL = Duration.ofMillis(400);
+
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final SimulatedNetwork network;
   private final Supervisor supervisor;
   private final RandomGenerator random;
+
+  /** The nodes that faults may hit. */
   private final List<ClusterNode> nodes;
+
   private final List<Fault> faults = new ArrayList<>();
-  private final List<ClusterNode> nodesWithFragileDisks;
+  private final DiskFaultBudget budget;
+  private final Map<ClusterNode, Long> faultEndNanos = new HashMap<>();
   private final Map<ClusterNode, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
   private final int maxGapMillis;
   private boolean stopped;
 
-  FaultScheduler(SimulatedCluster cluster, FaultProfile profile) {
+  FaultScheduler(SimulatedCluster cluster, FaultProfile profile, RunPlan plan) {
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.network = simulator.getNetwork();
     this.supervisor = new Supervisor(cluster);
     this.random = simulator.createRandom();
-    this.nodes = cluster.getNodes();
-    this.nodesWithFragileDisks =
-        List.of(drawElement(cluster.getBrokers()), drawElement(cluster.getControllers()));
+    this.nodes =
+        profile == FaultProfile.CONTROLLERS ? cluster.getControllers() : cluster.getNodes();
+    this.budget = new DiskFaultBudget(cluster, plan, random);
     this.maxGapMillis = random.nextInt(200, 2000);
     while (faults.isEmpty() && profile != FaultProfile.NONE) {
       faults.addAll(drawSubset(profile.listFaults()));
     }
-    nodesWithFragileDisks.forEach(
-        node -> snapshots.put(node, node.getMachine().getDisk().takeSnapshot()));
+    nodes.forEach(node -> snapshots.put(node, node.getMachine().getDisk().takeSnapshot()));
   }
 
   void start() {
-    simulator.schedule(
-        Duration.ofMillis(random.nextInt(maxGapMillis)),
-        () -> {
-          if (!stopped && !faults.isEmpty()) {
-            injectFault(drawElement(faults));
-            start();
-          }
-        });
+    FaultTriggers.install(
+        cluster,
+        node -> injectFault(nodes.contains(node) && random.nextInt(3) != 0 ? node : drawNode()));
+    scheduleFault();
+  }
+
+  /**
+   * Returns whether a fault affects {@code node} or its links, or retransmissions after one may be
+   * outstanding.
+   */
+  boolean isUnderFault(ClusterNode node) {
+    return simulator.getNanos() < faultEndNanos.getOrDefault(node, 0L);
   }
 
   /** Injects no further fault. Those in progress end within {@link #MAX_FAULT_DURATION}. */
@@ -75,16 +84,45 @@ final class FaultScheduler {
     stopped = true;
   }
 
-  private void injectFault(Fault fault) {
-    ClusterNode node =
-        fault.compareTo(Fault.DISK_WIPE) >= 0 ? drawElement(nodesWithFragileDisks) : drawNode();
+  private void scheduleFault() {
+    simulator.schedule(
+        Duration.ofMillis(random.nextInt(maxGapMillis)),
+        () -> {
+          injectFault(drawNode());
+          if (!stopped) {
+            scheduleFault();
+          }
+        });
+  }
+
+  private void injectFault(ClusterNode preferredNode) {
+    if (stopped || faults.isEmpty()) {
+      return;
+    }
+    Fault fault = drawElement(faults);
+    List<ClusterNode> candidates =
+        switch (fault) {
+          case DISK_WIPE, DISK_ROLLBACK -> nodes.stream().filter(budget::mayLoseData).toList();
+          case BIT_FLIP, FILE_TRUNCATION -> nodes.stream().filter(budget::mayCorrupt).toList();
+          default -> nodes;
+        };
+    if (candidates.isEmpty()) {
+      return;
+    }
+    ClusterNode node = candidates.contains(preferredNode) ? preferredNode : drawElement(candidates);
     Duration duration =
         Duration.ofMillis(
             1 + random.nextLong(random.nextBoolean() ? 500 : MAX_FAULT_DURATION.toMillis()));
     LOG.info("Injecting {} on {} for {} ms", fault, node, duration.toMillis());
     simulator.countEvent("fault." + fault.name().toLowerCase(Locale.ROOT));
-    Runnable repair = beginFault(fault, node, duration);
-    simulator.schedule(duration, repair);
+    markFault(node, duration);
+    simulator.schedule(duration, beginFault(fault, node, duration));
+  }
+
+  /** Extends {@code duration} by the time that held segments and stalled threads may need. */
+  private void markFault(ClusterNode node, Duration duration) {
+    Duration tail = network.getMaxRetransmissionDelay().plus(MAX_THREAD_STALL);
+    faultEndNanos.merge(node, simulator.getNanos() + duration.plus(tail).toNanos(), Math::max);
   }
 
   /** Returns the action that ends the fault. The supervisor restarts the nodes that it stops. */
@@ -98,7 +136,7 @@ final class FaultScheduler {
       case PAUSE -> runThen(machine::pause, machine::resume);
       case THREAD_STALLS ->
           runThen(
-              () -> machine.setThreadStalls(0.05, Duration.ofMillis(400)),
+              () -> machine.setThreadStalls(0.05, MAX_THREAD_STALL),
               () -> machine.setThreadStalls(0, Duration.ZERO));
       case CLOCK_JUMP -> {
         Duration offset = Duration.ofSeconds(random.nextInt(-3600, 3600));
@@ -110,37 +148,57 @@ final class FaultScheduler {
           runThen(
               () -> machine.getClock().setRate(random.nextDouble(0.25, 4)),
               () -> machine.getClock().setRate(1));
-      case ISOLATION -> cutLinks(List.of(node), nodes, random.nextInt(4) != 0);
+      case ISOLATION -> cutLinks(List.of(node), cluster.getNodes(), random.nextInt(4) != 0);
       case SPLIT -> {
         List<ClusterNode> side = drawSubset(nodes);
+        side.forEach(member -> markFault(member, duration));
         yield cutLinks(
             side,
             nodes.stream().filter(other -> !side.contains(other)).toList(),
             random.nextInt(4) != 0);
       }
       case LINK_CUTS -> cutLinks(List.of(node), drawSubset(nodes), random.nextBoolean());
-      case CONNECTION_RESETS ->
-          runThen(
-              () ->
-                  drawSubset(simulator.getMachines())
-                      .forEach(other -> network.resetConnections(machine, other)),
-              () -> {});
+      case CLIENT_CUT -> {
+        SimulatedMachine client = cluster.getClientMachine();
+        yield random.nextBoolean()
+            ? runThen(() -> network.block(client, machine), () -> network.unblock(client, machine))
+            : runThen(() -> network.block(machine, client), () -> network.unblock(machine, client));
+      }
+      case CONNECTION_RESETS -> {
+        drawSubset(simulator.getMachines())
+            .forEach(other -> network.resetConnections(machine, other));
+        yield () -> {};
+      }
+      case CONNECTION_DELAYS -> {
+        boolean outbound = random.nextBoolean();
+        drawSubset(simulator.getMachines())
+            .forEach(
+                other ->
+                    network.delayConnections(
+                        outbound ? machine : other, outbound ? other : machine, duration));
+        yield () -> {};
+      }
       case DELAY_SPIKES ->
           runThen(
               () -> network.setDelaySpikes(0.05, Duration.ofMillis(500)),
               () -> network.setDelaySpikes(0, Duration.ZERO));
       case POWER_LOSS -> stopMachine(machine, duration, machine::losePower);
-      case POWER_LOSS_DURING_IO ->
-          runThen(
-              () ->
-                  disk.interruptOperation(
-                      random.nextInt(20),
-                      random.nextInt(3) == 0 ? machine::crash : machine::losePower),
-              disk::cancelInterruption);
+      case POWER_LOSS_DURING_IO -> interruptDiskOperation(machine, 20);
+      case POWER_LOSS_DURING_RECOVERY -> {
+        stopMachine(
+            machine,
+            duration.dividedBy(2),
+            random.nextBoolean() ? machine::crash : machine::losePower);
+        yield interruptDiskOperation(machine, 150);
+      }
       case POWER_LOSS_OF_MANY -> {
         List<ClusterNode> victims =
             drawElement(
-                List.of(nodes, cluster.getBrokers(), cluster.getControllers(), drawSubset(nodes)));
+                    List.of(
+                        nodes, cluster.getBrokers(), cluster.getControllers(), drawSubset(nodes)))
+                .stream()
+                .filter(nodes::contains)
+                .toList();
         LOG.info("Cutting the power of {}", victims);
         victims.forEach(victim -> victim.getMachine().losePower());
         victims.forEach(
@@ -155,23 +213,18 @@ final class FaultScheduler {
         SimulatedDisk.Operation operation = drawElement(List.of(SimulatedDisk.Operation.values()));
         yield runThen(() -> disk.failNext(operation, 1), () -> disk.failNext(operation, 0));
       }
-      case DISK_WIPE ->
-          stopMachine(
-              machine,
-              duration,
-              () -> {
-                machine.crash();
-                disk.wipe();
-              });
-      case DISK_ROLLBACK ->
-          stopMachine(
-              machine,
-              duration,
-              () -> {
-                machine.crash();
-                disk.restoreSnapshot(
-                    Objects.requireNonNull(snapshots.put(node, disk.takeSnapshot())));
-              });
+      case DISK_WIPE, DISK_ROLLBACK -> destroyData(node, duration, fault == Fault.DISK_WIPE);
+      case DATA_LOSS_OF_MANY -> {
+        for (ClusterNode victim : nodes) {
+          if (random.nextInt(3) != 0 && budget.mayLoseData(victim)) {
+            destroyData(
+                victim,
+                Duration.ofMillis(random.nextLong(duration.toMillis())),
+                random.nextBoolean());
+          }
+        }
+        yield () -> {};
+      }
       case BIT_FLIP -> runThen(() -> corruptFile(machine, disk::flipBit), () -> {});
       case FILE_TRUNCATION ->
           stopMachine(
@@ -187,6 +240,34 @@ final class FaultScheduler {
   private Runnable stopMachine(SimulatedMachine machine, Duration downtime, Runnable stopAction) {
     supervisor.keepDown(machine, downtime);
     return runThen(stopAction, () -> {});
+  }
+
+  private Runnable interruptDiskOperation(SimulatedMachine machine, int maxOperationCount) {
+    machine
+        .getDisk()
+        .interruptOperation(
+            random.nextInt(maxOperationCount),
+            random.nextInt(3) == 0 ? machine::crash : machine::losePower);
+    return machine.getDisk()::cancelInterruption;
+  }
+
+  /** Wipes the disk, or exchanges it with its copy from the previous rollback. */
+  private Runnable destroyData(ClusterNode node, Duration downtime, boolean wipes) {
+    LOG.info("{} the disk of {}", wipes ? "Wiping" : "Rolling back", node);
+    budget.recordDataLoss(node);
+    SimulatedMachine machine = node.getMachine();
+    SimulatedDisk disk = machine.getDisk();
+    return stopMachine(
+        machine,
+        downtime,
+        () -> {
+          machine.crash();
+          if (wipes) {
+            disk.wipe();
+          } else {
+            disk.restoreSnapshot(Objects.requireNonNull(snapshots.put(node, disk.takeSnapshot())));
+          }
+        });
   }
 
   private void corruptFile(SimulatedMachine machine, BiConsumer<String, Long> corruption) {

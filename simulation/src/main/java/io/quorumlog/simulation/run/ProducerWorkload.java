@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.CompressionType;
 
 /**
  * Sends a few batches at a time. An idempotent producer retries them until they are acknowledged;
- * any other uses acks=1 and never retries.
+ * any other uses acks=1 and never retries. Some batches are compressed, and a few exceed a WAL
+ * file.
  */
 final class ProducerWorkload extends Workload {
   private static final long NO_PRODUCER_ID = -1;
@@ -25,11 +27,17 @@ final class ProducerWorkload extends Workload {
   private final List<ProducerBatch> unacknowledged = new ArrayList<>();
   private long producerId = NO_PRODUCER_ID;
   private int nextSequence;
+  private long settledOffset;
 
   ProducerWorkload(SimulatedCluster cluster, TopicPartition partition, boolean idempotent) {
     super((idempotent ? "idempotent-producer-" : "plain-producer-") + partition, cluster);
     this.partition = partition;
     this.idempotent = idempotent;
+  }
+
+  /** Returns the offset of an acknowledged batch below which this producer will retry nothing. */
+  long getSettledOffset() {
+    return settledOffset;
   }
 
   @Override
@@ -64,6 +72,9 @@ final class ProducerWorkload extends Workload {
             if (outcome.isSuccess() || !idempotent) {
               unacknowledged.remove(batch);
             }
+            if (outcome.isSuccess() && unacknowledged.isEmpty()) {
+              settledOffset = Math.max(settledOffset, outcome.getResult());
+            }
             if (batch.equals(lastBatch)) {
               finishOperation(outcome);
             }
@@ -79,8 +90,11 @@ final class ProducerWorkload extends Workload {
         IntStream.range(firstSequence, nextSequence)
             .mapToObj(sequence -> name + "#" + sequence)
             .toList(),
-        random.nextInt(random.nextInt(10) == 0 ? 2000 : 50),
+        random.nextInt(random.nextInt(300) == 0 ? 40_000 : random.nextInt(10) == 0 ? 2000 : 50),
         idempotent ? Acks.ALL : Acks.LEADER,
-        idempotent ? new Observation.ProducerSequence(producerId, firstSequence) : null);
+        idempotent ? new Observation.ProducerSequence(producerId, firstSequence) : null,
+        random.nextInt(20) == 0
+            ? CompressionType.forId(random.nextInt(1, 5))
+            : CompressionType.NONE);
   }
 }

@@ -4,7 +4,6 @@ import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.TopicPartition;
@@ -31,23 +30,32 @@ final class SeededRun {
 
   /** Throws an {@link AssertionError} if a property is violated. */
   void execute() {
-    SimulatedCluster cluster = startCluster();
-    List<TopicPartition> partitions = cluster.createTopic("orders", random.nextInt(1, 4), 3);
-    List<Workload> workloads = createWorkloads(cluster, partitions);
-    workloads.forEach(Workload::start);
+    RunPlan plan = RunPlan.draw(random);
+    SimulatedCluster cluster = startCluster(plan);
+    List<TopicPartition> partitions =
+        cluster.createTopic("orders", plan.partitionCount(), plan.replicationFactor());
+    Workloads workloads = new Workloads(cluster, partitions, plan);
+    workloads.start();
 
-    FaultScheduler faults = new FaultScheduler(cluster, profile);
+    FaultScheduler faults = new FaultScheduler(cluster, profile, plan);
+    ControllerFaultMonitor monitor =
+        new ControllerFaultMonitor(cluster, partitions, faults::isUnderFault);
+    if (profile == FaultProfile.CONTROLLERS) {
+      monitor.start();
+    }
     faults.start();
     simulator.runFor(FAULT_PHASE_DURATION);
     faults.stop();
+    workloads.settleGroups();
     simulator.runFor(FaultScheduler.MAX_FAULT_DURATION);
 
     LOG.info("The faults have ended");
     cluster.waitUntilConverged();
-    waitForProgress(workloads);
-    workloads.forEach(Workload::stop);
-    simulator.waitUntil(
-        "the workloads have stopped", () -> workloads.stream().allMatch(Workload::isStopped));
+    if (profile == FaultProfile.CONTROLLERS) {
+      monitor.stop();
+    }
+    workloads.waitForProgress();
+    workloads.stop();
     partitions.forEach(cluster::readCommittedValues);
 
     // Only leaders serve reads, so a follower's divergence shows only after a failover.
@@ -57,16 +65,27 @@ final class SeededRun {
     partitions.forEach(cluster::readCommittedValues);
   }
 
-  private SimulatedCluster startCluster() {
+  private SimulatedCluster startCluster(RunPlan plan) {
     Duration maxDelay = Duration.ofNanos(drawValue(250_000, 2_000_000, 10_000_000));
-    LOG.info("Profile {}, network delay up to {}", profile, maxDelay);
+    LOG.info("Profile {}, {}, network delay up to {}", profile, plan, maxDelay);
     simulator.getNetwork().setDelay(Duration.ofNanos(50_000), maxDelay);
     simulator.getNetwork().setMaxRetransmissionDelay(Duration.ofMillis(drawValue(1, 200, 1000)));
     simulator.getNetwork().setWriteBufferBytes(drawValue(2048, 1 << 20));
     SimulatedCluster cluster =
         SimulatedCluster.builder()
-            .voterCount(drawValue(3, 3, 5))
-            .brokerCount(drawValue(3, 4, 5))
+            .voterCount(plan.voterCount())
+            .brokerCount(plan.brokerCount())
+            .setting("controller.quorum.snapshot.transfers.max", drawValue(1, 8))
+            .setting("group.min.session.timeout.ms", GroupMember.SESSION_TIMEOUT_MILLIS)
+            .setting("group.consumer.session.timeout.ms", GroupMember.SESSION_TIMEOUT_MILLIS)
+            .setting("group.consumer.heartbeat.interval.ms", 250)
+            .setting("offsets.commit.timeout.ms", drawValue(500, 5000))
+            .setting("max.incremental.fetch.session.cache.slots", drawValue(1, 1000))
+            .setting("fetch.session.max.idle.ms", drawValue(1000, 120_000))
+            .setting("connections.max.idle.ms", drawValue(3000, 600_000))
+            .setting("produce.inline.decompression.bytes", drawValue(100, 256 << 10))
+            .setting("log.index.max.extents", drawValue(2, 64))
+            .setting("log.scrub.interval.ms", drawValue(3000, 21_600_000))
             .setting("metadata.log.max.entries.between.snapshots", drawValue(5, 30, 10_000))
             .setting("controller.quorum.message.max.bytes", drawValue(200, 512 * 1024))
             .setting("log.checkpoint.interval.ms", drawValue(300, 2000, 60_000))
@@ -82,32 +101,6 @@ final class SeededRun {
           .setSyncLatency(Duration.ofNanos(150_000), Duration.ofMillis(drawValue(1, 5, 30)));
     }
     return cluster;
-  }
-
-  private static List<Workload> createWorkloads(
-      SimulatedCluster cluster, List<TopicPartition> partitions) {
-    List<Workload> workloads = new ArrayList<>();
-    workloads.add(new TopicAdminWorkload(cluster));
-    for (TopicPartition partition : partitions) {
-      workloads.add(new ProducerWorkload(cluster, partition, true));
-      workloads.add(new ProducerWorkload(cluster, partition, false));
-      workloads.add(new ConsumerWorkload(cluster, partition));
-      workloads.add(new OffsetCommitWorkload(cluster, partition));
-    }
-    return workloads;
-  }
-
-  private void waitForProgress(List<Workload> workloads) {
-    long[] targetCounts =
-        workloads.stream().mapToLong(workload -> workload.getSuccessCount() + 4).toArray();
-    for (int index = 0; index < targetCounts.length; index++) {
-      Workload workload = workloads.get(index);
-      long targetCount = targetCounts[index];
-      if (!simulator.runUntil(
-          Duration.ofSeconds(30), () -> workload.getSuccessCount() >= targetCount)) {
-        throw simulator.createFailure("no progress without faults: " + workload, null);
-      }
-    }
   }
 
   private int drawValue(int... choices) {

@@ -2,9 +2,11 @@ package io.quorumlog.simulation.run;
 
 import io.quorumlog.simulated.SimulationFailure;
 import io.quorumlog.simulated.Simulator;
-import java.util.Map;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -34,9 +36,14 @@ public final class SimulateCommand implements Callable<Integer> {
         paramLabel = "A..B",
         description = "Runs an inclusive range of seeds in parallel.")
     String range = "";
-  }
 
-  private record EventTotal(long occurrenceCount, long seedCount) {}
+    @Option(
+        names = "--merge",
+        paramLabel = "FILE",
+        arity = "1..*",
+        description = "Adds up the saved outputs of several --seeds runs.")
+    @Nullable List<Path> outputFiles;
+  }
 
   @ArgGroup(multiplicity = "1")
   Seeds seeds = new Seeds();
@@ -56,10 +63,7 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "The log level for --seed (default: ${DEFAULT-VALUE}).")
   String logLevel = "info";
 
-  private final Map<String, EventTotal> eventTotals = new TreeMap<>();
-  private long runCount;
-  private long failureCount;
-  private long simulatedNanos;
+  private final RunSummary summary = new RunSummary();
 
   public static void main(String[] arguments) {
     System.exit(
@@ -69,7 +73,7 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     long startNanos = System.nanoTime();
     if (seeds.single != null) {
       Simulator simulator = new Simulator(seeds.single);
@@ -77,6 +81,10 @@ public final class SimulateCommand implements Callable<Integer> {
       runSeed(simulator).ifPresent(failure -> failure.printStackTrace(System.out));
       System.out.printf(
           "trace hash %016x after %d events%n", simulator.getTraceHash(), simulator.getStepCount());
+    } else if (seeds.outputFiles != null) {
+      for (Path outputFile : seeds.outputFiles) {
+        Files.readAllLines(outputFile).forEach(summary::addLine);
+      }
     } else if (seeds.range.matches("\\d{1,18}\\.\\.\\d{1,18}")) {
       String[] bounds = seeds.range.split("\\.\\.", -1);
       runRange(Long.parseLong(bounds[0]), Long.parseLong(bounds[1]));
@@ -84,10 +92,11 @@ public final class SimulateCommand implements Callable<Integer> {
       System.err.printf("expected --seeds A..B, got '%s'%n", seeds.range);
       return CommandLine.ExitCode.USAGE;
     }
-    System.out.printf(
-        "%d of %d seeds failed; %.0f simulated seconds took %.1f s%n",
-        failureCount, runCount, simulatedNanos / 1e9, (System.nanoTime() - startNanos) / 1e9);
-    return failureCount == 0 ? 0 : 1;
+    if (seeds.single == null) {
+      summary.formatLines().forEach(System.out::println);
+    }
+    System.out.printf("%s took %.1f s%n", summary, (System.nanoTime() - startNanos) / 1e9);
+    return summary.hasFailure() ? 1 : 0;
   }
 
   private void runRange(long firstSeed, long lastSeed) {
@@ -95,10 +104,6 @@ public final class SimulateCommand implements Callable<Integer> {
       LongStream.rangeClosed(firstSeed, lastSeed)
           .forEach(seed -> pool.execute(() -> runSeed(new Simulator(seed))));
     }
-    System.out.printf("%n%-64s %12s %8s%n", "event", "occurrences", "seeds");
-    eventTotals.forEach(
-        (name, total) ->
-            System.out.printf("%-64s %12d %8d%n", name, total.occurrenceCount, total.seedCount));
   }
 
   private Optional<Throwable> runSeed(Simulator simulator) {
@@ -118,20 +123,9 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private synchronized void recordRun(Simulator simulator, Optional<Throwable> failure) {
-    runCount++;
-    simulatedNanos += simulator.getNanos();
-    simulator
-        .getEventCounts()
-        .forEach(
-            (name, count) ->
-                eventTotals.merge(
-                    name,
-                    new EventTotal(count, 1),
-                    (total, _) ->
-                        new EventTotal(total.occurrenceCount + count, total.seedCount + 1)));
+    summary.addRun(simulator, failure.isPresent());
     failure.ifPresent(
         cause -> {
-          failureCount++;
           System.out.printf(
               "FAILED %s%n  replay at commit %s: bin/simulate --seed %d%s%n",
               cause.getMessage(),

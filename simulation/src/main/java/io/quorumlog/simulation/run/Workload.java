@@ -2,6 +2,7 @@ package io.quorumlog.simulation.run;
 
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.SimulatedCluster;
+import io.quorumlog.simulation.check.History;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient;
 import io.quorumlog.simulation.client.SimulatedClient.Leader;
@@ -19,7 +20,8 @@ abstract class Workload {
   final String name;
   final SimulatedClient client;
   final RandomGenerator random;
-  private final Simulator simulator;
+  final Simulator simulator;
+  final History history;
   private final int brokerCount;
   private final int maxPauseMicros;
   private Leader leader = new Leader(1, -1);
@@ -29,10 +31,16 @@ abstract class Workload {
   private boolean stopped;
 
   Workload(String name, SimulatedCluster cluster) {
+    this(name, cluster, 150);
+  }
+
+  Workload(String name, SimulatedCluster cluster, int minRequestTimeoutMillis) {
     this.name = name;
+    this.history = cluster.getHistory();
     this.simulator = cluster.getSimulator();
     this.random = simulator.createRandom();
-    this.client = cluster.createClient(Duration.ofMillis(random.nextInt(150, 2500)));
+    this.client =
+        cluster.createClient(Duration.ofMillis(random.nextInt(minRequestTimeoutMillis, 2500)));
     this.brokerCount = cluster.getBrokers().size();
     this.maxPauseMicros = random.nextInt(20_000, 250_000);
   }

@@ -8,16 +8,22 @@ import io.quorumlog.simulation.check.Observation.ControllerActivated;
 import io.quorumlog.simulation.check.Observation.EndOffsetRead;
 import io.quorumlog.simulation.check.Observation.Existence;
 import io.quorumlog.simulation.check.Observation.Fetched;
+import io.quorumlog.simulation.check.Observation.GroupJoined;
 import io.quorumlog.simulation.check.Observation.LeaderAssigned;
 import io.quorumlog.simulation.check.Observation.LogRead;
 import io.quorumlog.simulation.check.Observation.MetadataApplied;
 import io.quorumlog.simulation.check.Observation.OffsetCommitted;
+import io.quorumlog.simulation.check.Observation.OwnershipConfirmed;
+import io.quorumlog.simulation.check.Observation.PartitionsAssigned;
 import io.quorumlog.simulation.check.Observation.ProducerSequence;
+import io.quorumlog.simulation.check.Observation.RecordsDeleted;
 import io.quorumlog.simulation.check.Observation.StoredRecord;
 import io.quorumlog.simulation.check.Observation.TopicChanged;
+import io.quorumlog.simulation.check.Observation.TopicGrown;
 import io.quorumlog.simulation.check.Observation.TopicsListed;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -32,7 +38,7 @@ class HistoryTest {
         DurabilityChecker.class,
         createAck(0, "a"),
         createAck(1, "b"),
-        new LogRead(ORDERS, List.of(createRecord(0, "a"))));
+        new LogRead(ORDERS, 0, List.of(createRecord(0, "a"))));
   }
 
   @Test
@@ -40,7 +46,7 @@ class HistoryTest {
     expectViolation(
         DurabilityChecker.class,
         createFetch(0, createRecord(0, "a")),
-        new LogRead(ORDERS, List.of()));
+        new LogRead(ORDERS, 0, List.of()));
   }
 
   @Test
@@ -74,7 +80,7 @@ class HistoryTest {
         LeaderEpochChecker.class,
         new LeaderAssigned(ORDERS, 0, 2),
         createAck(0, "a"),
-        new LogRead(ORDERS, List.of(createRecord(0, "a"))));
+        new LogRead(ORDERS, 0, List.of(createRecord(0, "a"))));
   }
 
   @Test
@@ -126,11 +132,68 @@ class HistoryTest {
     expectViolation(
         TopicDurabilityChecker.class,
         new TopicChanged("orders", Existence.CREATED),
-        new TopicsListed(Set.of()));
+        new TopicsListed(Map.of()));
     expectViolation(
         TopicDurabilityChecker.class,
         new TopicChanged("orders", Existence.DELETED),
-        new TopicsListed(Set.of("orders")));
+        new TopicsListed(Map.of("orders", 1)));
+  }
+
+  @Test
+  void rejectsAnUndoneTopicGrowth() {
+    expectViolation(
+        TopicDurabilityChecker.class,
+        new TopicGrown("orders", 2),
+        new TopicsListed(Map.of("orders", 1)));
+  }
+
+  @Test
+  void rejectsAnUndoneRecordDeletion() {
+    expectViolation(
+        StartOffsetChecker.class,
+        new RecordsDeleted(ORDERS, 5, true),
+        new LogRead(ORDERS, 4, List.of()));
+  }
+
+  @Test
+  void rejectsAStartOffsetThatNoClientRequested() {
+    expectViolation(
+        StartOffsetChecker.class,
+        new RecordsDeleted(ORDERS, 5, false),
+        new LogRead(ORDERS, 6, List.of()));
+  }
+
+  @Test
+  void rejectsTwoLeadersOfOneGeneration() {
+    expectViolation(
+        GroupGenerationChecker.class,
+        new GroupJoined("group", 3, "a"),
+        new GroupJoined("group", 3, "b"));
+  }
+
+  @Test
+  void rejectsTwoAssignmentsOfOneGeneration() {
+    expectViolation(
+        GroupGenerationChecker.class,
+        new PartitionsAssigned("group", 3, "a", "first", Set.of(0)),
+        new PartitionsAssigned("group", 3, "b", "second", Set.of(1)));
+  }
+
+  @Test
+  void rejectsTwoOwnersInOneGeneration() {
+    expectViolation(
+        GroupGenerationChecker.class,
+        new PartitionsAssigned("group", 3, "a", "", Set.of(0)),
+        new PartitionsAssigned("group", 3, "b", "", Set.of(0, 1)));
+  }
+
+  @Test
+  void rejectsACommitOfAReplacedOwner() {
+    expectViolation(
+        PartitionOwnershipChecker.class,
+        new OwnershipConfirmed("group", 0, "a", 0, 10),
+        new OwnershipConfirmed("group", 0, "b", 20, 30),
+        new OwnershipConfirmed("group", 0, "a", 0, 25));
   }
 
   private static void expectViolation(

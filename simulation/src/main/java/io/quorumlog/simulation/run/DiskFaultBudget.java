@@ -1,0 +1,121 @@
+package io.quorumlog.simulation.run;
+
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulated.Simulator;
+import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whose synced data a fault may destroy, so that a run stays within what the system claims
+ * to survive.
+ *
+ * <p>Any number of brokers may be wiped or rolled back at once, as long as each partition keeps an
+ * intact replica in its ISR. Controllers lose their data one at a time, each after the previous one
+ * has been verified again. Corruption can stay unnoticed, so a run that corrupts a broker or a
+ * controller destroys the data of no other one.
+ */
+final class DiskFaultBudget {
+  private final SimulatedCluster cluster;
+  private final List<ClusterNode> corruptibleNodes = new ArrayList<>();
+  private final boolean corruptsBroker;
+  private final boolean corruptsController;
+
+  /** The brokers that have lost data, with the broker epoch that they had then. */
+  private final Map<Integer, Long> damagedBrokerEpochs = new TreeMap<>();
+
+  private @Nullable SimulatedMachine damagedController;
+
+  DiskFaultBudget(SimulatedCluster cluster, RunPlan plan, RandomGenerator random) {
+    this.cluster = cluster;
+    this.corruptsBroker = plan.corruptsBroker();
+    this.corruptsController = random.nextBoolean();
+    if (corruptsBroker) {
+      corruptibleNodes.add(cluster.getBrokers().get(random.nextInt(plan.brokerCount())));
+    }
+    if (corruptsController) {
+      corruptibleNodes.add(cluster.getControllers().get(random.nextInt(plan.voterCount())));
+    }
+    Simulator simulator = cluster.getSimulator();
+    simulator.addEventListener(
+        eventName -> {
+          if (eventName.equals("raft.voter_verified")
+              && Objects.equals(simulator.getCurrentMachine(), damagedController)) {
+            damagedController = null;
+          }
+        });
+  }
+
+  boolean mayCorrupt(ClusterNode node) {
+    return corruptibleNodes.contains(node);
+  }
+
+  boolean mayLoseData(ClusterNode node) {
+    if (cluster.getControllers().contains(node)) {
+      return corruptsController
+          ? mayCorrupt(node)
+          : damagedController == null || damagedController.equals(node.getMachine());
+    }
+    if (corruptsBroker) {
+      return mayCorrupt(node);
+    }
+    ClusterImage image = findLatestImage();
+    damagedBrokerEpochs
+        .entrySet()
+        .removeIf(entry -> isRepaired(image, entry.getKey(), entry.getValue()));
+    return listPartitions(image, node.getId())
+        .allMatch(
+            state ->
+                Arrays.stream(state.selectReplicas(state.isrMask()))
+                    .anyMatch(
+                        brokerId ->
+                            brokerId != node.getId()
+                                && !damagedBrokerEpochs.containsKey(brokerId)));
+  }
+
+  void recordDataLoss(ClusterNode node) {
+    if (cluster.getControllers().contains(node)) {
+      damagedController = node.getMachine();
+    } else {
+      damagedBrokerEpochs.put(node.getId(), getBrokerEpoch(findLatestImage(), node.getId()));
+      if (damagedBrokerEpochs.size() > 1 && !corruptsBroker) {
+        cluster.getSimulator().countEvent("fault.several_brokers_without_data");
+      }
+    }
+  }
+
+  private ClusterImage findLatestImage() {
+    return cluster.getNodes().stream()
+        .map(ClusterNode::getImage)
+        .max(Comparator.comparingLong(ClusterImage::getEndOffset))
+        .orElseThrow();
+  }
+
+  private static boolean isRepaired(ClusterImage image, int brokerId, long damagedBrokerEpoch) {
+    return getBrokerEpoch(image, brokerId) > damagedBrokerEpoch
+        && listPartitions(image, brokerId).allMatch(state -> state.isInSync(brokerId));
+  }
+
+  private static long getBrokerEpoch(ClusterImage image, int brokerId) {
+    return Objects.requireNonNull(image.getBroker(brokerId)).brokerEpoch();
+  }
+
+  private static Stream<PartitionState> listPartitions(ClusterImage image, int brokerId) {
+    return image.getTopics().stream()
+        .flatMap(
+            topic -> IntStream.range(0, topic.getPartitionCount()).mapToObj(topic::getPartition))
+        .filter(state -> state.getReplicaBit(brokerId) != 0);
+  }
+}

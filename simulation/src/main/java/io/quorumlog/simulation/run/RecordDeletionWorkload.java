@@ -1,0 +1,68 @@
+package io.quorumlog.simulation.run;
+
+import io.quorumlog.simulation.SimulatedCluster;
+import io.quorumlog.simulation.check.Observation;
+import io.quorumlog.simulation.client.Outcome;
+import io.quorumlog.simulation.client.SimulatedClient.Leader;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+
+/**
+ * Raises a partition's start offset, sometimes to just below its end. It keeps the idempotent
+ * producer's last acknowledged batch, because a replica that is rebuilt from a log without it
+ * cannot recognize that producer's retries.
+ */
+final class RecordDeletionWorkload extends Workload {
+  private final TopicPartition partition;
+  private final ProducerWorkload producer;
+  private long requestedOffset;
+
+  RecordDeletionWorkload(
+      SimulatedCluster cluster, TopicPartition partition, ProducerWorkload producer) {
+    super("record-deleter-" + partition, cluster);
+    this.partition = partition;
+    this.producer = producer;
+  }
+
+  long getRequestedOffset() {
+    return requestedOffset;
+  }
+
+  @Override
+  void findTarget(int brokerId, Consumer<Outcome<Leader>> callback) {
+    client.findLeader(brokerId, partition, callback);
+  }
+
+  @Override
+  void startOperation(Leader target) {
+    long offset =
+        Math.min(
+            producer.getSettledOffset(),
+            requestedOffset + random.nextInt(random.nextInt(20) == 0 ? 500 : 5));
+    requestedOffset = offset;
+    history.recordObservation(new Observation.RecordsDeleted(partition, offset, false));
+    var topic =
+        new DeleteRecordsRequestData.DeleteRecordsTopic()
+            .setName(partition.topic())
+            .setPartitions(
+                List.of(
+                    new DeleteRecordsRequestData.DeleteRecordsPartition()
+                        .setPartitionIndex(partition.partition())
+                        .setOffset(offset)));
+    client.sendCheckedRequest(
+        target.brokerId(),
+        new DeleteRecordsRequestData().setTimeoutMs(1000).setTopics(List.of(topic)),
+        2,
+        DeleteRecordsResponseData.class,
+        response -> response.topics().iterator().next().partitions().iterator().next().errorCode(),
+        outcome -> {
+          if (outcome.isSuccess()) {
+            history.recordObservation(new Observation.RecordsDeleted(partition, offset, true));
+          }
+          finishOperation(outcome);
+        });
+  }
+}

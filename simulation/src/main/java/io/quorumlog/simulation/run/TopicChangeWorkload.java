@@ -1,0 +1,88 @@
+package io.quorumlog.simulation.run;
+
+import io.quorumlog.simulation.SimulatedCluster;
+import io.quorumlog.simulation.check.Observation;
+import io.quorumlog.simulation.client.Outcome;
+import io.quorumlog.simulation.client.SimulatedClient.Leader;
+import java.util.function.Consumer;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Adds partitions to a topic that is in use, and changes its {@code min.insync.replicas}. */
+final class TopicChangeWorkload extends Workload {
+  private static final int MAX_PARTITION_COUNT = 6;
+
+  private final String topicName;
+  private final RunPlan plan;
+  private int partitionCount;
+
+  TopicChangeWorkload(SimulatedCluster cluster, String topicName, RunPlan plan) {
+    super("topic-changer", cluster);
+    this.topicName = topicName;
+    this.plan = plan;
+    this.partitionCount = plan.partitionCount();
+  }
+
+  @Override
+  void findTarget(int brokerId, Consumer<Outcome<Leader>> callback) {
+    callback.accept(new Outcome<>(Errors.NONE, new Leader(brokerId, -1)));
+  }
+
+  @Override
+  void startOperation(Leader target) {
+    if (partitionCount < MAX_PARTITION_COUNT && random.nextInt(15) == 0) {
+      growTopic(++partitionCount);
+    } else {
+      changeMinIsr(random.nextInt(plan.lowestMinIsr(), plan.replicationFactor() + 1));
+    }
+  }
+
+  private void growTopic(int newCount) {
+    var request = new CreatePartitionsRequestData().setTimeoutMs(1000);
+    request
+        .topics()
+        .add(
+            new CreatePartitionsRequestData.CreatePartitionsTopic()
+                .setName(topicName)
+                .setCount(newCount)
+                .setAssignments(null));
+    client.sendCheckedRequest(
+        drawBrokerId(),
+        request,
+        3,
+        CreatePartitionsResponseData.class,
+        response -> response.results().getFirst().errorCode(),
+        outcome -> {
+          if (outcome.isSuccess()) {
+            history.recordObservation(new Observation.TopicGrown(topicName, newCount));
+          }
+          finishOperation(outcome);
+        });
+  }
+
+  private void changeMinIsr(int minIsr) {
+    var resource =
+        new IncrementalAlterConfigsRequestData.AlterConfigsResource()
+            .setResourceType(ConfigResource.Type.TOPIC.id())
+            .setResourceName(topicName);
+    resource
+        .configs()
+        .add(
+            new IncrementalAlterConfigsRequestData.AlterableConfig()
+                .setName("min.insync.replicas")
+                .setValue(Integer.toString(minIsr)));
+    var request = new IncrementalAlterConfigsRequestData();
+    request.resources().add(resource);
+    client.sendCheckedRequest(
+        drawBrokerId(),
+        request,
+        1,
+        IncrementalAlterConfigsResponseData.class,
+        response -> response.responses().getFirst().errorCode(),
+        this::finishOperation);
+  }
+}

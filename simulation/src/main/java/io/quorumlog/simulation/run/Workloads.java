@@ -1,0 +1,122 @@
+package io.quorumlog.simulation.run;
+
+import io.quorumlog.simulated.Simulator;
+import io.quorumlog.simulation.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * The clients of one run. Producers and consumers always take part, and each other kind in some
+ * runs.
+ */
+final class Workloads {
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
+
+  private final SimulatedCluster cluster;
+  private final Simulator simulator;
+  private final String topicName;
+  private final int initialPartitionCount;
+  private final List<Workload> workloads = new ArrayList<>();
+  private final List<GroupMember> classicMembers = new ArrayList<>();
+  private final List<GroupMember> consumerMembers = new ArrayList<>();
+
+  Workloads(SimulatedCluster cluster, List<TopicPartition> partitions, RunPlan plan) {
+    this.cluster = cluster;
+    this.simulator = cluster.getSimulator();
+    this.topicName = partitions.getFirst().topic();
+    this.initialPartitionCount = partitions.size();
+    RandomGenerator random = simulator.createRandom();
+    workloads.add(new TopicAdminWorkload(cluster));
+    workloads.add(new StaleLeaderWorkload(cluster, partitions.getFirst()));
+    for (TopicPartition partition : partitions) {
+      ProducerWorkload producer = new ProducerWorkload(cluster, partition, true);
+      RecordDeletionWorkload deleter = new RecordDeletionWorkload(cluster, partition, producer);
+      workloads.add(producer);
+      workloads.add(new ProducerWorkload(cluster, partition, false));
+      workloads.add(new ConsumerWorkload(cluster, partition, deleter::getRequestedOffset));
+      workloads.add(new OffsetCommitWorkload(cluster, partition));
+      if (random.nextInt(4) == 0) {
+        workloads.add(deleter);
+      }
+    }
+    for (int count = random.nextInt(3); count > 0; count--) {
+      workloads.add(new FetchSessionWorkload(cluster, partitions));
+    }
+    if (random.nextInt(3) == 0) {
+      workloads.add(new TopicChangeWorkload(cluster, topicName, plan));
+    }
+    for (int index = random.nextBoolean() ? random.nextInt(2, 4) : 0; index > 0; index--) {
+      classicMembers.add(new ClassicGroupMember(cluster, index, topicName, initialPartitionCount));
+    }
+    for (int index = random.nextBoolean() ? random.nextInt(2, 4) : 0; index > 0; index--) {
+      consumerMembers.add(new ConsumerGroupMember(cluster, index, topicName));
+    }
+    workloads.addAll(classicMembers);
+    workloads.addAll(consumerMembers);
+  }
+
+  void start() {
+    workloads.forEach(Workload::start);
+  }
+
+  /** Makes the members of the groups stay. */
+  void settleGroups() {
+    Stream.concat(classicMembers.stream(), consumerMembers.stream()).forEach(GroupMember::settle);
+  }
+
+  /**
+   * Waits until every client has succeeded a few more times, and each group has one owner for every
+   * partition.
+   */
+  void waitForProgress() {
+    long[] targetCounts =
+        workloads.stream().mapToLong(workload -> workload.getSuccessCount() + 4).toArray();
+    for (int index = 0; index < targetCounts.length; index++) {
+      Workload workload = workloads.get(index);
+      long targetCount = targetCounts[index];
+      if (!simulator.runUntil(PROGRESS_TIMEOUT, () -> workload.getSuccessCount() >= targetCount)) {
+        throw simulator.createFailure("no progress without faults: " + workload, null);
+      }
+    }
+    waitUntilStable(classicMembers, () -> initialPartitionCount);
+    waitUntilStable(
+        consumerMembers,
+        () -> Objects.requireNonNull(cluster.getImage().getTopic(topicName)).getPartitionCount());
+  }
+
+  void stop() {
+    workloads.forEach(Workload::stop);
+    simulator.waitUntil(
+        "the workloads have stopped", () -> workloads.stream().allMatch(Workload::isStopped));
+  }
+
+  private void waitUntilStable(List<GroupMember> members, IntSupplier partitionCount) {
+    if (!members.isEmpty()
+        && !simulator.runUntil(
+            PROGRESS_TIMEOUT, () -> isStable(members, partitionCount.getAsInt()))) {
+      throw simulator.createFailure(
+          "a group does not converge without faults: "
+              + members.stream()
+                  .map(
+                      member ->
+                          "%s has %s in generation %d"
+                              .formatted(member, member.getPartitionIndexes(), member.generation))
+                  .toList(),
+          null);
+    }
+  }
+
+  private static boolean isStable(List<GroupMember> members, int partitionCount) {
+    int generation = members.getFirst().generation;
+    // GroupGenerationChecker ensures that the members of one generation have different partitions.
+    return members.stream().allMatch(member -> member.generation == generation)
+        && members.stream().mapToInt(member -> member.getPartitionIndexes().size()).sum()
+            == partitionCount;
+  }
+}
