@@ -66,7 +66,7 @@ final class Scenario {
 
   static SimulatedCluster.Builder createBuilder() {
     return SimulatedCluster.builder()
-        .seed(1)
+        .seed(Long.getLong("scenario.seed", 1))
         .voterCount(5)
         .brokerCount(5)
         .setting("leader.failback.delay.ms", 3_600_000);
