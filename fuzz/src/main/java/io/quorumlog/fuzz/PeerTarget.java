@@ -32,6 +32,9 @@ final class PeerTarget implements Target {
     runFailovers(cluster, partition);
     cluster.getSimulator().getNetwork().setFrameFilter((_, frame) -> frame);
     if (!mutator.accepted) {
+      if (mutator.seenSizes.isEmpty()) {
+        throw new AssertionError("the failovers sent no frame of service=" + mutator.service);
+      }
       cluster.waitUntilConverged();
       cluster.readCommittedValues(partition);
     }

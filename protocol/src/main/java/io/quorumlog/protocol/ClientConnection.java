@@ -186,8 +186,7 @@ final class ClientConnection implements ConnectionHandler {
   void close() {
     if (open) {
       open = false;
-      // A handler may keep a request for long after this.
-      inFlightRequests.forEach(request -> request.bufferedResponse = null);
+      inFlightRequests.forEach(ClientRequest::handleDisconnect);
       inFlightRequests.clear();
       memoryAccount.close();
       transport.close();

@@ -14,6 +14,7 @@ final class ClientRequest implements RequestContext {
   private final short version;
   private final int correlationId;
   private final String clientId;
+  private @Nullable Runnable disconnectListener;
   private boolean completed;
   private boolean suspendsReading;
 
@@ -95,6 +96,19 @@ final class ClientRequest implements RequestContext {
     if (!completed && !suspendsReading) {
       suspendsReading = true;
       connection.addReadSuspension();
+    }
+  }
+
+  @Override
+  public void setDisconnectListener(Runnable listener) {
+    disconnectListener = listener;
+  }
+
+  /** Drops the buffered response, because a handler may keep this object for long. */
+  void handleDisconnect() {
+    bufferedResponse = null;
+    if (!completed && disconnectListener != null) {
+      disconnectListener.run();
     }
   }
 

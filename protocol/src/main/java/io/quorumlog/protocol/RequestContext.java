@@ -25,6 +25,12 @@ public interface RequestContext {
   default void suspendReading() {}
 
   /**
+   * Calls {@code listener} if the connection closes before this request is completed, so that a
+   * long wait does not keep its memory. The call may come from inside another request's completion.
+   */
+  default void setDisconnectListener(Runnable listener) {}
+
+  /**
    * Completes the request with {@code response}, which is encoded at the request's version before
    * this method returns.
    */

@@ -280,6 +280,18 @@ class KafkaServerTest {
     assertThat(slow.closed).isFalse();
   }
 
+  @Test
+  void tellsWaitingHandlerOfDisconnect() {
+    List<String> events = new ArrayList<>();
+    handler = context -> context.setDisconnectListener(() -> events.add("disconnected"));
+    Client client = new Client();
+    client.sendHeartbeats(2);
+    assertThat(events).isEmpty();
+
+    client.connection.close();
+    simulator.waitUntil("both handlers are told", () -> events.size() == 2);
+  }
+
   private static ByteBuf createHeader(int apiKeyId, int version) {
     return Unpooled.buffer().writeShort(apiKeyId).writeShort(version).writeInt(0).writeShort(-1);
   }

@@ -41,6 +41,12 @@ final class PendingFetch extends Deadlines.Entry {
     tryFinish();
     if (!finished) {
       shared.deadlines().startTimeout(this, maxWaitMillis);
+      // The client chooses the wait, which could otherwise outlast its connection by weeks.
+      context.setDisconnectListener(
+          () -> {
+            waitEnded = true;
+            wakeUp();
+          });
     }
   }
 
