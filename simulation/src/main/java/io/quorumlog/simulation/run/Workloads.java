@@ -32,7 +32,7 @@ final class Workloads {
     this.topicName = partitions.getFirst().topic();
     this.initialPartitionCount = partitions.size();
     RandomGenerator random = simulator.createRandom();
-    workloads.add(new TopicAdminWorkload(cluster));
+    workloads.add(new TopicAdminWorkload(cluster, plan));
     workloads.add(new StaleLeaderWorkload(cluster, partitions.getFirst()));
     for (TopicPartition partition : partitions) {
       ProducerWorkload producer = new ProducerWorkload(cluster, partition, true);
