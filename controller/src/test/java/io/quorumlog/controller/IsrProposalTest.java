@@ -129,8 +129,9 @@ class IsrProposalTest {
     sendProposal(leader.createProposal(partitionId, 1));
 
     leader.machine.crash();
+    cluster.waitForState(1, State.FENCED, 10);
     cluster.waitUntil(
-        "the eligible replica leads", 20, () -> cluster.getPartition(partitionId).leaderId() == 2);
+        "the eligible replica leads", 10, () -> cluster.getPartition(partitionId).leaderId() == 2);
 
     PartitionState state = cluster.getPartition(partitionId);
 
