@@ -1,0 +1,77 @@
+# Fuzzing
+
+## Design
+
+Random bytes rarely pass a decoder, so each target treats its input as a list of decisions, builds well-formed data and then
+changes it. Requests come from Kafka's own schemas, with member ids, generations and session ids learned from responses.
+Each input gets a new simulated cluster. That costs throughput, but every finding replays from one file.
+
+Jazzer 0.30.0 instruments Java 25 classes. Its `Unsafe` hook throws inside Netty's static initializers, so no class gets
+method hooks. Instrumenting a class allocates hundreds of MiB, so the allocation check excuses an event that loads classes.
+
+## Executions
+
+One core per run on a busy machine, with 256 MiB of heap and 64 MiB of direct memory. These are the last runs of each target.
+An execution of `requests` or `batches` holds many requests.
+
+| Target | Seconds | Executions | Findings in these runs |
+|---|---|---|---|
+| `requests` | 480 in three runs | 8,032 | none; coverage was still growing |
+| `batches` | 150 | 13,709 | none |
+| `peers` | 150 | 2,794 | bug 9 |
+| `sockets` | 150 | 224,917 | none |
+| `metadata` | 180 | 62,823 | none |
+| `offsets` | 180 | 70,720 | none |
+| `store` | 150 | 103,752 | none |
+| `disks` | 150 | 5,256 | none |
+
+## Bugs
+
+| | Bug | Found by | Fix |
+|---|---|---|---|
+| 1 | A request of 20 KB with equal keys occupied the event loop for seconds. Kafka's generated classes keep some arrays in hash tables whose growth is cubic in colliding keys | `requests`, as a slow input and a profile | `KeyCollisionGuard` estimates the work before decoding |
+| 2 | The same in responses that repeat the client's keys, in six APIs | `requests`, still slow after fix 1 | `ResponseTables` inserts under temporary keys |
+| 3 | Invalid UTF-8 triples when decoded, so a handler threw or sent an invalid response | `requests` | Such strings are refused, and client ids are cut to 1,024 bytes |
+| 4 | Sizes and file offsets in index entries, checkpoints and WAL entries were trusted once their checksum matched: `OutOfMemoryError` and index errors | `store` | Checked against their file or frame, and reported as damage or a refusal to start |
+| 5 | Contradictory files ended start-up with an unnamed exception | `store`, `disks` | `StartupException` with the cause |
+| 6 | A snapshot with one topic id twice gave a broken image | `metadata` | Refused |
+| 7 | An invalid stored topic configuration threw `IllegalArgumentException` | `metadata` | Reported as malformed |
+| 8 | Committed offsets with columns of unequal length threw an index error, which halts a broker | `offsets` | Refused as malformed |
+| 9 | A metadata entry with a negative epoch in a frame halts its receiver | `peers` | Open when this was written: `LogEntry` should refuse it |
+| 10 | A closed connection's log line hid a handler's exception for a second | A replay that logged nothing | Separate rate limits |
+| 11 | No limit on a request's fields, a Fetch that outlived its connection, clients that could take every file descriptor, and one leftover byte that kept a large read buffer | Reading the code | See below |
+
+Bugs 4 to 8 need recomputed checksums. Without them, no run returned wrong bytes. One early `requests` input ran out of heap
+while a checkpoint was encoded. It was not diagnosed, and it did not recur after the generator and fixes 1 to 3 changed.
+
+## Planted bugs
+
+Each was found within the initial corpus, so this shows that the properties detect them, and not what coverage guidance adds.
+
+| Removed check | Target | Executions |
+|---|---|---|
+| A record's offset delta | `batches` | 4 |
+| A segment block's checksum | `store` | 28 |
+| A string's encoded length | `requests` | 4 |
+| Truncated input in `WireCodec` | `peers` | 17 |
+
+A negative partition index in OffsetCommit was planted in the same build. The run stopped at its first finding, so it says
+nothing about that one.
+
+## The bound on client memory
+
+Pausing every connection at a threshold deadlocks, because all may hold half a request. `ClientMemory` therefore reserves a
+large request's whole size before reading it. A client can then hold a reservation by sending only a length, so waiting
+requests are served smallest first, and a slow holder is closed while others wait. Responses exist before their size is
+known, so for them the last resort is closing the connections that have held the most for the longest.
+
+With the limit removed, the broker of `ClientMemoryTest` ran out of its 128 MiB of direct memory. With it, the test passes.
+The cost of the accounting per request has not been measured.
+
+## Known limits
+
+- The bound counts a response once it is encoded. A burst of large Fetch responses above the limit closes well-behaved
+  consumers too; smaller responses under pressure would be better.
+- OffsetFetch answers a repeated group or partition each time, so its response can be far larger than its request.
+- The guard admits up to 300 million probes for a request with 20,000 keys, because consecutive integer keys need that many.
+- Node-to-node frames have no checksum of their own. A changed frame that still decodes is believed, apart from record batches.
