@@ -84,7 +84,10 @@ final class SeededRun {
             .setting("fetch.session.max.idle.ms", drawValue(200, 120_000))
             .setting("connections.max.idle.ms", drawValue(3000, 600_000))
             .setting("produce.inline.decompression.bytes", drawValue(100, 256 << 10))
-            .setting("produce.max.deferred.bytes", drawValue(1024, 64 << 20))
+            // A leader that sheds load refuses writes, which ControllerFaultMonitor does not allow.
+            .setting(
+                "produce.max.deferred.bytes",
+                profile == FaultProfile.CONTROLLERS ? 64 << 20 : drawValue(1024, 64 << 20))
             .setting("controller.admin.queue.size", drawValue(1, 1024))
             .setting("log.index.max.extents", drawValue(2, 64))
             .setting("log.scrub.interval.ms", drawValue(3000, 21_600_000))
