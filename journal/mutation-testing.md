@@ -63,6 +63,9 @@ were not repeated, except `fetch-below-high-watermark` (1 of 1).
 |---|---|---|
 | `leader-sync` | 1 of 5 | `LogAgreementChecker` |
 | `min-isr-high-watermark` | 1 of 14 | `CommittedOffsetChecker` |
-| `older-epoch-open+older-epoch-session` | 1 of 25 | `FreshnessChecker` |
-| `unverified-replica+wal-position-rollback` | 1 of 10 | `CommittedOffsetChecker` |
+| `older-epoch-session` | 1 of 25 | `FreshnessChecker` |
+| `unverified-replica` | 1 of 10 | `CommittedOffsetChecker` |
 | `follower-sync`, `raft-follower-sync`, `caught-up-epoch`, `list-offsets-confirmation`, `offset-fetch-confirmation` | 0 of 40 each | Not caught |
+| `older-epoch-open`, `wal-position-rollback`, `join-at-high-watermark` | 0 of 25 each | Not caught |
+
+Across both commits, 20 of the 39 mutants have been caught. Of the other 19, 11 were not run at the second commit.
