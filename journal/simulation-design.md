@@ -49,6 +49,19 @@ members, and data loss on several controllers at once (scenario tests cover that
 that wipe several brokers now create topics on all brokers, and do not grow topics. Two seeds failed the availability probe with
 `produce.max.deferred.bytes=1024`, at which a leader sheds load by design. That profile keeps the default. No checker was changed.
 
+## Open failures
+
+At cfc5b68, 3 of the seeds 5001 to 7500 fail. The causes below are read from the logs, and not confirmed by a fix.
+
+| Seeds | Symptom | Apparent cause |
+|---|---|---|
+| 5996, 6432 | A committed metadata entry is replaced | One of three controllers is rolled back while another is down, and a witnessed election follows. `voter-verification.md` lists this as a limit if no reporting broker holds the entry, so either the election rule or `DiskFaultBudget` has to become stricter |
+| 6979 | No active controller for 1 s | The leader fails, and the election is won 0.6 s later by a voter whose threads stall |
+
+Rewriting the quorum state at start-up, before any candidacy, fixes the full-disk bug above in a scenario test. It also shifts the schedule of
+`ElectionTest.keepsLeaderWhileItsConnectionStalls`, which then fails. That test depends on its seed: it fails for 19 of 100 seeds without
+the change and for 16 with it, probably because its random delays can stall two connections at once.
+
 ## Rare paths
 
 The first 2,500 seeds with all workloads reached every counted event except these:
