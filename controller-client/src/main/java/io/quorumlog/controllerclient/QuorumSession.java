@@ -208,6 +208,7 @@ public final class QuorumSession implements ControllerSession {
       return false;
     }
     if (reportedState == null) {
+      observer.markCaughtUp();
       warmupEndNanos = loop.getNanos() + warmupPeriodNanos;
     }
     reportedState = registration.state();

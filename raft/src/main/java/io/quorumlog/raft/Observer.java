@@ -10,4 +10,10 @@ public interface Observer {
    * frozen or lagging source is replaced.
    */
   void handleCommitHint(int voterId, long commitOffset);
+
+  /**
+   * Reports that an entry has been applied which was appended after this process started. Until
+   * then an observer whose disk was empty or damaged supports no candidate as a witness.
+   */
+  void markCaughtUp();
 }

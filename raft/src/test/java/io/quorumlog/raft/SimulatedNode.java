@@ -108,6 +108,8 @@ final class SimulatedNode {
     // As in a controller, the witnesses are known only from applied state.
     if (isVoter) {
       voter.setWitnessIds(quorum.witnessIds);
+    } else if (changed.endOffset > 0 && changed.endOffset == checker.getCommittedEndOffset()) {
+      observer.markCaughtUp();
     }
   }
 

@@ -194,6 +194,9 @@ public final class MetadataLog {
   /** Takes over another node's snapshot, unless this log already has the entries that it covers. */
   public void installSnapshot(Snapshot received) {
     if (!matchesPosition(received.position())) {
+      if (received.history().contradictsPosition(entries.getPosition(commitOffset))) {
+        throw createLossException(received.position());
+      }
       runtime.countEvent("raft.snapshot_installed");
       invalidateDiskFrom(commitOffset);
       entries.resetTo(received.position());
@@ -219,9 +222,7 @@ public final class MetadataLog {
       return true;
     }
     if (position.endOffset() <= commitOffset) {
-      throw new InvariantViolationException(
-          "the quorum's log has %s, but this node has committed %s (commitOffset=%d): the controllers have lost committed metadata"
-              .formatted(position, entries.getPosition(position.endOffset()), commitOffset));
+      throw createLossException(position);
     }
     return false;
   }
@@ -289,5 +290,23 @@ public final class MetadataLog {
     submitWrite();
     syncListener.run();
     callbacks.forEach(Runnable::run);
+  }
+
+  /**
+   * Halts if the quorum has committed {@code position} in a later epoch than this node's committed
+   * entries, but without them. Such a node would otherwise wait until the quorum's log is as long
+   * as its own.
+   */
+  public void checkQuorumPosition(LogPosition position) {
+    if (position.endOffset() <= commitOffset
+        && position.epoch() > entries.getPosition(commitOffset).epoch()) {
+      throw createLossException(position);
+    }
+  }
+
+  private InvariantViolationException createLossException(LogPosition quorumPosition) {
+    return new InvariantViolationException(
+        "the quorum's log at %s does not contain %s, which this node has committed: the controllers have lost committed metadata. Keep a copy of %s"
+            .formatted(quorumPosition, entries.getPosition(commitOffset), disk.getPath()));
   }
 }

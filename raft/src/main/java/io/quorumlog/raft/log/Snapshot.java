@@ -3,9 +3,10 @@ package io.quorumlog.raft.log;
 import java.util.Arrays;
 
 /** The state after the committed entries up to {@code position}. */
-public record Snapshot(LogPosition position, byte[] bytes) {
+public record Snapshot(LogPosition position, EpochHistory history, byte[] bytes) {
   /** The state before the first entry. It is never stored, sent or loaded. */
-  public static final Snapshot EMPTY = new Snapshot(LogPosition.EMPTY, new byte[0]);
+  public static final Snapshot EMPTY =
+      new Snapshot(LogPosition.EMPTY, EpochHistory.EMPTY, new byte[0]);
 
   public long getEndOffset() {
     return position.endOffset();
@@ -16,8 +17,8 @@ public record Snapshot(LogPosition position, byte[] bytes) {
     int endIndex = startIndex + Math.min(maxBytes, bytes.length - startIndex);
     return new SnapshotChunk(
         position,
+        endIndex == bytes.length ? history : null,
         startIndex,
-        Arrays.copyOfRange(bytes, startIndex, endIndex),
-        endIndex == bytes.length);
+        Arrays.copyOfRange(bytes, startIndex, endIndex));
   }
 }

@@ -27,10 +27,11 @@ public final class SnapshotAssembler {
       position = chunk.position();
     }
     bytes.writeBytes(chunk.bytes());
-    if (!chunk.isLast()) {
+    EpochHistory history = chunk.history();
+    if (history == null) {
       return null;
     }
-    Snapshot snapshot = new Snapshot(position, bytes.toByteArray());
+    Snapshot snapshot = new Snapshot(position, history, bytes.toByteArray());
     discardChunks();
     return snapshot;
   }

@@ -1,7 +1,15 @@
 package io.quorumlog.raft.log;
 
+import org.jspecify.annotations.Nullable;
+
 /** A part of the snapshot at {@code position}, from byte {@code startIndex}. */
-public record SnapshotChunk(LogPosition position, int startIndex, byte[] bytes, boolean isLast) {
+public record SnapshotChunk(
+    LogPosition position, @Nullable EpochHistory history, int startIndex, byte[] bytes) {
+  /** Only the last chunk carries the history. */
+  public boolean isLast() {
+    return history != null;
+  }
+
   public int getEndIndex() {
     return startIndex + bytes.length;
   }

@@ -26,6 +26,7 @@ public final class StateMachineDriver implements CommitListener {
   private final int intervalEntryCount;
 
   private LogPosition appliedPosition = LogPosition.EMPTY;
+  private EpochHistory history = EpochHistory.EMPTY;
   private long bytesUntilSnapshot;
   private long entriesUntilSnapshot;
   private int lastSnapshotSizeBytes;
@@ -66,6 +67,7 @@ public final class StateMachineDriver implements CommitListener {
     loop.execute(
         () -> {
           appliedPosition = snapshot.position();
+          history = snapshot.history();
           lastSnapshotSizeBytes = snapshot.bytes().length;
           startInterval();
           stateMachine.loadSnapshot(snapshot.getEndOffset(), snapshot.bytes());
@@ -77,6 +79,9 @@ public final class StateMachineDriver implements CommitListener {
     loop.execute(
         () -> {
           for (LogEntry entry : entries) {
+            if (entry.epoch() != appliedPosition.epoch()) {
+              history = history.extendTo(appliedPosition);
+            }
             stateMachine.applyEntry(appliedPosition.endOffset(), entry.payload());
             appliedPosition = new LogPosition(entry.epoch(), appliedPosition.endOffset() + 1);
             bytesUntilSnapshot -= entry.getSizeBytes();
@@ -100,10 +105,11 @@ public final class StateMachineDriver implements CommitListener {
     isSnapshotInProgress = true;
     startInterval();
     LogPosition position = appliedPosition;
+    EpochHistory capturedHistory = history.extendTo(position);
     Supplier<byte[]> encoder = stateMachine.captureSnapshot();
     worker.submit(
         () -> {
-          Snapshot snapshot = new Snapshot(position, encoder.get());
+          Snapshot snapshot = new Snapshot(position, capturedHistory, encoder.get());
           snapshotFiles.writeSnapshot(snapshot);
           return snapshot;
         },

@@ -14,29 +14,41 @@ import org.jspecify.annotations.Nullable;
 public sealed interface FetchMessage {
   WireCodec<FetchMessage> CODEC = WireCodec.forType(FetchMessage.class);
 
-  /** Opens a connection and keeps it alive. Answered by {@link SourceStatus}. */
+  /**
+   * Opens a connection and keeps it alive. Answered by {@link SourceStatus}.
+   *
+   * @param promisedEpoch the highest epoch that the observer has stored as a witness
+   */
   @WireTag(1)
-  record ObserverStatus(int observerId, @Nullable UUID clusterId) implements FetchMessage {}
+  record ObserverStatus(int observerId, @Nullable UUID clusterId, int promisedEpoch)
+      implements FetchMessage {}
 
   /** The controller's cluster and progress. */
   @WireTag(2)
-  record SourceStatus(@Nullable UUID clusterId, long commitOffset) implements FetchMessage {}
+  record SourceStatus(@Nullable UUID clusterId, LogPosition committedPosition)
+      implements FetchMessage {}
 
   /**
    * Asks for the entries from {@code offset}. It is answered once, when there are any.
    *
    * @param snapshotByteCount how much of the snapshot in transfer has arrived, or 0
+   * @param promisedEpoch the fetch waits until the source has committed an entry of this or a later
+   *     epoch
    */
   @WireTag(3)
-  record Fetch(long offset, int snapshotByteCount) implements FetchMessage {}
+  record Fetch(long offset, int snapshotByteCount, int promisedEpoch) implements FetchMessage {}
 
-  /** The committed entries after {@code previous}. */
+  /**
+   * The committed entries after {@code previous}. {@code sourceEpoch} is that of the last entry
+   * that the source has committed.
+   */
   @WireTag(4)
-  record Entries(LogPosition previous, List<LogEntry> entries) implements FetchMessage {}
+  record Entries(int sourceEpoch, LogPosition previous, List<LogEntry> entries)
+      implements FetchMessage {}
 
   /** The answer to a fetch below the start of the log. */
   @WireTag(5)
-  record Chunk(SnapshotChunk chunk) implements FetchMessage {}
+  record Chunk(int sourceEpoch, SnapshotChunk chunk) implements FetchMessage {}
 
   /**
    * Asks an observer for a {@link WitnessReport}.
@@ -50,9 +62,14 @@ public sealed interface FetchMessage {
    * What an observer knows about the quorum.
    *
    * @param previousEpoch the highest epoch that it had stored before this query
+   * @param hasLostData whether it may have forgotten entries, in which case it can only veto
    */
   @WireTag(7)
   record WitnessReport(
-      long roundId, int observerId, int previousEpoch, LogPosition committedPosition)
+      long roundId,
+      int observerId,
+      int previousEpoch,
+      LogPosition committedPosition,
+      boolean hasLostData)
       implements FetchMessage {}
 }

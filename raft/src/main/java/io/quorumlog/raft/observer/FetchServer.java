@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ public final class FetchServer implements CommitListener {
   private final EventLoop loop;
   private final ActiveClock clock;
   private final Consumer<WitnessReport> onWitnessReport;
+  private final IntConsumer onPromisedEpoch;
   private final int maxMessageBytes;
   private final int maxTransferCount;
   private final EntryBuffer entries = new EntryBuffer(LogPosition.EMPTY);
@@ -56,15 +58,20 @@ public final class FetchServer implements CommitListener {
   private Snapshot snapshot = Snapshot.EMPTY;
   private @Nullable WitnessQuery witnessQuery;
   private int transferCount;
+  private int highestPromisedEpoch;
 
   /** The last response, which all observers at {@link #encodedOffset} share. */
   private byte[] encodedEntries = new byte[0];
 
   private long encodedOffset = -1;
 
-  /** Starts serving. {@code onWitnessReport} is called on the server's loop. */
+  /** Starts serving. Both callbacks run on the server's loop. */
   public FetchServer(
-      NodeRuntime runtime, Settings settings, Consumer<WitnessReport> onWitnessReport) {
+      NodeRuntime runtime,
+      Settings settings,
+      Consumer<WitnessReport> onWitnessReport,
+      IntConsumer onPromisedEpoch) {
+    this.onPromisedEpoch = onPromisedEpoch;
     this.runtime = runtime;
     this.onWitnessReport = onWitnessReport;
     maxMessageBytes = settings.get(RaftSettings.MAX_MESSAGE_BYTES);
@@ -146,12 +153,19 @@ public final class FetchServer implements CommitListener {
     answerFetches();
   }
 
+  private int getCommittedEpoch() {
+    return entries.getEndPosition().epoch();
+  }
+
   private byte[] encodeEntries(long offset) {
     if (offset != encodedOffset) {
       encodedOffset = offset;
       encodedEntries =
           FetchMessage.CODEC.encodeToBytes(
-              new Entries(entries.getPosition(offset), entries.readBatch(offset, maxMessageBytes)));
+              new Entries(
+                  getCommittedEpoch(),
+                  entries.getPosition(offset),
+                  entries.readBatch(offset, maxMessageBytes)));
     }
     return encodedEntries;
   }
@@ -160,7 +174,7 @@ public final class FetchServer implements CommitListener {
   private final class Session implements ConnectionHandler {
     private final Connection connection;
     private @Nullable UUID observerClusterId;
-    private Fetch fetch = new Fetch(0, 0);
+    private Fetch fetch = new Fetch(0, 0, 0);
     private @Nullable WitnessQuery sentWitnessQuery;
 
     /** Stays the same during a transfer, even if a newer snapshot appears. */
@@ -180,6 +194,10 @@ public final class FetchServer implements CommitListener {
       switch (FetchMessage.CODEC.decodeFully(frame)) {
         case ObserverStatus status -> {
           observerClusterId = status.clusterId();
+          if (isSameCluster() && status.promisedEpoch() > highestPromisedEpoch) {
+            highestPromisedEpoch = status.promisedEpoch();
+            onPromisedEpoch.accept(highestPromisedEpoch);
+          }
           sendStatus();
           sendWitnessQuery();
         }
@@ -203,7 +221,7 @@ public final class FetchServer implements CommitListener {
 
     private void sendStatus() {
       connection.sendMessage(
-          FetchMessage.CODEC, new SourceStatus(clusterId, entries.getEndOffset()));
+          FetchMessage.CODEC, new SourceStatus(clusterId, entries.getEndPosition()));
     }
 
     private void sendWitnessQuery() {
@@ -229,6 +247,9 @@ public final class FetchServer implements CommitListener {
 
     /** Returns false if the fetch has to wait for a commit or for another transfer to end. */
     private boolean answerFetch() {
+      if (getCommittedEpoch() < fetch.promisedEpoch()) {
+        return false;
+      }
       if (fetch.offset() < entries.getStartOffset()) {
         return sendChunk();
       }
@@ -250,7 +271,7 @@ public final class FetchServer implements CommitListener {
         transferredSnapshot = snapshot;
       }
       SnapshotChunk chunk = transferredSnapshot.createChunk(transferredByteCount, maxMessageBytes);
-      connection.sendMessage(FetchMessage.CODEC, new Chunk(chunk));
+      connection.sendMessage(FetchMessage.CODEC, new Chunk(getCommittedEpoch(), chunk));
       transferredByteCount = chunk.getEndIndex();
       lastChunkNanos = clock.getNanos();
       if (chunk.isLast()) {

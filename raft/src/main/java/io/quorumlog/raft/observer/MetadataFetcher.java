@@ -14,7 +14,6 @@ import io.quorumlog.raft.log.MetadataLog;
 import io.quorumlog.raft.log.QuorumState;
 import io.quorumlog.raft.log.Snapshot;
 import io.quorumlog.raft.log.SnapshotAssembler;
-import io.quorumlog.raft.log.SnapshotChunk;
 import io.quorumlog.raft.log.StateMachineDriver;
 import io.quorumlog.raft.observer.FetchMessage.Chunk;
 import io.quorumlog.raft.observer.FetchMessage.Entries;
@@ -118,8 +117,13 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
   }
 
   @Override
+  public void markCaughtUp() {
+    log.setState(log.getState().withLostData(false));
+  }
+
+  @Override
   public FetchMessage createKeepalive() {
-    return new ObserverStatus(observerId, log.getState().clusterId());
+    return new ObserverStatus(observerId, log.getState().clusterId(), log.getState().epoch());
   }
 
   @Override
@@ -127,7 +131,7 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
     switch (message) {
       case SourceStatus status -> handleStatus(voterId, status);
       case Entries response when isUsableSource(voterId) -> handleEntries(voterId, response);
-      case Chunk response when isUsableSource(voterId) -> handleChunk(voterId, response.chunk());
+      case Chunk response when isUsableSource(voterId) -> handleChunk(voterId, response);
       case WitnessQuery query when isUsableSource(voterId) -> answerWitnessQuery(voterId, query);
       case FetchMessage other ->
           throw new MalformedMessageException(
@@ -158,14 +162,18 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
       links.values().forEach(VoterLink::sendKeepalive);
     }
     selector.selectUsableSource();
-    selector.handleCommitHint(voterId, status.commitOffset());
+    if (isUsableSource(voterId)) {
+      log.checkQuorumPosition(status.committedPosition());
+    }
+    selector.handleCommitHint(voterId, status.committedPosition().endOffset());
   }
 
   private void handleEntries(int voterId, Entries response) {
     fetchingVoterIds.remove(voterId);
     // Committed entries are the same everywhere, so those of a former source are as good.
     long endOffset = response.previous().endOffset() + response.entries().size();
-    if (log.mergeEntries(response.previous(), response.entries())
+    if (keepsPromise(response.sourceEpoch())
+        && log.mergeEntries(response.previous(), response.entries())
         && endOffset > log.getCommitOffset()) {
       log.advanceCommitOffset(endOffset);
       selector.handleProgress(true);
@@ -173,10 +181,10 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
     sendFetch();
   }
 
-  private void handleChunk(int voterId, SnapshotChunk chunk) {
+  private void handleChunk(int voterId, Chunk response) {
     fetchingVoterIds.remove(voterId);
-    if (voterId == selector.getSourceId()) {
-      Snapshot snapshot = assembler.addChunk(chunk);
+    if (voterId == selector.getSourceId() && keepsPromise(response.sourceEpoch())) {
+      Snapshot snapshot = assembler.addChunk(response.chunk());
       if (snapshot != null) {
         LOG.info(
             "Received the metadata snapshot at {} with sizeBytes={} from voterId={}",
@@ -188,6 +196,15 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
       selector.handleProgress(snapshot != null);
     }
     sendFetch();
+  }
+
+  /**
+   * A witness has vouched that the candidate lacks none of its entries. An earlier leader may still
+   * hold further ones, so only a source that has committed in the promised epoch or later may
+   * extend the log.
+   */
+  private boolean keepsPromise(int sourceEpoch) {
+    return sourceEpoch >= log.getState().epoch();
   }
 
   private void handleSourceChange() {
@@ -212,7 +229,8 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
     if (link != null
         && log.getEntries().getSizeBytes(log.getSyncedEndOffset(), endOffset) < MAX_UNSYNCED_BYTES
         && fetchingVoterIds.add(sourceId)) {
-      link.sendMessage(new Fetch(endOffset, assembler.getReceivedByteCount()));
+      link.sendMessage(
+          new Fetch(endOffset, assembler.getReceivedByteCount(), log.getState().epoch()));
     }
   }
 
@@ -220,7 +238,11 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
     QuorumState state = log.getState();
     WitnessReport report =
         new WitnessReport(
-            query.roundId(), observerId, state.epoch(), log.getEntries().getEndPosition());
+            query.roundId(),
+            observerId,
+            state.epoch(),
+            log.getEntries().getEndPosition(),
+            state.hasLostData());
     VoterLink<FetchMessage> link = Objects.requireNonNull(links.get(voterId));
     if (query.epoch() > state.epoch()) {
       log.setState(state.withEpoch(query.epoch()));

@@ -150,6 +150,8 @@ final class Candidacy {
     if (!log.getEntries().containsPosition(report.committedPosition())) {
       context.runtime().countEvent("raft.witness_veto");
       tally.addVeto();
+    } else if (report.hasLostData()) {
+      context.runtime().countEvent("raft.witness_with_lost_data");
     } else if (phase == Phase.PRE_VOTE || report.previousEpoch() < context.getEpoch()) {
       tally.addWitness(report.observerId());
       evaluateTally();

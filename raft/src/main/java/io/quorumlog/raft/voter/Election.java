@@ -80,7 +80,9 @@ final class Election implements Candidacy.Listener {
 
   @Override
   public int getHighestKnownEpoch() {
-    return Math.max(context.getEpoch(), highestPeerEpoch);
+    // A log that was copied from a broker has entries above the epoch in its state file.
+    return Math.max(
+        Math.max(context.getEpoch(), highestPeerEpoch), log.getEntries().getEndPosition().epoch());
   }
 
   @Override

@@ -100,7 +100,10 @@ public final class QuorumMember {
             new Verification(runtime, log));
     fetchServer =
         new FetchServer(
-            runtime, settings, report -> loop.execute(() -> handleWitnessReport(report)));
+            runtime,
+            settings,
+            report -> loop.execute(() -> handleWitnessReport(report)),
+            epoch -> loop.execute(() -> handlePromisedEpoch(epoch)));
     election = new Election(context, fetchServer, new ElectionListener());
     StateMachineDriver driver =
         new StateMachineDriver(
@@ -223,6 +226,11 @@ public final class QuorumMember {
 
   private void handleWitnessReport(WitnessReport report) {
     election.handleWitnessReport(report);
+  }
+
+  /** Witnesses accept no leader below {@code epoch}, even if its candidate has failed. */
+  private void handlePromisedEpoch(int epoch) {
+    election.handlePeerEpoch(epoch);
   }
 
   private void compactLog(Snapshot snapshot) {

@@ -1,0 +1,132 @@
+package io.quorumlog.raft;
+
+import static io.quorumlog.raft.SimulatedQuorum.SMALL_LIMITS;
+import static io.quorumlog.raft.SimulatedQuorum.getMachines;
+import static io.quorumlog.raft.SimulatedQuorum.startQuorum;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.simulated.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An entry commits on the leader and one follower, whose disk is then rolled back. */
+class WitnessTest {
+  private final SimulatedQuorum quorum = startQuorum(21, 3, 3, SMALL_LIMITS);
+  private final SimulatedNode leader = quorum.waitForLeader();
+  private final SimulatedNode lagging = quorum.getFollowers(leader).getFirst();
+  private final SimulatedNode rolledBack = quorum.getFollowers(leader).getLast();
+  private final SimulatedDisk.Snapshot oldImage = rolledBack.machine.getDisk().takeSnapshot();
+
+  @Test
+  void ignoresWitnessWithWipedDisk() {
+    lagging.machine.crash();
+    quorum.observers.get(2).machine.crash();
+    quorum.commitEntries(1);
+    quorum.waitForConvergence();
+    quorum.getNodes().forEach(node -> node.machine.crash());
+    quorum.observers.get(0).machine.getDisk().wipe();
+    quorum.observers.get(0).startProcess();
+    quorum.observers.get(2).startProcess();
+    restartFollowersWithoutEntry();
+
+    quorum.runForMillis(5000);
+
+    assertThat(quorum.findLeader()).isNull();
+    leader.startProcess();
+    quorum.commitEntries(1);
+    quorum.waitForConvergence();
+  }
+
+  @Test
+  void refusesEntriesOfOldLeaderAfterWitnessingAnElection() {
+    long endOffset = leader.state.endOffset;
+    quorum.observers.forEach(node -> node.machine.crash());
+    commitEntriesOutsideChecker(1, List.of());
+    partitionNodes(List.of(leader), quorum.getNodes());
+    quorum.observers.forEach(SimulatedNode::startProcess);
+    restartFollowersWithoutEntry();
+    quorum.simulator.waitUntil(
+        "the witnesses have confirmed an election",
+        () -> quorum.getEventCount("elected_by_witnessed_majority") == 1);
+
+    lagging.machine.crash();
+    rolledBack.machine.crash();
+    quorum.simulator.getNetwork().heal();
+    quorum.runForMillis(5000);
+
+    assertThat(quorum.observers)
+        .allSatisfy(node -> assertThat(node.state.endOffset).isEqualTo(endOffset));
+  }
+
+  /** Otherwise the witnesses would refuse the entries of the next leader, whose epoch is lower. */
+  @Test
+  void exceedsEpochThatWitnessesStoredForFailedCandidate() {
+    leader.machine.crash();
+    rolledBack.restartProcess();
+    partitionNodes(List.of(rolledBack), quorum.observers);
+    quorum.simulator.waitUntil(
+        "a vote has started", () -> quorum.getEventCount("election_started") == 2);
+    rolledBack.machine.crash();
+    rolledBack.machine.getDisk().restoreSnapshot(oldImage);
+    quorum.runForMillis(100);
+    lagging.machine.crash();
+    lagging.machine.getDisk().wipe();
+    partitionNodes(quorum.voters, quorum.observers);
+    quorum.voters.forEach(SimulatedNode::startProcess);
+    quorum.commitEntries(1);
+
+    quorum.simulator.getNetwork().heal();
+
+    quorum.waitForConvergence();
+  }
+
+  /** The quorum's log is shorter than the node's, or longer, or replaced by a snapshot. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6, 100})
+  void haltsNodesThatHoldLostEntries(int laterEntryCount) {
+    SimulatedNode holder = quorum.observers.getFirst();
+    quorum.observers.subList(1, 3).forEach(node -> node.machine.crash());
+    commitEntriesOutsideChecker(6, List.of(holder));
+    leader.machine.crash();
+    holder.machine.crash();
+    quorum.observers.subList(1, 3).forEach(SimulatedNode::startProcess);
+    restartFollowersWithoutEntry();
+    quorum.waitForLeader();
+    quorum.commitEntries(laterEntryCount);
+
+    List<SimulatedNode> holders = List.of(leader, holder);
+    quorum.simulator.allowHalts(halt -> getMachines(holders).contains(halt.machine()));
+    holders.forEach(SimulatedNode::startProcess);
+    quorum.runForMillis(3000);
+
+    assertThat(quorum.simulator.getHalts())
+        .hasSize(2)
+        .allSatisfy(
+            halt -> assertThat(halt.cause()).hasMessageContaining("lost committed metadata"));
+  }
+
+  /** Commits entries that will be lost, so the quorum's checker must not learn of them. */
+  private void commitEntriesOutsideChecker(int entryCount, List<SimulatedNode> observers) {
+    SafetyChecker checker = new SafetyChecker();
+    lagging.machine.crash();
+    leader.checker = checker;
+    rolledBack.checker = checker;
+    observers.forEach(node -> node.checker = checker);
+    quorum.commitEntries(entryCount);
+    quorum.runForMillis(200);
+    rolledBack.machine.crash();
+    rolledBack.checker = quorum.checker;
+  }
+
+  private void restartFollowersWithoutEntry() {
+    rolledBack.machine.getDisk().restoreSnapshot(oldImage);
+    rolledBack.startProcess();
+    lagging.startProcess();
+  }
+
+  private void partitionNodes(List<SimulatedNode> left, List<SimulatedNode> right) {
+    quorum.simulator.getNetwork().partition(getMachines(left), getMachines(right));
+  }
+}
