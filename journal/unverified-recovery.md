@@ -53,8 +53,22 @@ outlived the broker). Closing it would mean waiting for all replicas, and one ma
 Its first two event distributions found none in 2,000 histories, so the passing rows meant little. Events are now
 compound, rollbacks are shorter, and recovery is tried after each event.
 
+The last row needs only one disk fault if the second answer comes from a former member, which may lack the record without any
+fault. That case is open. See the first option below.
+
+## When no election is possible
+
+- **UnregisterBroker** declares a fenced broker's disk lost, so elections stop waiting for it. It is refused for a running broker.
+- **ElectLeaders of type UNCLEAN** is refused, with the reason, while a registered replica is not active or a candidate remains.
+  Otherwise it makes all replicas former members, so the ordinary rule elects the best log once all have answered.
+- Open: neither helps if the remaining candidates, or the best log, are damaged.
+
 ## Options considered
 
+- **Removal in two steps (not built, cost not measured).** A power cut just after a follower's fencing looks the same as a commit
+  without that follower plus a rollback, unless a third disk records that commits resumed. So the fencing would move the follower to
+  the ELR, the leader would commit nothing until its own proposal has cleared the ELR, and only ELR members would count as two
+  candidates. This closes the single-fault case, and adds one metadata commit to every failover.
 - **One unverified mask, disjoint from the ELR.** With `min.insync.replicas=1`, two followers that left just before
   the leader committed alone would count as "two candidates" and lose records with no disk fault. One of the two must
   come from the ELR, so the masks overlap.

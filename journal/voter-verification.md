@@ -47,19 +47,37 @@ A disk fault is a wipe, a rollback, or damage to synced data. It lasts until tha
 | One disk fault at a time, election without witnesses | Nothing is lost. |
 | Two disk faults of five, and all five vote | Nothing is lost (by argument, not tested without witnesses). |
 | More disk faults than those, or any with a witnessed election | An entry survives if a broker that holds it reports before the election ends. The quorum then has no leader until a voter with that entry returns. An entry that no reporting broker holds can be lost. |
-| A witnessed election after a disk fault, while the old leader still runs behind a partition | Entries that the old leader delivers after the brokers reported can be lost. |
+| A witnessed election after a disk fault, while the old leader still runs behind a partition | Brokers that reported refuse the old leader's further entries. An entry that only a broker behind the same partition holds can be lost, and its holders then halt. |
 | The only voter's disk is damaged | It refuses to start and leaves the damaged files as they are. |
 | Every voter is wiped | They form a new cluster, and the brokers halt with both cluster ids. |
 
 A broker acknowledges an admin request only after it has synced and applied the result, so an acknowledged change is always on at
-least one broker. A broker whose own disk lost data still counts as a witness, and can hide an entry in that way.
+least one broker. A broker whose metadata was wiped or damaged can only veto until it has registered again. One that was rolled back
+still counts, and can hide an entry in that way.
 
-A node that holds a lost entry halts when it meets the new leader's entry at that offset. It does not notice if it is sent a snapshot
-instead. The operator deletes the `metadata` directory of such a node and restarts it. If brokers hold entries that no voter has any
-more, nothing copies them back: the operator has to restore a controller's disk, or give up those entries by deleting the brokers'
-`metadata` directories.
+A node that holds a lost entry halts: when it meets the new leader's entry at that offset, a snapshot whose epoch history lacks the
+entry, or (a broker) a shorter log of a later epoch. If only brokers hold committed metadata, the operator copies the `metadata`
+directory of the most current stopped broker into each emptied controller. Deleting a broker's `metadata` directory is no remedy:
+the broker then deletes the logs of every topic that the controllers do not know.
 
 `RandomFaultTest` checks the first and third rows. `VerificationTest` checks the fifth with faults on all disks but one.
+
+## Bugs found
+
+A review found the first three, and `WitnessTest` failed on each before its fix.
+
+- A wiped broker counted as a witness.
+- A witness accepted entries from the old leader after it had reported. It now fetches only from a controller that has committed in
+  the epoch that it stored, and it tells all voters that epoch, so that a failed candidate cannot block it for ever.
+- A snapshot, or a quorum log that was still shorter, hid a lost entry from its holder.
+- Open: a supermajority waits 300 ms at most, and a broker needs up to 500 ms to notice a dead connection after a power cut. So four
+  rolled-back voters of five can win before any broker vetoes. Found by `ControllerDiskFaultTest`.
+
+## Why one case remains
+
+Take three voters. In one history the leader and one broker are dead, and the other two voters restart with intact disks: they must
+elect a leader. In another, the leader and that broker run behind a partition and hold one more entry, which a rolled-back voter
+has forgotten. The two voters and the other brokers see the same in both. Only waiting for every broker would tell them apart.
 
 ## Options rejected
 

@@ -54,6 +54,8 @@ final class UnverifiedRecovery {
     /** The end of the wait for missing replicas, or 0 while no election is possible. */
     long deadlineNanos;
 
+    boolean isWarningScheduled;
+
     Recovery(int leaderEpoch) {
       this.leaderEpoch = leaderEpoch;
     }
@@ -179,6 +181,8 @@ final class UnverifiedRecovery {
       recovery.deadlineNanos = 0;
       if (!positions.contains(null)) {
         reportLostPartition(partitionId, state, positions);
+      } else {
+        reportWaitingPartition(partitionId, recovery);
       }
     } else if (!electable.isProvisional()
         || (recovery.deadlineNanos != 0 && loop.getNanos() >= recovery.deadlineNanos)) {
@@ -187,6 +191,33 @@ final class UnverifiedRecovery {
       recovery.deadlineNanos = loop.getNanos() + waitNanos;
       waitingPartitions.add(partitionId);
     }
+  }
+
+  /** Warns if the partition still waits for replicas after they have had time to answer. */
+  private void reportWaitingPartition(PartitionId partitionId, Recovery recovery) {
+    if (recovery.isWarningScheduled) {
+      return;
+    }
+    recovery.isWarningScheduled = true;
+    loop.schedule(
+        PROBE_TIMEOUT_NANOS,
+        () -> {
+          recovery.isWarningScheduled = false;
+          PartitionState state = pipeline.getImage().getPartition(partitionId);
+          if (pipeline.isClosed()
+              || state == null
+              || state.leaderEpoch() != recovery.leaderEpoch
+              || loop.getNanos() < nextWarningNanos) {
+            return;
+          }
+          nextWarningNanos = loop.getNanos() + WARNING_INTERVAL_NANOS;
+          LOGGER.warn(
+              "Partition {} has no leader because too few of its candidates {} are active to rule out a rolled-back disk. Answers by broker id: {}. {} partitions have no leader",
+              partitionId,
+              state.selectReplicas(state.elrMask() | state.unverifiedMask()),
+              recovery.answersByBrokerId,
+              tracker.getLeaderlessPartitions().size());
+        });
   }
 
   private void reportLostPartition(

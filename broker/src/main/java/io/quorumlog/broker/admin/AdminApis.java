@@ -18,10 +18,12 @@ import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeQuorumRequestData;
+import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.UnregisterBrokerRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** Creates the handlers of this package and lists the API versions that they serve. */
@@ -45,6 +47,7 @@ public final class AdminApis {
         new MetadataHandler(settings, view, controller, directory, worker, loop.getRandom());
     var creation = new CreateTopicsHandler(controller, worker, loop.getRandom());
     var growth = new CreatePartitionsHandler(controller);
+    var elections = new ElectionHandler(view, controller);
     var deletion = new DeleteTopicsHandler(controller);
     var descriptions =
         new DescribeConfigsHandler(settings, brokerSettings, view, controller, worker);
@@ -75,6 +78,18 @@ public final class AdminApis {
                 6,
                 DeleteTopicsRequestData.class,
                 deletion::handleRequest),
+            new ApiBinding<>(
+                ApiKeys.ELECT_LEADERS,
+                1,
+                2,
+                ElectLeadersRequestData.class,
+                elections::handleElection),
+            new ApiBinding<>(
+                ApiKeys.UNREGISTER_BROKER,
+                0,
+                0,
+                UnregisterBrokerRequestData.class,
+                elections::handleUnregistration),
             new ApiBinding<>(
                 ApiKeys.DESCRIBE_CONFIGS,
                 1,

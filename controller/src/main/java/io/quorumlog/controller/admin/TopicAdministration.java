@@ -105,6 +105,16 @@ public final class TopicAdministration implements AdminOperations {
                               TopicConfigChanges.planChanges(
                                   getTopic(image, changes.topicId()), changes),
                               TopicResult.SUCCESS)));
+          case AdminRequest.ElectLeaders election ->
+              decideEach(
+                  election.partitionIds(),
+                  partitionId -> partitionId,
+                  partitionId -> ElectionAdministration.electLeader(image, election, partitionId));
+          case AdminRequest.UnregisterBrokers(List<Integer> brokerIds) ->
+              decideEach(
+                  brokerIds,
+                  brokerId -> brokerId,
+                  brokerId -> ElectionAdministration.unregisterBroker(image, brokerId));
           case DeleteTopics(List<UUID> topicIds) ->
               decideEach(
                   topicIds, topicId -> topicId, topicId -> deleteTopic(image.getTopic(topicId)));

@@ -1,5 +1,6 @@
 package io.quorumlog.protocol.admin;
 
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
 import java.util.List;
@@ -37,6 +38,15 @@ public sealed interface AdminRequest {
   /** Deletes topics that the broker has seen in a current image, so an absent one is a success. */
   @WireTag(5)
   record DeleteTopics(List<UUID> topicIds) implements AdminRequest {}
+
+  /** Elects the preferred replicas, or else the best logs of partitions that have no candidate. */
+  @WireTag(6)
+  record ElectLeaders(List<PartitionId> partitionIds, boolean isPreferred)
+      implements AdminRequest {}
+
+  /** Declares the disks of fenced brokers lost. */
+  @WireTag(7)
+  record UnregisterBrokers(List<Integer> brokerIds) implements AdminRequest {}
 
   /**
    * One new topic.

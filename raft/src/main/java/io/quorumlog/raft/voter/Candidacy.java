@@ -94,7 +94,12 @@ final class Candidacy {
   }
 
   void logShortfall() {
-    if (isQueryingWitnesses) {
+    if (!isQueryingWitnesses) {
+      LOG.warn(
+          "The quorum has no leader because too few voters support a candidate: {}, expected voteCount={}",
+          tally,
+          isGenesis ? context.voters().getSize() : context.voters().getMajoritySize());
+    } else {
       LOG.warn(
           "Too few voters are verified to elect a leader, and the witnesses do not suffice: {}, expected witnessCount={}",
           tally,

@@ -11,6 +11,7 @@ import io.quorumlog.raft.voter.VoterMessage.PreVoteRequest;
 import io.quorumlog.raft.voter.VoterMessage.VoteRequest;
 import io.quorumlog.raft.voter.VoterMessage.VoteResponse;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class Election implements Candidacy.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Election.class);
   private static final long NEVER = Long.MAX_VALUE;
+  private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Learns the outcomes. */
   interface Listener {
@@ -44,6 +46,7 @@ final class Election implements Candidacy.Listener {
   private long stickyUntilNanos;
 
   private long ineligibleUntilNanos;
+  private long nextWarningNanos;
   private boolean isStateMachineLoaded;
 
   /**
@@ -101,7 +104,10 @@ final class Election implements Candidacy.Listener {
 
   void handleTick() {
     if (candidacy != null && candidacy.isExpired()) {
-      candidacy.logShortfall();
+      if (context.clock().getNanos() >= nextWarningNanos) {
+        nextWarningNanos = context.clock().getNanos() + WARNING_INTERVAL_NANOS;
+        candidacy.logShortfall();
+      }
       endCandidacy();
     }
     if (candidacy != null) {

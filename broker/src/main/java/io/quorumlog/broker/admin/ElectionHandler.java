@@ -1,0 +1,123 @@
+package io.quorumlog.broker.admin;
+
+import io.quorumlog.broker.admin.ControllerChannel.Translation;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.admin.AdminRequest;
+import io.quorumlog.protocol.admin.TopicResult;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ElectLeadersRequestData;
+import org.apache.kafka.common.message.ElectLeadersResponseData;
+import org.apache.kafka.common.message.ElectLeadersResponseData.PartitionResult;
+import org.apache.kafka.common.message.ElectLeadersResponseData.ReplicaElectionResult;
+import org.apache.kafka.common.message.UnregisterBrokerRequestData;
+import org.apache.kafka.common.message.UnregisterBrokerResponseData;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Answers ElectLeaders and UnregisterBroker. */
+final class ElectionHandler {
+  private final MetadataView view;
+  private final ControllerChannel controller;
+
+  ElectionHandler(MetadataView view, ControllerChannel controller) {
+    this.view = view;
+    this.controller = controller;
+  }
+
+  void handleElection(ElectLeadersRequestData request, RequestContext context) {
+    boolean isPreferred = request.electionType() == ElectionType.PREFERRED.value;
+    if (!isPreferred && request.electionType() != ElectionType.UNCLEAN.value) {
+      context.sendResponse(
+          new ElectLeadersResponseData().setErrorCode(Errors.INVALID_REQUEST.code()));
+      return;
+    }
+    List<TopicPartition> partitions = listPartitions(request, isPreferred);
+    Translation<TopicPartition, PartitionId> translation =
+        new Translation<>(
+            partitions,
+            partition ->
+                new PartitionId(
+                    controller.getTopic(partition.topic()).getId(), partition.partition()),
+            _ -> 1,
+            partitionIds -> new AdminRequest.ElectLeaders(partitionIds, isPreferred));
+    controller.resolveAndForwardItems(
+        translation,
+        request.timeoutMs(),
+        results -> context.sendResponse(createResponse(partitions, results)));
+  }
+
+  void handleUnregistration(UnregisterBrokerRequestData request, RequestContext context) {
+    Translation<Integer, Integer> translation =
+        new Translation<>(
+            List.of(request.brokerId()),
+            this::checkRegistered,
+            _ -> 0,
+            AdminRequest.UnregisterBrokers::new);
+    controller.resolveAndForwardItems(
+        translation,
+        ControllerChannel.DEFAULT_TIMEOUT,
+        results ->
+            context.sendResponse(
+                new UnregisterBrokerResponseData()
+                    .setErrorCode(results.getFirst().errorCode())
+                    .setErrorMessage(results.getFirst().errorMessage())));
+  }
+
+  private int checkRegistered(int brokerId) {
+    if (view.getImage().getBroker(brokerId) == null) {
+      throw Errors.BROKER_ID_NOT_REGISTERED.exception(
+          "Broker %d is not registered.".formatted(brokerId));
+    }
+    return brokerId;
+  }
+
+  /** Returns the named partitions, or without names all that need the election. */
+  private List<TopicPartition> listPartitions(
+      ElectLeadersRequestData request, boolean isPreferred) {
+    List<TopicPartition> partitions = new ArrayList<>();
+    if (request.topicPartitions() != null) {
+      for (ElectLeadersRequestData.TopicPartitions topic : request.topicPartitions()) {
+        topic
+            .partitions()
+            .forEach(index -> partitions.add(new TopicPartition(topic.topic(), index)));
+      }
+      return partitions.stream().distinct().toList();
+    }
+    for (TopicImage topic : view.getImage().getTopics()) {
+      for (int index = 0; index < topic.getPartitionCount(); index++) {
+        int leaderId = topic.getLeaderId(index);
+        if (isPreferred
+            ? leaderId != topic.getPartition(index).replicas()[0]
+            : leaderId == PartitionState.NO_LEADER) {
+          partitions.add(new TopicPartition(topic.getName(), index));
+        }
+      }
+    }
+    return partitions;
+  }
+
+  private static ElectLeadersResponseData createResponse(
+      List<TopicPartition> partitions, List<TopicResult> results) {
+    Map<String, ReplicaElectionResult> topics = new LinkedHashMap<>();
+    for (int index = 0; index < partitions.size(); index++) {
+      TopicPartition partition = partitions.get(index);
+      topics
+          .computeIfAbsent(partition.topic(), name -> new ReplicaElectionResult().setTopic(name))
+          .partitionResult()
+          .add(
+              new PartitionResult()
+                  .setPartitionId(partition.partition())
+                  .setErrorCode(results.get(index).errorCode())
+                  .setErrorMessage(results.get(index).errorMessage()));
+    }
+    return new ElectLeadersResponseData().setReplicaElectionResults(List.copyOf(topics.values()));
+  }
+}

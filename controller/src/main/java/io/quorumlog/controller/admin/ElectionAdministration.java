@@ -1,0 +1,97 @@
+package io.quorumlog.controller.admin;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.controller.Decision;
+import io.quorumlog.controller.leadership.OperatorElections;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.protocol.admin.AdminRequest.ElectLeaders;
+import io.quorumlog.protocol.admin.TopicResult;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.common.protocol.Errors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides ElectLeaders and UnregisterBroker. A refusal is thrown as its Kafka exception. */
+final class ElectionAdministration {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ElectionAdministration.class);
+
+  private ElectionAdministration() {}
+
+  static Decision<TopicResult> electLeader(
+      ClusterImage image, ElectLeaders request, PartitionId partitionId) {
+    PartitionState state = image.getPartition(partitionId);
+    if (state == null) {
+      throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception(
+          "Partition %s does not exist.".formatted(partitionId));
+    }
+    return new Decision<>(
+        request.isPreferred()
+            ? electPreferredReplica(image, partitionId, state)
+            : electBestSurvivor(image, partitionId, state),
+        TopicResult.SUCCESS);
+  }
+
+  /** An absent registration is a success, because the request may be a repeat. */
+  static Decision<TopicResult> unregisterBroker(ClusterImage image, int brokerId) {
+    BrokerRegistration broker = image.getBroker(brokerId);
+    if (broker == null) {
+      return new Decision<>(List.of(), TopicResult.SUCCESS);
+    }
+    if (broker.state() != BrokerRegistration.State.FENCED) {
+      throw Errors.INVALID_REQUEST.exception(
+          "Broker %d is %s: stop it before unregistering it.".formatted(brokerId, broker.state()));
+    }
+    LOGGER.warn("Unregistering broker {}: elections no longer wait for its logs", brokerId);
+    return new Decision<>(
+        OperatorElections.planUnregistration(image, brokerId), TopicResult.SUCCESS);
+  }
+
+  private static List<MetadataRecord> electPreferredReplica(
+      ClusterImage image, PartitionId partitionId, PartitionState state) {
+    int preferredId = state.replicas()[0];
+    if (state.leaderId() == preferredId) {
+      throw Errors.ELECTION_NOT_NEEDED.exception();
+    }
+    if (!state.isInSync(preferredId)) {
+      throw Errors.PREFERRED_LEADER_NOT_AVAILABLE.exception(
+          "The preferred replica on broker %d is not in sync.".formatted(preferredId));
+    }
+    return OperatorElections.planPreferredElection(image, partitionId, state);
+  }
+
+  private static List<MetadataRecord> electBestSurvivor(
+      ClusterImage image, PartitionId partitionId, PartitionState state) {
+    if (state.leaderId() != PartitionState.NO_LEADER) {
+      throw Errors.ELECTION_NOT_NEEDED.exception();
+    }
+    int registeredMask = 0;
+    for (int brokerId : state.replicas()) {
+      BrokerRegistration broker = image.getBroker(brokerId);
+      if (broker != null && broker.state() != BrokerRegistration.State.ACTIVE) {
+        throw Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE.exception(
+            "Broker %d is not active and may hold a better log: start it, or unregister it if its disk is lost."
+                .formatted(brokerId));
+      }
+      registeredMask |= broker == null ? 0 : state.getReplicaBit(brokerId);
+    }
+    if (registeredMask == 0) {
+      throw Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE.exception(
+          "No replica is registered: start a broker with one of the ids %s."
+              .formatted(Arrays.toString(state.replicas())));
+    }
+    if ((state.elrMask() | state.unverifiedMask()) != 0) {
+      throw Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE.exception(
+          "Brokers %s are still candidates, so an election is under way or their logs are damaged: see the active controller's log."
+              .formatted(
+                  Arrays.toString(state.selectReplicas(state.elrMask() | state.unverifiedMask()))));
+    }
+    LOGGER.warn(
+        "Partition {} will elect its best surviving log at the operator's request, which may lack acknowledged records",
+        partitionId);
+    return OperatorElections.planLastResortElection(image, partitionId, state, registeredMask);
+  }
+}
