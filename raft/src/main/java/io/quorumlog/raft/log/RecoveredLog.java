@@ -61,7 +61,10 @@ record RecoveredLog(
     if (state == null) {
       state =
           new QuorumState(
-              null, contents == null ? 0 : contents.entries().getEndPosition().epoch(), true);
+              null,
+              contents == null ? 0 : contents.entries().getEndPosition().epoch(),
+              true,
+              false);
     } else if (damage != null) {
       state = state.withLostData(true);
       QuorumState.FILE.write(disk, state);

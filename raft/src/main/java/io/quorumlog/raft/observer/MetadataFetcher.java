@@ -118,7 +118,7 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
 
   @Override
   public void markCaughtUp() {
-    log.setState(log.getState().withLostData(false));
+    log.setState(log.getState().withWitnessRole());
   }
 
   @Override
@@ -242,7 +242,7 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
             observerId,
             state.epoch(),
             log.getEntries().getEndPosition(),
-            state.hasLostData());
+            !state.isWitness());
     VoterLink<FetchMessage> link = Objects.requireNonNull(links.get(voterId));
     if (query.epoch() > state.epoch()) {
       log.setState(state.withEpoch(query.epoch()));
