@@ -30,6 +30,7 @@
     <module>broker</module>
     <module>launcher</module>
     <module>verify</module>
+    <module>bench</module>
     <module>cli</module>
     <module>simulation</module>
     <module>fuzz</module>
@@ -114,6 +115,11 @@
       <dependency>
         <groupId>io.quorumlog</groupId>
         <artifactId>quorumlog-verify</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.quorumlog</groupId>
+        <artifactId>quorumlog-bench</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,5 +1,6 @@
 package io.quorumlog.cli;
 
+import io.quorumlog.bench.BenchCommand;
 import io.quorumlog.cli.demo.DemoCommand;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.verify.VerifyCommand;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Command;
       DemoCommand.class,
       ClusterCommand.class,
       VerifyCommand.class,
+      BenchCommand.class,
       NodeCommand.Broker.class,
       NodeCommand.Controller.class,
       ConfigReferenceCommand.class

@@ -9,10 +9,13 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import org.apache.kafka.common.message.DescribeQuorumRequestData;
+import org.apache.kafka.common.message.DescribeQuorumResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
@@ -95,6 +98,24 @@ public final class BrokerConnection implements Closeable {
                         .map(topic -> new MetadataRequestData.MetadataRequestTopic().setName(topic))
                         .toList());
     return sendRequest(request, 12, MetadataResponseData.class);
+  }
+
+  /** Returns the state of the controller quorum, or throws if the broker reports an error. */
+  public DescribeQuorumResponseData.PartitionData describeQuorum() throws IOException {
+    var topic =
+        new DescribeQuorumRequestData.TopicData()
+            .setTopicName("__cluster_metadata")
+            .setPartitions(List.of(new DescribeQuorumRequestData.PartitionData()));
+    var response =
+        sendRequest(
+            new DescribeQuorumRequestData().setTopics(List.of(topic)),
+            1,
+            DescribeQuorumResponseData.class);
+    if (response.errorCode() != Errors.NONE.code()
+        || response.topics().getFirst().partitions().getFirst().errorCode() != Errors.NONE.code()) {
+      throw new IOException("%s cannot describe the quorum: %s".formatted(endpoint, response));
+    }
+    return response.topics().getFirst().partitions().getFirst();
   }
 
   @Override

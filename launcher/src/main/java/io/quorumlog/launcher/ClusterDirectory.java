@@ -41,7 +41,7 @@ public record ClusterDirectory(Path path) {
     return JsonFiles.readValue(getManifestFile(), ClusterManifest.class);
   }
 
-  void writeManifest(ClusterManifest manifest) throws IOException {
+  public void writeManifest(ClusterManifest manifest) throws IOException {
     JsonFiles.writeValue(getManifestFile(), manifest);
   }
 
@@ -158,7 +158,7 @@ public record ClusterDirectory(Path path) {
     }
   }
 
-  Path getNodeDirectory(int nodeId) {
+  public Path getNodeDirectory(int nodeId) {
     return path.resolve("node-" + nodeId);
   }
 

@@ -19,20 +19,25 @@ public final class ClusterProcesses {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   private final ClusterDirectory directory;
-  private final Function<NodeEntry, List<String>> commandPrefix;
+  private final Function<NodeEntry, List<String>> nodeCommand;
 
   public ClusterProcesses(ClusterDirectory directory) {
-    this(directory, _ -> List.of());
+    this(directory, node -> getNodeCommand(getLauncherPath(), node));
   }
 
   /**
-   * Starts each node through the program that {@code commandPrefix} gives, which must replace
-   * itself with its arguments.
+   * Starts each node with the command that {@code nodeCommand} gives, followed by the path of its
+   * configuration file. A wrapper program must replace itself with the node.
    */
   public ClusterProcesses(
-      ClusterDirectory directory, Function<NodeEntry, List<String>> commandPrefix) {
+      ClusterDirectory directory, Function<NodeEntry, List<String>> nodeCommand) {
     this.directory = directory;
-    this.commandPrefix = commandPrefix;
+    this.nodeCommand = nodeCommand;
+  }
+
+  /** Returns the command that runs {@code node} from the script {@code launcherPath}. */
+  public static List<String> getNodeCommand(String launcherPath, NodeEntry node) {
+    return List.of(launcherPath, node.role().toString(), "--config");
   }
 
   /** Returns the path of the script that started this process. */
@@ -93,18 +98,24 @@ public final class ClusterProcesses {
     signalAndWait(nodes, ProcessHandle::destroyForcibly);
   }
 
+  /**
+   * Sends {@code signal} to those of {@code nodes} that run, without waiting for its effect.
+   * Returns the {@link System#nanoTime} just before the first signal.
+   */
+  public long signalNodes(List<NodeEntry> nodes, Signal signal) {
+    List<NodeEntry> running = nodes.stream().filter(this::isRunning).toList();
+    long signalNanos = System.nanoTime();
+    running.forEach(node -> signal.sendTo(node.pid()));
+    return signalNanos;
+  }
+
   public boolean isRunning(NodeEntry node) {
     return findProcess(node).isPresent();
   }
 
   private NodeEntry spawnNode(NodeEntry node) throws IOException {
-    List<String> command = new ArrayList<>(commandPrefix.apply(node));
-    command.addAll(
-        List.of(
-            getLauncherPath(),
-            node.role().toString(),
-            "--config",
-            directory.getConfigFile(node.id()).toRealPath().toString()));
+    List<String> command = new ArrayList<>(nodeCommand.apply(node));
+    command.add(directory.getConfigFile(node.id()).toRealPath().toString());
     Process process =
         new ProcessBuilder(command)
             .directory(directory.getNodeDirectory(node.id()).toFile())

@@ -34,6 +34,7 @@ class ArchitectureTest {
               "io.quorumlog.cli..",
               "io.quorumlog.launcher..",
               "io.quorumlog.verify..",
+              "io.quorumlog.bench..",
               "io.quorumlog.runtime.system..")
           .should()
           .dependOnClassesThat()

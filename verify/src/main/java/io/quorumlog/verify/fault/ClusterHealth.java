@@ -4,13 +4,9 @@ import io.quorumlog.common.Endpoint;
 import io.quorumlog.launcher.BrokerConnection;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
-import org.apache.kafka.common.message.DescribeQuorumRequestData;
-import org.apache.kafka.common.message.DescribeQuorumResponseData;
-import org.apache.kafka.common.protocol.Errors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,23 +81,11 @@ public final class ClusterHealth {
   }
 
   private Optional<String> findQuorumProblem(BrokerConnection connection) throws IOException {
-    var request =
-        new DescribeQuorumRequestData()
-            .setTopics(
-                List.of(
-                    new DescribeQuorumRequestData.TopicData()
-                        .setTopicName("__cluster_metadata")
-                        .setPartitions(List.of(new DescribeQuorumRequestData.PartitionData()))));
-    var response = connection.sendRequest(request, 1, DescribeQuorumResponseData.class);
-    if (response.errorCode() != Errors.NONE.code()) {
-      return Optional.of(response.toString());
-    }
-    var quorum = response.topics().getFirst().partitions().getFirst();
+    var quorum = connection.describeQuorum();
     activeControllerId = quorum.leaderId();
     boolean caughtUp =
-        quorum.errorCode() == Errors.NONE.code()
-            && quorum.currentVoters().stream()
-                .allMatch(voter -> voter.logEndOffset() >= quorum.highWatermark());
+        quorum.currentVoters().stream()
+            .allMatch(voter -> voter.logEndOffset() >= quorum.highWatermark());
     return caughtUp ? Optional.empty() : Optional.of(quorum.toString());
   }
 }

@@ -5,6 +5,8 @@ import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.launcher.Directories;
 import io.quorumlog.launcher.NodeRole;
+import io.quorumlog.launcher.Programs;
+import io.quorumlog.launcher.Signal;
 import io.quorumlog.launcher.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -41,7 +42,14 @@ public final class FaultyCluster {
       throws IOException, InterruptedException {
     directory = new ClusterDirectory(path);
     processes =
-        new ClusterProcesses(directory, node -> NamespaceNetwork.getHostCommand(node.host()));
+        new ClusterProcesses(
+            directory,
+            node ->
+                Stream.concat(
+                        NamespaceNetwork.getHostCommand(node.host()).stream(),
+                        ClusterProcesses.getNodeCommand(ClusterProcesses.getLauncherPath(), node)
+                            .stream())
+                    .toList());
     Topology topology =
         new Topology(
             IntStream.range(0, controllerCount + brokerCount)
@@ -98,7 +106,7 @@ public final class FaultyCluster {
 
   void pauseNodes(List<Integer> nodeIds) throws IOException, InterruptedException {
     pausedIds.addAll(nodeIds);
-    sendSignal("STOP", nodeIds);
+    sendSignal(Signal.STOP, nodeIds);
   }
 
   /**
@@ -134,7 +142,7 @@ public final class FaultyCluster {
    * one instant.
    */
   void backUpDisk(int nodeId) throws IOException, InterruptedException {
-    sendSignal("STOP", List.of(nodeId));
+    sendSignal(Signal.STOP, List.of(nodeId));
     Programs.runProgram(
         "",
         "cp",
@@ -142,7 +150,7 @@ public final class FaultyCluster {
         "--sparse=always",
         directory.getDataDirectory(nodeId).toString(),
         getBackupDirectory(nodeId).toString());
-    sendSignal("CONT", List.of(nodeId));
+    sendSignal(Signal.CONT, List.of(nodeId));
   }
 
   /** Replaces the data of a stopped node with its backup. */
@@ -181,7 +189,7 @@ public final class FaultyCluster {
     blockedLinks.clear();
     NamespaceNetwork.blockLinks(blockedLinks);
     pausedIds.removeAll(stoppedIds);
-    sendSignal("CONT", List.copyOf(pausedIds));
+    sendSignal(Signal.CONT, List.copyOf(pausedIds));
     pausedIds.clear();
     processes.spawnNodes(directory.readManifest().nodes());
     stoppedIds.clear();
@@ -195,18 +203,7 @@ public final class FaultyCluster {
     return directory.getDataDirectory(nodeId).resolveSibling("backup");
   }
 
-  private void sendSignal(String signalName, List<Integer> nodeIds)
-      throws IOException, InterruptedException {
-    if (!nodeIds.isEmpty()) {
-      Programs.runProgram(
-          "",
-          "sh",
-          "-c",
-          "kill -s "
-              + signalName
-              + getNodes(nodeIds).stream()
-                  .map(node -> " " + node.pid())
-                  .collect(Collectors.joining()));
-    }
+  private void sendSignal(Signal signal, List<Integer> nodeIds) {
+    processes.signalNodes(getNodes(nodeIds), signal);
   }
 }

@@ -1,5 +1,6 @@
 package io.quorumlog.verify.fault;
 
+import io.quorumlog.launcher.Programs;
 import java.io.IOException;
 import java.net.NetworkInterface;
 import java.nio.file.Files;

@@ -1,0 +1,55 @@
+package io.quorumlog.bench;
+
+import io.quorumlog.bench.cluster.LocalCluster;
+import io.quorumlog.bench.report.BenchResult;
+import io.quorumlog.bench.workload.Workload;
+import io.quorumlog.common.StartupException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs one benchmark, or one shard of it. */
+@Command(
+    name = "bench",
+    sortOptions = false,
+    subcommands = MergeCommand.class,
+    description =
+        "Measures latency, CPU per record and failover under an open-loop load, and checks every record.")
+public final class BenchCommand implements Callable<Integer> {
+  @Mixin private RunOptions runOptions = new RunOptions();
+  @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
+
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      description =
+          "The directory for the results, and for the cluster that is started (default: a temporary one).")
+  private @Nullable Path outputDirectory;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Workload workload = runOptions.readWorkload();
+    runOptions.validateOptions(clusterOptions, workload);
+    Path directory =
+        outputDirectory != null
+            ? Files.createDirectories(outputDirectory)
+            : Files.createTempDirectory("quorumlog-bench-");
+    BenchResult result;
+    try (LocalCluster cluster = clusterOptions.openCluster(workload, directory)) {
+      result = new BenchRun(workload, runOptions, cluster, clusterOptions).runBenchmark();
+    } catch (KafkaException e) {
+      throw new StartupException(
+          "a Kafka client failed: %s%s"
+              .formatted(
+                  e.getMessage(), e.getCause() == null ? "" : ": " + e.getCause().getMessage()),
+          e);
+    }
+    return result.publishResult(directory);
+  }
+}

@@ -1,0 +1,284 @@
+package io.quorumlog.bench;
+
+import io.quorumlog.bench.cluster.ClusterClient;
+import io.quorumlog.bench.cluster.ClusterView;
+import io.quorumlog.bench.cluster.LocalCluster;
+import io.quorumlog.bench.fault.ClusterMonitor;
+import io.quorumlog.bench.fault.FaultRunner;
+import io.quorumlog.bench.fault.PauseNoise;
+import io.quorumlog.bench.fault.RecoveryWaiter;
+import io.quorumlog.bench.lean.LeanDriver;
+import io.quorumlog.bench.load.StockDriver;
+import io.quorumlog.bench.load.Traffic;
+import io.quorumlog.bench.load.Violations;
+import io.quorumlog.bench.report.BenchResult;
+import io.quorumlog.bench.report.FaultResult;
+import io.quorumlog.bench.report.StepResult;
+import io.quorumlog.bench.report.Timeline;
+import io.quorumlog.bench.workload.Shard;
+import io.quorumlog.bench.workload.TopicSet;
+import io.quorumlog.bench.workload.Workload;
+import io.quorumlog.common.StartupException;
+import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The phases of one run: topic creation, warm-up, measured steps, faults and the final check. */
+final class BenchRun {
+  private static final Logger LOG = LoggerFactory.getLogger(BenchRun.class);
+  private static final Duration STEP_TRANSITION = Duration.ofSeconds(2);
+  private static final Duration FAULT_INTERVAL = Duration.ofMillis(500);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final double OVERLOAD_P50_MILLIS = 1000;
+
+  private final Workload workload;
+  private final RunOptions options;
+  private final @Nullable LocalCluster cluster;
+  private final ClusterOptions clusterOptions;
+  private final String bootstrapServers;
+  private final String topicPrefix;
+  private final Random random;
+  private final Violations violations = new Violations();
+  private final Traffic stock;
+  private final Traffic lean;
+  private final List<StepResult> steps = new ArrayList<>();
+  private final List<FaultResult> faults = new ArrayList<>();
+  private int leaderEpochChanges;
+
+  BenchRun(
+      Workload workload,
+      RunOptions options,
+      @Nullable LocalCluster cluster,
+      ClusterOptions clusterOptions) {
+    this.workload = workload;
+    this.options = options;
+    this.cluster = cluster;
+    this.clusterOptions = clusterOptions;
+    bootstrapServers = clusterOptions.getBootstrapServers(cluster);
+    topicPrefix = "bench-" + options.getSeed() + "-";
+    Shard shard = options.getShard();
+    SplittableRandom seeds =
+        new SplittableRandom(options.getSeed() * (shard.count() + 1) + shard.number());
+    random = new Random(seeds.nextLong());
+    int topicCount = shard.getPart(workload.topics());
+    int leanTopicCount =
+        Math.clamp(Math.round(topicCount * workload.leanShare()), 0, Math.max(0, topicCount - 1));
+    stock =
+        new Traffic(
+            workload,
+            new TopicSet(
+                topicPrefix + "stock" + shard.number(),
+                topicCount - leanTopicCount,
+                workload.partitionsPerTopic()),
+            shard.getPart(workload.producers()),
+            violations,
+            seeds.split());
+    lean =
+        new Traffic(
+            workload,
+            new TopicSet(
+                topicPrefix + "lean" + shard.number(),
+                leanTopicCount,
+                workload.partitionsPerTopic()),
+            shard.getPart(workload.leanProducers()),
+            violations,
+            seeds.split());
+  }
+
+  BenchResult runBenchmark() throws IOException, InterruptedException {
+    try (ClusterClient client = new ClusterClient(bootstrapServers);
+        TopicAdministrator administrator = new TopicAdministrator(bootstrapServers, workload)) {
+      LOG.info(
+          "Creating {} partitions on {} brokers",
+          stock.topics.getPartitionCount() + lean.topics.getPartitionCount(),
+          client.fetchMetadata(List.of()).brokers().size());
+      long creationStartNanos = System.nanoTime();
+      administrator.createTopics(
+          Stream.concat(stock.topics.getNames().stream(), lean.topics.getNames().stream()).toList(),
+          client);
+      double creationSeconds = (System.nanoTime() - creationStartNanos) / 1e9;
+      BenchResult result;
+      try (StockDriver stockDriver = new StockDriver(stock, bootstrapServers);
+          LeanDriver leanDriver = new LeanDriver(lean, bootstrapServers, options.leanThreadCount)) {
+        stockDriver.startClients();
+        leanDriver.startClients();
+        RecoveryWaiter.waitUntil(
+            "every group had joined",
+            () ->
+                violations.getCount() > 0
+                    || stock.unassignedMemberCount.get() + lean.unassignedMemberCount.get() == 0);
+        result = measureCluster(client, administrator, creationSeconds);
+      }
+      // The topics of a failed run stay for inspection.
+      if (clusterOptions.isAttached() && result.violationCount() == 0) {
+        administrator.deleteCreatedTopics();
+      }
+      return result;
+    } catch (TimeoutException e) {
+      throw new StartupException("cannot start the load: " + e.getMessage(), e);
+    }
+  }
+
+  private BenchResult measureCluster(
+      ClusterClient client, TopicAdministrator administrator, double creationSeconds)
+      throws InterruptedException {
+    long startEpochMillis = awaitStartTime();
+    try (Timeline timeline = new Timeline(stock, lean);
+        ClusterMonitor _ = new ClusterMonitor(bootstrapServers, timeline)) {
+      try {
+        runPhases(client, timeline);
+        setRate(0);
+        // A producer thread may be creating one last record.
+        Thread.sleep(POLL_INTERVAL);
+        for (Traffic traffic : List.of(stock, lean)) {
+          RecoveryWaiter.waitForRecords(traffic);
+          administrator.checkEndOffsets(traffic);
+        }
+      } catch (IOException | TimeoutException | StartupException e) {
+        violations.addViolation("the run ended early: " + e.getMessage());
+      }
+      if (cluster != null && !clusterOptions.isAttached()) {
+        LocalCluster started = cluster;
+        listNodes().stream()
+            .filter(node -> !started.getProcesses().isRunning(node))
+            .forEach(
+                node ->
+                    violations.addViolation(
+                        "%s %d is not running".formatted(node.role(), node.id())));
+      }
+      return new BenchResult(
+          BenchResult.FORMAT_VERSION,
+          options.workloadName + " on " + clusterOptions.getClusterName(),
+          workload,
+          options.getSeed(),
+          List.of(options.getShard()),
+          startEpochMillis,
+          cluster == null ? null : cluster.getStartSeconds(),
+          creationSeconds,
+          stock.produceLatencies.getTotalCount() + lean.produceLatencies.getTotalCount(),
+          violations.getCount(),
+          violations.getDescriptions(),
+          leaderEpochChanges,
+          stock.rebalanceCount.sumThenReset() + lean.rebalanceCount.sumThenReset(),
+          steps,
+          faults,
+          timeline.getEvents(),
+          timeline.getSamples());
+    }
+  }
+
+  private void runPhases(ClusterClient client, Timeline timeline)
+      throws IOException, InterruptedException, TimeoutException {
+    LOG.info("Warming up for {} s", workload.warmupSeconds());
+    setRate(workload.recordsPerSecond());
+    ClusterView initialView = ClusterView.fromMetadata(client.fetchMetadata(null));
+    holdLoad(Duration.ofSeconds(workload.warmupSeconds()));
+    // The members of one group join one after another, which rebalances it.
+    stock.rebalanceCount.reset();
+    try (PauseNoise _ =
+        cluster == null || options.noiseIntervalMillis == null
+            ? null
+            : new PauseNoise(cluster, Duration.ofMillis(options.noiseIntervalMillis), random)) {
+      measureSteps();
+    }
+    if (cluster != null && !options.faultKinds.isEmpty()) {
+      injectFaults(
+          new FaultRunner(
+              cluster,
+              stock,
+              timeline,
+              topicPrefix,
+              ClusterView.fromMetadata(client.fetchMetadata(null)),
+              random));
+    }
+    leaderEpochChanges =
+        initialView.countLeaderEpochChanges(ClusterView.fromMetadata(client.fetchMetadata(null)));
+  }
+
+  private void measureSteps() throws InterruptedException, TimeoutException {
+    for (int rate :
+        options.rates.isEmpty() ? List.of(workload.recordsPerSecond()) : options.rates) {
+      setRate(rate);
+      holdLoad(steps.isEmpty() ? Duration.ZERO : STEP_TRANSITION);
+      LOG.info("Measuring {} records/s for {} s", rate, workload.durationSeconds());
+      StepMeasurement measurement = new StepMeasurement(stock, lean, listNodes());
+      holdLoad(Duration.ofSeconds(workload.durationSeconds()));
+      StepResult step = measurement.finishStep();
+      steps.add(step);
+      if (violations.getCount() > 0
+          || Math.max(step.stock().produce().p50(), step.lean().produce().p50())
+              > OVERLOAD_P50_MILLIS) {
+        return;
+      }
+    }
+  }
+
+  private void injectFaults(FaultRunner runner)
+      throws IOException, InterruptedException, TimeoutException {
+    for (int index = 0;
+        index < options.repeatCount * options.faultKinds.size() && violations.getCount() == 0;
+        index++) {
+      holdLoad(FAULT_INTERVAL);
+      FaultResult fault =
+          runner.runFault(
+              options.faultKinds.get(index % options.faultKinds.size()),
+              options.outageMillis == null ? null : Duration.ofMillis(options.outageMillis));
+      faults.add(fault);
+      LOG.info(
+          "{} {}: {}",
+          fault.kind(),
+          fault.nodeIds(),
+          fault.measurements().entrySet().stream()
+              .map(
+                  entry ->
+                      entry.getKey().name().toLowerCase(Locale.ROOT)
+                          + "="
+                          + Math.round(entry.getValue()))
+              .collect(Collectors.joining(" ")));
+    }
+  }
+
+  private long awaitStartTime() throws InterruptedException {
+    long nowMillis = System.currentTimeMillis();
+    long startMillis =
+        options.startEpochSeconds == null
+            ? nowMillis
+            : TimeUnit.SECONDS.toMillis(options.startEpochSeconds);
+    if (startMillis < nowMillis) {
+      throw new StartupException(
+          "the clients were ready %d ms after --start-at".formatted(nowMillis - startMillis));
+    }
+    Thread.sleep(startMillis - nowMillis);
+    return startMillis;
+  }
+
+  /** Returns early once the run has failed. */
+  private void holdLoad(Duration duration) throws InterruptedException {
+    long endNanos = System.nanoTime() + duration.toNanos();
+    while (violations.getCount() == 0 && System.nanoTime() - endNanos < 0) {
+      Thread.sleep(
+          Duration.ofNanos(Math.min(POLL_INTERVAL.toNanos(), endNanos - System.nanoTime())));
+    }
+  }
+
+  private void setRate(int recordsPerSecond) {
+    stock.setWorkloadRate(recordsPerSecond);
+    lean.setWorkloadRate(recordsPerSecond);
+  }
+
+  private List<NodeEntry> listNodes() {
+    return cluster == null ? List.of() : cluster.readManifest().nodes();
+  }
+}

@@ -1,0 +1,146 @@
+package io.quorumlog.bench;
+
+import io.quorumlog.bench.fault.FaultKind;
+import io.quorumlog.bench.workload.Shard;
+import io.quorumlog.bench.workload.Workload;
+import io.quorumlog.common.StartupException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Selects the load and the faults of a run. */
+final class RunOptions {
+  @Option(
+      names = {"-w", "--workload"},
+      paramLabel = "NAME|FILE",
+      description =
+          "smoke, quarter, standard, dense, fleet, full, or a JSON file (default: ${DEFAULT-VALUE}).")
+  String workloadName = "quarter";
+
+  @Option(
+      names = "--with",
+      paramLabel = "FIELD=VALUE",
+      split = ",",
+      description =
+          "Overrides fields of the workload, such as compression=lz4,groupsPerTopic=20,producerConfig.request.timeout.ms=500.")
+  private Map<String, String> overrides = new LinkedHashMap<>();
+
+  @Option(names = "--warmup", paramLabel = "SECONDS", description = "Overrides warmupSeconds.")
+  private @Nullable Integer warmupSeconds;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      description = "Overrides durationSeconds, the length of each measured step.")
+  private @Nullable Integer durationSeconds;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "RATE",
+      split = ",",
+      description =
+          "Overrides recordsPerSecond. Several rates are measured in turn, until one overloads the cluster.")
+  List<Integer> rates = new ArrayList<>();
+
+  @Option(
+      names = "--faults",
+      paramLabel = "KIND",
+      split = ",",
+      description = "The faults to inject after the measured steps: ${COMPLETION-CANDIDATES}.")
+  List<FaultKind> faultKinds = new ArrayList<>();
+
+  @Option(
+      names = "--repeat",
+      paramLabel = "N",
+      description = "How often each fault is injected (default: ${DEFAULT-VALUE}).")
+  int repeatCount = 5;
+
+  @Option(
+      names = "--outage-ms",
+      paramLabel = "MS",
+      description = "The least time until a fault is undone (default: 0 to 10000, by kind).")
+  @Nullable Integer outageMillis;
+
+  @Option(
+      names = "--noise-interval-ms",
+      paramLabel = "MS",
+      description =
+          "Pauses a random node for 200 ms during the measured steps, with this time between pauses.")
+  @Nullable Integer noiseIntervalMillis;
+
+  @Option(
+      names = "--seed",
+      description =
+          "Determines topic names, data, skew and fault targets (default: random). All shards need the same.")
+  private @Nullable Long seed;
+
+  @Option(
+      names = "--shard",
+      paramLabel = "I/N",
+      description =
+          "Runs part I of N of the load. Shard 0 only measures the nodes of --dir (default: ${DEFAULT-VALUE}).")
+  private String shard = "1/1";
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "UNIX_SECONDS",
+      description = "Starts the warm-up at this time. All shards need the same.")
+  @Nullable Long startEpochSeconds;
+
+  @Option(
+      names = "--lean-threads",
+      paramLabel = "N",
+      description = "The event loops of the lean driver (default: a quarter of the cores).")
+  int leanThreadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+
+  Workload readWorkload() {
+    Map<String, String> fields = new LinkedHashMap<>(overrides);
+    if (warmupSeconds != null) {
+      fields.put("warmupSeconds", warmupSeconds.toString());
+    }
+    if (durationSeconds != null) {
+      fields.put("durationSeconds", durationSeconds.toString());
+    }
+    if (!rates.isEmpty()) {
+      fields.put("recordsPerSecond", rates.getFirst().toString());
+    }
+    return Workload.readWorkload(workloadName, fields);
+  }
+
+  Shard getShard() {
+    return Shard.parseShard(shard);
+  }
+
+  long getSeed() {
+    if (seed == null) {
+      seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
+    }
+    return seed;
+  }
+
+  void validateOptions(ClusterOptions cluster, Workload workload) {
+    if (repeatCount < 1 || leanThreadCount < 1 || rates.stream().anyMatch(rate -> rate < 0)) {
+      throw new StartupException(
+          "--repeat and --lean-threads must be at least 1, and --rate at least 0");
+    }
+    if (getShard().count() > 1
+        && (seed == null || startEpochSeconds == null || !cluster.isAttached())) {
+      throw new StartupException(
+          "--shard needs --seed, --start-at, and --dir or --bootstrap-server");
+    }
+    if ((!faultKinds.isEmpty() || noiseIntervalMillis != null) && !cluster.hasLocalNodes()) {
+      throw new StartupException(
+          "--faults and --noise-interval-ms need local nodes: use --dir instead of --bootstrap-server");
+    }
+    if (getShard().count() > workload.topics()
+        || (!faultKinds.isEmpty() && getShard().number() == 0)) {
+      throw new StartupException(
+          "a shard with load or faults needs a topic, got --shard %s and topics=%d"
+              .formatted(shard, workload.topics()));
+    }
+  }
+}

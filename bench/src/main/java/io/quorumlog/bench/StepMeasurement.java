@@ -1,0 +1,94 @@
+package io.quorumlog.bench;
+
+import io.quorumlog.bench.cluster.ProcessUsage;
+import io.quorumlog.bench.fault.RecoveryWaiter;
+import io.quorumlog.bench.load.Traffic;
+import io.quorumlog.bench.report.Latencies;
+import io.quorumlog.bench.report.ResourceUsage;
+import io.quorumlog.bench.report.StepResult;
+import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import io.quorumlog.launcher.NodeRole;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+
+/** The counters of the load and of the processes at the start of a measured step. */
+final class StepMeasurement {
+  private final Traffic stock;
+  private final Traffic lean;
+  private final List<NodeEntry> nodes;
+  private final Map<Long, ProcessUsage> initialUsage;
+  private final long startNanos;
+  private final long initialStockCount;
+  private final long initialLeanCount;
+
+  StepMeasurement(Traffic stock, Traffic lean, List<NodeEntry> nodes) {
+    this.stock = stock;
+    this.lean = lean;
+    this.nodes = nodes;
+    initialUsage = readUsage();
+    startNanos = System.nanoTime();
+    initialStockCount = stock.produceLatencies.getTotalCount();
+    initialLeanCount = lean.produceLatencies.getTotalCount();
+    for (Traffic traffic : List.of(stock, lean)) {
+      traffic.produceLatencies.closeWindow();
+      traffic.endToEndLatencies.closeWindow();
+    }
+  }
+
+  /**
+   * Ends the step. Its latencies include the records that are still outstanding, so that a stall at
+   * its end is not hidden.
+   */
+  StepResult finishStep() throws InterruptedException, TimeoutException {
+    Map<Long, ProcessUsage> usage = readUsage();
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    double stockRate = (stock.produceLatencies.getTotalCount() - initialStockCount) / seconds;
+    double leanRate = (lean.produceLatencies.getTotalCount() - initialLeanCount) / seconds;
+    RecoveryWaiter.waitForRecords(stock);
+    RecoveryWaiter.waitForRecords(lean);
+    return new StepResult(
+        seconds,
+        createDriverResult(stock, stockRate),
+        createDriverResult(lean, leanRate),
+        sumUsage(listPids(NodeRole.BROKER), usage, seconds),
+        sumUsage(listPids(NodeRole.CONTROLLER), usage, seconds),
+        sumUsage(List.of(ProcessHandle.current().pid()), usage, seconds));
+  }
+
+  private static StepResult.DriverResult createDriverResult(Traffic traffic, double achievedRate) {
+    return new StepResult.DriverResult(
+        traffic.getRecordsPerSecond(),
+        achievedRate,
+        Latencies.fromHistogram(traffic.produceLatencies.closeWindow().histogram()),
+        Latencies.fromHistogram(traffic.endToEndLatencies.closeWindow().histogram()));
+  }
+
+  private List<Long> listPids(NodeRole role) {
+    return nodes.stream().filter(node -> node.role() == role).map(NodeEntry::pid).toList();
+  }
+
+  private Map<Long, ProcessUsage> readUsage() {
+    Map<Long, ProcessUsage> usage = new HashMap<>();
+    Stream.concat(nodes.stream().map(NodeEntry::pid), Stream.of(ProcessHandle.current().pid()))
+        .forEach(pid -> ProcessUsage.readUsage(pid).ifPresent(sample -> usage.put(pid, sample)));
+    return usage;
+  }
+
+  /** Omits a process that did not run for the whole step. */
+  private ResourceUsage sumUsage(
+      List<Long> pids, Map<Long, ProcessUsage> finalUsage, double seconds) {
+    List<ProcessUsage> differences = new ArrayList<>();
+    for (long pid : pids) {
+      ProcessUsage first = initialUsage.get(pid);
+      ProcessUsage last = finalUsage.get(pid);
+      if (first != null && last != null) {
+        differences.add(last.subtractUsage(first));
+      }
+    }
+    return ResourceUsage.sumUsage(differences, seconds);
+  }
+}

@@ -1,0 +1,120 @@
+package io.quorumlog.bench;
+
+import io.quorumlog.bench.cluster.ClusterClient;
+import io.quorumlog.bench.cluster.ClusterView;
+import io.quorumlog.bench.fault.RecoveryWaiter;
+import io.quorumlog.bench.load.Traffic;
+import io.quorumlog.bench.workload.Workload;
+import io.quorumlog.common.StartupException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicExistsException;
+
+/** Creates, inspects and deletes the topics of one shard. */
+final class TopicAdministrator implements AutoCloseable {
+  /** Kafka refuses a request that writes more than 10,000 metadata records. */
+  private static final int MAX_PARTITIONS_PER_REQUEST = 5000;
+
+  private static final int MIN_ISR = 2;
+
+  private final Admin admin;
+  private final Workload workload;
+  private final List<String> createdNames = new ArrayList<>();
+
+  TopicAdministrator(String bootstrapServers, Workload workload) {
+    this.workload = workload;
+    admin = Admin.create(Map.<String, Object>of("bootstrap.servers", bootstrapServers));
+  }
+
+  /** Returns when every partition has acknowledged a record. */
+  void createTopics(List<String> names, ClusterClient client)
+      throws InterruptedException, TimeoutException {
+    Map<String, String> config =
+        new HashMap<>(
+            Map.of(
+                "min.insync.replicas",
+                Integer.toString(Math.min(MIN_ISR, workload.replicationFactor()))));
+    config.putAll(workload.topicConfig());
+    int topicsPerRequest = Math.max(1, MAX_PARTITIONS_PER_REQUEST / workload.partitionsPerTopic());
+    for (int start = 0; start < names.size(); start += topicsPerRequest) {
+      List<String> requested =
+          names.subList(start, Math.min(names.size(), start + topicsPerRequest));
+      awaitResult(
+          "create topics",
+          admin
+              .createTopics(
+                  requested.stream()
+                      .map(
+                          name ->
+                              new NewTopic(
+                                      name,
+                                      workload.partitionsPerTopic(),
+                                      workload.replicationFactor())
+                                  .configs(config))
+                      .toList())
+              .all());
+      createdNames.addAll(requested);
+    }
+    AtomicReference<ClusterView> view = new AtomicReference<>();
+    RecoveryWaiter.waitUntil(
+        "every partition had a leader",
+        () -> {
+          ClusterView led =
+              ClusterView.fromMetadata(client.fetchMetadata(names))
+                  .selectPartitions((_, partition) -> partition.leaderId() >= 0);
+          view.set(led);
+          return led.partitions().size() == names.size() * workload.partitionsPerTopic();
+        });
+    RecoveryWaiter.waitUntilWritable(Objects.requireNonNull(view.get()));
+  }
+
+  void checkEndOffsets(Traffic traffic) throws InterruptedException {
+    Map<TopicPartition, OffsetSpec> request =
+        IntStream.range(0, traffic.topics.getPartitionCount())
+            .mapToObj(traffic.topics::getTopicPartition)
+            .collect(Collectors.toMap(name -> name, _ -> OffsetSpec.latest()));
+    awaitResult("list end offsets", admin.listOffsets(request).all())
+        .forEach(
+            (name, result) ->
+                traffic.checker.checkEndOffset(
+                    traffic.topics.getPartitionIndex(name.topic(), name.partition()),
+                    result.offset()));
+  }
+
+  void deleteCreatedTopics() throws InterruptedException {
+    awaitResult("delete topics", admin.deleteTopics(createdNames).all());
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
+  }
+
+  private static <T> T awaitResult(String action, Future<T> result) throws InterruptedException {
+    try {
+      return result.get();
+    } catch (ExecutionException e) {
+      throw new StartupException(
+          "cannot %s: %s%s"
+              .formatted(
+                  action,
+                  e.getCause(),
+                  e.getCause() instanceof TopicExistsException ? " Use another --seed." : ""),
+          e);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.quorumlog.bench.cluster;
+
+import io.quorumlog.common.Endpoint;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+
+/** One broker's metadata at one instant. */
+public record ClusterView(
+    Map<Integer, Endpoint> brokers, Map<TopicPartition, MetadataResponsePartition> partitions) {
+  public static ClusterView fromMetadata(MetadataResponseData metadata) {
+    ClusterView view = new ClusterView(new TreeMap<>(), new LinkedHashMap<>());
+    metadata
+        .brokers()
+        .forEach(
+            broker ->
+                view.brokers.put(broker.nodeId(), new Endpoint(broker.host(), broker.port())));
+    metadata
+        .topics()
+        .forEach(
+            topic ->
+                topic
+                    .partitions()
+                    .forEach(
+                        partition ->
+                            view.partitions.put(
+                                new TopicPartition(topic.name(), partition.partitionIndex()),
+                                partition)));
+    return view;
+  }
+
+  public ClusterView selectPartitions(
+      BiPredicate<TopicPartition, MetadataResponsePartition> condition) {
+    Map<TopicPartition, MetadataResponsePartition> selected = new LinkedHashMap<>(partitions);
+    selected.entrySet().removeIf(entry -> !condition.test(entry.getKey(), entry.getValue()));
+    return new ClusterView(brokers, selected);
+  }
+
+  public List<String> listTopicNames() {
+    return partitions.keySet().stream().map(TopicPartition::topic).distinct().toList();
+  }
+
+  public int countLeaderEpochChanges(ClusterView later) {
+    return countChanges(later, MetadataResponsePartition::leaderEpoch);
+  }
+
+  public int countIsrChanges(ClusterView later) {
+    return countChanges(later, partition -> Set.copyOf(partition.isrNodes()));
+  }
+
+  private int countChanges(
+      ClusterView later, Function<MetadataResponsePartition, Object> property) {
+    return later
+        .selectPartitions(
+            (name, partition) -> {
+              MetadataResponsePartition earlier = partitions.get(name);
+              return earlier != null && !property.apply(earlier).equals(property.apply(partition));
+            })
+        .partitions
+        .size();
+  }
+}

@@ -1,0 +1,139 @@
+package io.quorumlog.bench.cluster;
+
+import io.quorumlog.bench.workload.Workload;
+import io.quorumlog.launcher.ClusterDirectory;
+import io.quorumlog.launcher.ClusterManifest;
+import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import io.quorumlog.launcher.ClusterProcesses;
+import io.quorumlog.launcher.Directories;
+import io.quorumlog.launcher.Programs;
+import io.quorumlog.launcher.Topology;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node processes on this machine. A cluster that this process started does not outlive it; its
+ * logs stay.
+ */
+public final class LocalCluster implements Closeable {
+  private final ClusterDirectory directory;
+  private final ClusterProcesses processes;
+  private @Nullable Thread shutdownHook;
+  private @Nullable Double startSeconds;
+
+  private LocalCluster(ClusterDirectory directory, ClusterProcesses processes) {
+    this.directory = directory;
+    this.processes = processes;
+  }
+
+  public static LocalCluster attachCluster(ClusterDirectory directory, String launcherPath) {
+    return new LocalCluster(
+        directory,
+        new ClusterProcesses(
+            directory, node -> ClusterProcesses.getNodeCommand(launcherPath, node)));
+  }
+
+  /**
+   * Starts Quorumlog through the script {@code launcherPath}, which may belong to another checkout.
+   */
+  public static LocalCluster startQuorumlog(
+      ClusterDirectory directory,
+      String launcherPath,
+      Workload workload,
+      int basePort,
+      Map<String, String> overrides)
+      throws IOException, InterruptedException {
+    if (!launcherPath.equals(ClusterProcesses.getLauncherPath())) {
+      ProcessBuilder build = new ProcessBuilder(launcherPath, "--version");
+      build.environment().remove("QUORUMLOG_SKIP_BUILD");
+      Programs.runProgram("", build);
+    }
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                launcherPath,
+                "cluster",
+                "start",
+                "--dir=" + directory.path(),
+                "--controllers=" + workload.controllers(),
+                "--brokers=" + workload.brokers(),
+                "--racks=" + workload.racks(),
+                "--base-port=" + basePort));
+    overrides.forEach((key, value) -> command.addAll(List.of("--set", key + "=" + value)));
+    LocalCluster cluster = attachCluster(directory, launcherPath);
+    cluster.takeOwnership();
+    long startNanos = System.nanoTime();
+    Programs.runProgram("", new ProcessBuilder(command));
+    cluster.startSeconds = (System.nanoTime() - startNanos) / 1e9;
+    return cluster;
+  }
+
+  public static LocalCluster startKafka(
+      ClusterDirectory directory,
+      ClusterKind kind,
+      Workload workload,
+      int basePort,
+      Map<String, String> overrides)
+      throws IOException, InterruptedException {
+    KafkaPeer peer = new KafkaPeer(directory);
+    peer.createCluster(
+        kind,
+        Topology.createLocal(workload.controllers(), workload.brokers())
+            .planNodes(basePort, workload.racks()),
+        overrides);
+    LocalCluster cluster =
+        new LocalCluster(directory, new ClusterProcesses(directory, peer::getNodeCommand));
+    cluster.takeOwnership();
+    long startNanos = System.nanoTime();
+    peer.startNodes(cluster.processes);
+    cluster.startSeconds = (System.nanoTime() - startNanos) / 1e9;
+    return cluster;
+  }
+
+  public ClusterManifest readManifest() {
+    return directory.readManifest();
+  }
+
+  public ClusterProcesses getProcesses() {
+    return processes;
+  }
+
+  /** Returns the time until all nodes served, or null if the cluster was already running. */
+  public @Nullable Double getStartSeconds() {
+    return startSeconds;
+  }
+
+  @Override
+  public void close() {
+    if (shutdownHook != null) {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+      destroyCluster();
+    }
+  }
+
+  private void takeOwnership() {
+    shutdownHook = new Thread(this::destroyCluster, "destroy-cluster");
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  private void destroyCluster() {
+    if (!directory.containsCluster()) {
+      return;
+    }
+    try {
+      processes.killNodes(readManifest().nodes());
+      for (NodeEntry node : readManifest().nodes()) {
+        Directories.deleteRecursively(directory.getDataDirectory(node.id()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,234 @@
+package io.quorumlog.bench.fault;
+
+import io.quorumlog.bench.cluster.ClusterClient;
+import io.quorumlog.bench.cluster.ClusterView;
+import io.quorumlog.bench.cluster.LocalCluster;
+import io.quorumlog.bench.load.LatencySeries;
+import io.quorumlog.bench.load.Traffic;
+import io.quorumlog.bench.report.FaultMeasure;
+import io.quorumlog.bench.report.FaultResult;
+import io.quorumlog.bench.report.Timeline;
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.StartupException;
+import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import io.quorumlog.launcher.NodeProbe;
+import io.quorumlog.launcher.Signal;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Injects one fault at a time, undoes it, and returns its measurements when the recovery is
+ * complete.
+ */
+public final class FaultRunner {
+  private final LocalCluster cluster;
+  private final Traffic stock;
+  private final Timeline timeline;
+  private final String topicPrefix;
+  private final Random random;
+  private ClusterView view;
+
+  /** The probes write only to topics whose names start with {@code topicPrefix}. */
+  public FaultRunner(
+      LocalCluster cluster,
+      Traffic stock,
+      Timeline timeline,
+      String topicPrefix,
+      ClusterView view,
+      Random random) {
+    this.cluster = cluster;
+    this.stock = stock;
+    this.timeline = timeline;
+    this.topicPrefix = topicPrefix;
+    this.view = view;
+    this.random = random;
+  }
+
+  public FaultResult runFault(FaultKind kind, @Nullable Duration minimumOutage)
+      throws IOException, InterruptedException, TimeoutException {
+    List<NodeEntry> targets;
+    try (ClusterClient client = new ClusterClient(List.copyOf(view.brokers().values()))) {
+      targets =
+          kind.drawTargets(cluster.readManifest(), client.describeQuorum().leaderId(), random);
+    }
+    Thread shutdownHook =
+        new Thread(() -> cluster.getProcesses().signalNodes(targets, Signal.CONT), "resume-nodes");
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    try (Fault fault = new Fault(kind, targets)) {
+      fault.injectFault(Objects.requireNonNullElse(minimumOutage, kind.getDefaultOutage()));
+      fault.undoFault();
+      return new FaultResult(
+          kind.toString(), targets.stream().map(NodeEntry::id).toList(), fault.measurements);
+    } finally {
+      cluster.getProcesses().signalNodes(targets, Signal.CONT);
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    }
+  }
+
+  private MetadataChangeProbe createChangeProbe(List<Endpoint> brokers) {
+    return new MetadataChangeProbe(brokers, stock.topics.getNames().getFirst());
+  }
+
+  private static double getMillisSince(long startNanos) {
+    return (System.nanoTime() - startNanos) / 1e6;
+  }
+
+  /** One fault, from its signal to the end of its recovery. */
+  private final class Fault implements Closeable {
+    private final FaultKind kind;
+    private final List<NodeEntry> targets;
+    private final Set<Integer> targetIds;
+    private final ClusterView affected;
+    private final List<Endpoint> survivors;
+    private final ClusterClient client;
+    private final Map<FaultMeasure, Double> measurements = new EnumMap<>(FaultMeasure.class);
+    private final long initialRebalanceCount = stock.rebalanceCount.sum();
+
+    Fault(FaultKind kind, List<NodeEntry> targets) {
+      this.kind = kind;
+      this.targets = targets;
+      targetIds =
+          targets.stream().map(NodeEntry::id).collect(Collectors.toCollection(TreeSet::new));
+      affected =
+          view.selectPartitions(
+              (_, partition) -> !Collections.disjoint(partition.replicaNodes(), targetIds));
+      survivors =
+          view.brokers().entrySet().stream()
+              .filter(entry -> !targetIds.contains(entry.getKey()))
+              .map(Map.Entry::getValue)
+              .toList();
+      if (survivors.isEmpty()) {
+        throw new StartupException("the fault %s would leave no broker".formatted(kind));
+      }
+      client = new ClusterClient(survivors);
+    }
+
+    void injectFault(Duration minimumOutage)
+        throws IOException, InterruptedException, TimeoutException {
+      // A broker that shuts down gracefully still acknowledges writes, so only the stall describes
+      // it.
+      boolean losesReplicas = kind.signal != Signal.TERM && !affected.partitions().isEmpty();
+      ClusterView probed =
+          affected.selectPartitions(
+              (name, _) -> losesReplicas && name.topic().startsWith(topicPrefix));
+      long signalNanos;
+      try (Probe writability = new WritabilityProbe(probed, targetIds);
+          Probe change = createChangeProbe(survivors)) {
+        stock.produceLatencies.closeWindow();
+        stock.endToEndLatencies.closeWindow();
+        timeline.addEvent(Timeline.EventKind.FAULT, kind + " " + targetIds);
+        signalNanos = cluster.getProcesses().signalNodes(targets, kind.signal);
+        writability.startProbing();
+        if (!kind.isQuorumLost()) {
+          change.startProbing();
+          measurements.put(FaultMeasure.METADATA_CHANGE_MS, change.awaitRecovery(signalNanos));
+        }
+        if (losesReplicas) {
+          measurements.put(FaultMeasure.WRITABLE_MS, writability.awaitRecovery(signalNanos));
+        }
+      }
+      if (kind.signal != Signal.STOP) {
+        RecoveryWaiter.waitUntil(
+            "the nodes had exited",
+            () -> targets.stream().noneMatch(cluster.getProcesses()::isRunning));
+        RecoveryWaiter.waitForRecords(stock);
+      }
+      Thread.sleep(minimumOutage.minusNanos(System.nanoTime() - signalNanos));
+      recordLatencies(FaultMeasure.OUTAGE_STALL_MS);
+      measurements.put(
+          FaultMeasure.ISR_CHANGES,
+          (double) view.countIsrChanges(ClusterView.fromMetadata(client.fetchMetadata(null))));
+    }
+
+    void undoFault() throws IOException, InterruptedException, TimeoutException {
+      timeline.addEvent(Timeline.EventKind.UNDO, kind + " " + targetIds);
+      long undoNanos = System.nanoTime();
+      if (kind.signal == Signal.STOP) {
+        cluster.getProcesses().signalNodes(targets, Signal.CONT);
+      } else {
+        cluster.getProcesses().killNodes(targets);
+        cluster.getProcesses().spawnNodes(targets);
+      }
+      if (kind.isQuorumLost()) {
+        try (Probe change = createChangeProbe(survivors)) {
+          change.startProbing();
+          measurements.put(FaultMeasure.METADATA_CHANGE_MS, change.awaitRecovery(undoNanos));
+        }
+      }
+      RecoveryWaiter waiter = new RecoveryWaiter(client);
+      if (!affected.partitions().isEmpty()) {
+        waiter.waitForFullIsrs(affected.listTopicNames());
+        measurements.put(FaultMeasure.FULL_ISR_MS, getMillisSince(undoNanos));
+        waiter.waitForPreferredLeaders(affected.listTopicNames());
+      }
+      RecoveryWaiter.waitUntil(
+          "the nodes answered", () -> targets.stream().allMatch(NodeProbe::isAnswering));
+      waiter.waitForVoters();
+      measurements.put(FaultMeasure.RECOVERY_MS, getMillisSince(undoNanos));
+      RecoveryWaiter.waitForRecords(stock);
+      recordLatencies(FaultMeasure.RECOVERY_STALL_MS);
+
+      ClusterView recovered = ClusterView.fromMetadata(client.fetchMetadata(null));
+      measurements.put(
+          FaultMeasure.LEADER_EPOCH_CHANGES, (double) view.countLeaderEpochChanges(recovered));
+      measurements.put(
+          FaultMeasure.REBALANCES, (double) (stock.rebalanceCount.sum() - initialRebalanceCount));
+      view = recovered;
+    }
+
+    private void recordLatencies(FaultMeasure phaseStall) {
+      LatencySeries.Window produced = stock.produceLatencies.closeWindow();
+      long[] maxMicros = produced.maxMicrosByPartition();
+      double stallMillis = Arrays.stream(maxMicros).max().orElse(0) / 1e3;
+      measurements.put(phaseStall, stallMillis);
+      measurements.merge(FaultMeasure.STALL_MS, stallMillis, Math::max);
+      measurements.merge(
+          FaultMeasure.PRODUCE_P99_MS,
+          produced.histogram().getValueAtPercentile(99) / 1e3,
+          Math::max);
+      measurements.merge(
+          FaultMeasure.CONSUMER_STALL_MS,
+          Arrays.stream(stock.endToEndLatencies.closeWindow().maxMicrosByPartition())
+                  .max()
+                  .orElse(0)
+              / 1e3,
+          Math::max);
+      long[] affectedMicros =
+          IntStream.range(0, maxMicros.length)
+              .filter(
+                  index ->
+                      maxMicros[index] > 0
+                          && affected
+                              .partitions()
+                              .containsKey(stock.topics.getTopicPartition(index)))
+              .mapToLong(index -> maxMicros[index])
+              .sorted()
+              .toArray();
+      if (affectedMicros.length > 0) {
+        measurements.merge(
+            FaultMeasure.MEDIAN_PARTITION_STALL_MS,
+            affectedMicros[affectedMicros.length / 2] / 1e3,
+            Math::max);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      client.close();
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.quorumlog.bench.load;
+
+import io.quorumlog.bench.workload.RecordValues;
+import io.quorumlog.bench.workload.TopicSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that every record is acknowledged, and reaches every group once and in order.
+ *
+ * <p>A stream is one producer's records in one partition. They are numbered consecutively, so one
+ * counter per stream and group replaces a history.
+ */
+public final class RecordChecker {
+  private final TopicSet topics;
+  private final Violations violations;
+  private final int partitionCount;
+  private final AtomicIntegerArray sentCounts;
+  private final AtomicIntegerArray acknowledgedCounts;
+  private final List<GroupProgress> groups = new ArrayList<>();
+
+  private record GroupProgress(AtomicIntegerArray deliveredCounts, AtomicLongArray nextOffsets) {}
+
+  public RecordChecker(
+      TopicSet topics, int producerCount, int groupsPerTopic, Violations violations) {
+    this.topics = topics;
+    this.violations = violations;
+    partitionCount = topics.getPartitionCount();
+    int streamCount = Math.multiplyExact(partitionCount, producerCount);
+    sentCounts = new AtomicIntegerArray(streamCount);
+    acknowledgedCounts = new AtomicIntegerArray(streamCount);
+    for (int index = 0; index < groupsPerTopic; index++) {
+      groups.add(
+          new GroupProgress(
+              new AtomicIntegerArray(streamCount), new AtomicLongArray(partitionCount)));
+    }
+  }
+
+  /** Counts a record as sent and returns its sequence number. */
+  public int assignSequence(int producerIndex, int partitionIndex) {
+    return sentCounts.getAndIncrement(getStreamIndex(producerIndex, partitionIndex));
+  }
+
+  public void countAcknowledged(int producerIndex, int partitionIndex, int recordCount) {
+    acknowledgedCounts.addAndGet(getStreamIndex(producerIndex, partitionIndex), recordCount);
+  }
+
+  /**
+   * Checks one consumed record, and returns whether it is a first delivery of the load. A record
+   * without a value comes from a writability probe. A group that rebalances may read an offset
+   * again.
+   */
+  public boolean checkDelivery(
+      int groupIndex, int partitionIndex, long offset, @Nullable ByteBuffer value) {
+    GroupProgress group = groups.get(groupIndex);
+    if (offset < group.nextOffsets.get(partitionIndex)) {
+      return false;
+    }
+    group.nextOffsets.setRelease(partitionIndex, offset + 1);
+    if (value == null) {
+      return false;
+    }
+    if (!RecordValues.isIntact(value, partitionIndex)) {
+      violations.addViolation(
+          "corrupt record: %s, offset=%d"
+              .formatted(topics.getTopicPartition(partitionIndex), offset));
+      return false;
+    }
+    int streamIndex = getStreamIndex(RecordValues.getProducerIndex(value), partitionIndex);
+    int sequence = RecordValues.getSequence(value);
+    int expectedSequence = group.deliveredCounts.get(streamIndex);
+    if (sequence != expectedSequence) {
+      violations.addViolation(
+          "%s record: %s, group=%d, offset=%d, sequence=%d, expected %d"
+              .formatted(
+                  sequence < expectedSequence ? "duplicate or reordered" : "missing",
+                  describeStream(streamIndex),
+                  groupIndex,
+                  offset,
+                  sequence,
+                  expectedSequence));
+    }
+    group.deliveredCounts.setRelease(streamIndex, Math.max(expectedSequence, sequence + 1));
+    return sequence >= expectedSequence;
+  }
+
+  /** Returns a cursor over the records that have been sent so far. */
+  public PendingRecords capturePendingRecords() {
+    return new PendingRecords();
+  }
+
+  /**
+   * Checks that the log still holds what the groups have read, and, if there is no group, as many
+   * records as were acknowledged.
+   */
+  public void checkEndOffset(int partitionIndex, long endOffset) {
+    long expectedMinimum = 0;
+    for (int streamIndex = partitionIndex;
+        streamIndex < sentCounts.length();
+        streamIndex += partitionCount) {
+      expectedMinimum += acknowledgedCounts.get(streamIndex);
+    }
+    for (GroupProgress group : groups) {
+      expectedMinimum = Math.max(expectedMinimum, group.nextOffsets.get(partitionIndex));
+    }
+    if (endOffset < expectedMinimum) {
+      violations.addViolation(
+          "truncated log: %s, endOffset=%d, expected at least %d"
+              .formatted(topics.getTopicPartition(partitionIndex), endOffset, expectedMinimum));
+    }
+  }
+
+  private int getStreamIndex(int producerIndex, int partitionIndex) {
+    return producerIndex * partitionCount + partitionIndex;
+  }
+
+  private String describeStream(int streamIndex) {
+    return "%s, producer=%d"
+        .formatted(
+            topics.getTopicPartition(streamIndex % partitionCount), streamIndex / partitionCount);
+  }
+
+  /** The records that were sent before some instant. Not thread-safe. */
+  public final class PendingRecords {
+    private final int[] expectedCounts = new int[sentCounts.length()];
+    private int streamIndex;
+
+    private PendingRecords() {
+      Arrays.setAll(expectedCounts, sentCounts::get);
+    }
+
+    /**
+     * Describes one of the records that is not yet acknowledged or not yet delivered to every
+     * group.
+     */
+    public Optional<String> findIncompleteRecord() {
+      for (; streamIndex < expectedCounts.length; streamIndex++) {
+        int acknowledgedCount = acknowledgedCounts.get(streamIndex);
+        if (acknowledgedCount < expectedCounts[streamIndex]) {
+          return Optional.of(
+              "unacknowledged record: %s, sequence=%d"
+                  .formatted(describeStream(streamIndex), acknowledgedCount));
+        }
+        for (int groupIndex = 0; groupIndex < groups.size(); groupIndex++) {
+          int deliveredCount = groups.get(groupIndex).deliveredCounts.get(streamIndex);
+          if (deliveredCount < expectedCounts[streamIndex]) {
+            return Optional.of(
+                "undelivered record: %s, group=%d, sequence=%d"
+                    .formatted(describeStream(streamIndex), groupIndex, deliveredCount));
+          }
+        }
+      }
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,10 @@
+/**
+ * The load generator and failover benchmark. It runs on real threads and clocks, and reaches the
+ * cluster only through the Kafka protocol, signals and {@code /proc}.
+ *
+ * <p>Depends on: {@code launcher}.
+ */
+@NullMarked
+package io.quorumlog.bench;
+
+import org.jspecify.annotations.NullMarked;

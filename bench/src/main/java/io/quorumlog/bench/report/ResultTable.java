@@ -1,0 +1,208 @@
+package io.quorumlog.bench.report;
+
+import io.quorumlog.bench.workload.Workload;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Renders a result as a few lines of text. */
+final class ResultTable {
+  private static final int MAX_THREAD_NAME_COUNT = 5;
+  private static final int MAX_VIOLATION_COUNT = 3;
+  private static final double P99_LIMIT_MILLIS = 100;
+  private static final double MIN_ACHIEVED_FRACTION = 0.97;
+
+  private final BenchResult result;
+  private final StringBuilder text = new StringBuilder();
+
+  ResultTable(BenchResult result) {
+    this.result = result;
+  }
+
+  String renderTable() {
+    Workload workload = result.workload();
+    appendLine(
+        "%s: %d controllers, %d brokers, %d partitions, %d groups, seed %d"
+            .formatted(
+                result.title(),
+                workload.controllers(),
+                workload.brokers(),
+                workload.topics() * workload.partitionsPerTopic(),
+                workload.topics() * workload.groupsPerTopic(),
+                result.seed()));
+    appendLine(
+        "%stopics writable in %.1f s"
+            .formatted(
+                result.clusterStartSeconds() == null
+                    ? ""
+                    : "cluster started in %.1f s, ".formatted(result.clusterStartSeconds()),
+                result.topicCreationSeconds()));
+    if (!result.steps().isEmpty()) {
+      appendSteps();
+      appendUsage(result.steps().getLast());
+    }
+    if (!result.faults().isEmpty()) {
+      appendFaults();
+    }
+    appendLine(
+        "whole run: %d elections, %d fencings, %d partitions changed leader epoch, %d rebalances"
+            .formatted(
+                countEvents(Timeline.EventKind.ELECTION),
+                countEvents(Timeline.EventKind.FENCING),
+                result.leaderEpochChanges(),
+                result.rebalanceCount()));
+    result.violations().stream()
+        .limit(MAX_VIOLATION_COUNT)
+        .forEach(violation -> appendLine("  %s".formatted(violation)));
+    appendLine(
+        "%s: %d records acknowledged, %d violations"
+            .formatted(
+                result.violationCount() == 0 ? "PASSED" : "FAILED",
+                result.acknowledgedCount(),
+                result.violationCount()));
+    return text.toString();
+  }
+
+  private void appendSteps() {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(
+        List.of(
+            "driver",
+            "offered/s",
+            "achieved/s",
+            "produce p50/p99/p99.9/max ms",
+            "end-to-end p50/p99/max",
+            "cores",
+            "records/CPU-s"));
+    for (StepResult step : result.steps()) {
+      rows.add(
+          formatDriver(
+              "stock",
+              step.stock(),
+              "%.2f".formatted(step.brokers().cores() + step.controllers().cores()),
+              "%.0f".formatted(step.getRecordsPerCpuSecond())));
+      if (step.lean().offeredRate() > 0) {
+        rows.add(formatDriver("+lean", step.lean(), "", ""));
+      }
+    }
+    appendRows(rows);
+    if (result.steps().size() > 1) {
+      appendLine(
+          "highest rate with p99 under %.0f ms: %.0f/s"
+              .formatted(
+                  P99_LIMIT_MILLIS,
+                  result.steps().stream()
+                      .filter(step -> isSustained(step.stock()) && isSustained(step.lean()))
+                      .mapToDouble(step -> step.stock().offeredRate() + step.lean().offeredRate())
+                      .max()
+                      .orElse(0)));
+    }
+  }
+
+  private static boolean isSustained(StepResult.DriverResult driver) {
+    return driver.produce().p99() < P99_LIMIT_MILLIS
+        && driver.achievedRate() >= MIN_ACHIEVED_FRACTION * driver.offeredRate();
+  }
+
+  private static List<String> formatDriver(
+      String name, StepResult.DriverResult driver, String cores, String recordsPerCpuSecond) {
+    Latencies produce = driver.produce();
+    Latencies endToEnd = driver.endToEnd();
+    return List.of(
+        name,
+        "%.0f".formatted(driver.offeredRate()),
+        "%.0f".formatted(driver.achievedRate()),
+        "%.1f/%.1f/%.0f/%.0f"
+            .formatted(produce.p50(), produce.p99(), produce.p999(), produce.max()),
+        "%.1f/%.1f/%.0f".formatted(endToEnd.p50(), endToEnd.p99(), endToEnd.max()),
+        cores,
+        recordsPerCpuSecond);
+  }
+
+  private void appendUsage(StepResult step) {
+    appendUsage("brokers", step.brokers());
+    appendUsage("controllers", step.controllers());
+    appendUsage("generators", step.generators());
+  }
+
+  private void appendUsage(String role, ResourceUsage usage) {
+    if (usage.processCount() > 0) {
+      appendLine(
+          "%s: %.2f cores (max %.2f), RSS %d MiB (max %d); %s"
+              .formatted(
+                  role,
+                  usage.cores(),
+                  usage.maxProcessCores(),
+                  usage.meanResidentMib(),
+                  usage.maxResidentMib(),
+                  usage.coresByThreadName().entrySet().stream()
+                      .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
+                      .limit(MAX_THREAD_NAME_COUNT)
+                      .map(entry -> "%s %.2f".formatted(entry.getKey(), entry.getValue()))
+                      .collect(Collectors.joining(", "))));
+    }
+  }
+
+  private void appendFaults() {
+    List<FaultMeasure> measures =
+        Arrays.stream(FaultMeasure.values())
+            .filter(measure -> !measure.columnTitle.isEmpty())
+            .toList();
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(
+        Stream.concat(
+                Stream.of("median/worst ms"), measures.stream().map(measure -> measure.columnTitle))
+            .toList());
+    result
+        .getFaultSummary()
+        .forEach(
+            (kind, summaries) ->
+                rows.add(
+                    Stream.concat(
+                            Stream.of(
+                                kind
+                                    + " x"
+                                    + result.faults().stream()
+                                        .filter(fault -> fault.kind().equals(kind))
+                                        .count()),
+                            measures.stream().map(measure -> formatSummary(summaries.get(measure))))
+                        .toList()));
+    appendRows(rows);
+  }
+
+  private static String formatSummary(FaultResult.@Nullable Summary summary) {
+    if (summary == null) {
+      return "-";
+    }
+    return summary.median() == summary.worst()
+        ? "%.0f".formatted(summary.worst())
+        : "%.0f/%.0f".formatted(summary.median(), summary.worst());
+  }
+
+  private long countEvents(Timeline.EventKind kind) {
+    return result.events().stream().filter(event -> event.kind() == kind).count();
+  }
+
+  private void appendRows(List<List<String>> rows) {
+    int[] widths = new int[rows.getFirst().size()];
+    Arrays.setAll(
+        widths, column -> rows.stream().mapToInt(row -> row.get(column).length()).max().orElse(0));
+    for (List<String> row : rows) {
+      appendLine(
+          IntStream.range(0, widths.length)
+              .mapToObj(
+                  column -> row.get(column) + " ".repeat(widths[column] - row.get(column).length()))
+              .collect(Collectors.joining("  "))
+              .stripTrailing());
+    }
+  }
+
+  private void appendLine(String line) {
+    text.append(line).append('\n');
+  }
+}

@@ -1,0 +1,44 @@
+package io.quorumlog.bench.report;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+
+/** One measured interval at a constant rate, without injected faults. */
+public record StepResult(
+    double seconds,
+    DriverResult stock,
+    DriverResult lean,
+    ResourceUsage brokers,
+    ResourceUsage controllers,
+    ResourceUsage generators) {
+  /** Rates are in records per second. */
+  public record DriverResult(
+      double offeredRate, double achievedRate, Latencies produce, Latencies endToEnd) {
+    DriverResult mergeWith(DriverResult other) {
+      return new DriverResult(
+          offeredRate + other.offeredRate,
+          achievedRate + other.achievedRate,
+          produce.mergeWith(other.produce),
+          endToEnd.mergeWith(other.endToEnd));
+    }
+  }
+
+  /**
+   * Returns the acknowledged records per CPU-second of brokers and controllers, or 0 if their CPU
+   * was not measured.
+   */
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public double getRecordsPerCpuSecond() {
+    double cores = brokers.cores() + controllers.cores();
+    return cores == 0 ? 0 : (stock.achievedRate + lean.achievedRate) / cores;
+  }
+
+  StepResult mergeWith(StepResult other) {
+    return new StepResult(
+        Math.max(seconds, other.seconds),
+        stock.mergeWith(other.stock),
+        lean.mergeWith(other.lean),
+        brokers.mergeWith(other.brokers),
+        controllers.mergeWith(other.controllers),
+        generators.mergeWith(other.generators));
+  }
+}

@@ -1,0 +1,98 @@
+package io.quorumlog.bench.report;
+
+import io.quorumlog.bench.load.Traffic;
+import java.io.Closeable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Samples the load at fixed intervals on its own thread, and collects events. */
+public final class Timeline implements Closeable {
+  public static final int INTERVAL_MILLIS = 100;
+
+  /**
+   * What happened. A fault and its undo are the benchmark's actions; the others are observations.
+   */
+  public enum EventKind {
+    FAULT,
+    UNDO,
+    ELECTION,
+    FENCING,
+    UNFENCING
+  }
+
+  /** An event at {@code seconds} after the start of the load. */
+  public record Event(double seconds, EventKind kind, String description) {}
+
+  /**
+   * The operations that completed in one interval. Counts cover both drivers, and the highest
+   * latencies only the stock clients.
+   */
+  public record Sample(
+      long acknowledged, long consumed, double produceMaxMs, double endToEndMaxMs) {
+    Sample mergeWith(Sample other) {
+      return new Sample(
+          acknowledged + other.acknowledged,
+          consumed + other.consumed,
+          Math.max(produceMaxMs, other.produceMaxMs),
+          Math.max(endToEndMaxMs, other.endToEndMaxMs));
+    }
+  }
+
+  private final long startNanos = System.nanoTime();
+  private final List<Sample> samples = new ArrayList<>();
+  private final List<Event> events = new ArrayList<>();
+  private final Thread thread;
+
+  public Timeline(Traffic stock, Traffic lean) {
+    thread = Thread.ofPlatform().name("timeline").daemon().start(() -> takeSamples(stock, lean));
+  }
+
+  public synchronized void addEvent(EventKind kind, String description) {
+    events.add(
+        new Event(Math.rint((System.nanoTime() - startNanos) / 1e6) / 1e3, kind, description));
+  }
+
+  public synchronized List<Event> getEvents() {
+    return List.copyOf(events);
+  }
+
+  public synchronized List<Sample> getSamples() {
+    return List.copyOf(samples);
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private synchronized void addSample(Sample sample) {
+    samples.add(sample);
+  }
+
+  private void takeSamples(Traffic stock, Traffic lean) {
+    long previousAcknowledged = 0;
+    long previousConsumed = 0;
+    try {
+      for (long sampleCount = 1; ; sampleCount++) {
+        Thread.sleep(
+            Duration.ofMillis(sampleCount * INTERVAL_MILLIS)
+                .minusNanos(System.nanoTime() - startNanos));
+        long acknowledged =
+            stock.produceLatencies.getTotalCount() + lean.produceLatencies.getTotalCount();
+        long consumed =
+            stock.endToEndLatencies.getTotalCount() + lean.endToEndLatencies.getTotalCount();
+        addSample(
+            new Sample(
+                acknowledged - previousAcknowledged,
+                consumed - previousConsumed,
+                stock.produceLatencies.drainMaxMicros() / 1e3,
+                stock.endToEndLatencies.drainMaxMicros() / 1e3));
+        previousAcknowledged = acknowledged;
+        previousConsumed = consumed;
+      }
+    } catch (InterruptedException e) {
+      // Closed.
+    }
+  }
+}
