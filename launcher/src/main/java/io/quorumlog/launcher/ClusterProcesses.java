@@ -19,19 +19,32 @@ public final class ClusterProcesses {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   private final ClusterDirectory directory;
+  private final Function<NodeEntry, List<String>> commandPrefix;
   private final Function<NodeEntry, List<String>> nodeCommand;
 
   public ClusterProcesses(ClusterDirectory directory) {
-    this(directory, node -> getNodeCommand(getLauncherPath(), node));
+    this(directory, _ -> List.of());
+  }
+
+  /**
+   * Starts each node through the program that {@code commandPrefix} gives, which must replace
+   * itself with its arguments.
+   */
+  public ClusterProcesses(
+      ClusterDirectory directory, Function<NodeEntry, List<String>> commandPrefix) {
+    this(directory, commandPrefix, node -> getNodeCommand(getLauncherPath(), node));
   }
 
   /**
    * Starts each node with the command that {@code nodeCommand} gives, followed by the path of its
-   * configuration file. A wrapper program must replace itself with the node.
+   * configuration file.
    */
   public ClusterProcesses(
-      ClusterDirectory directory, Function<NodeEntry, List<String>> nodeCommand) {
+      ClusterDirectory directory,
+      Function<NodeEntry, List<String>> commandPrefix,
+      Function<NodeEntry, List<String>> nodeCommand) {
     this.directory = directory;
+    this.commandPrefix = commandPrefix;
     this.nodeCommand = nodeCommand;
   }
 
@@ -114,7 +127,8 @@ public final class ClusterProcesses {
   }
 
   private NodeEntry spawnNode(NodeEntry node) throws IOException {
-    List<String> command = new ArrayList<>(nodeCommand.apply(node));
+    List<String> command = new ArrayList<>(commandPrefix.apply(node));
+    command.addAll(nodeCommand.apply(node));
     command.add(directory.getConfigFile(node.id()).toRealPath().toString());
     Process process =
         new ProcessBuilder(command)

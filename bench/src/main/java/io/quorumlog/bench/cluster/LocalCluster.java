@@ -35,7 +35,9 @@ public final class LocalCluster implements Closeable {
     return new LocalCluster(
         directory,
         new ClusterProcesses(
-            directory, node -> ClusterProcesses.getNodeCommand(launcherPath, node)));
+            directory,
+            _ -> List.of(),
+            node -> ClusterProcesses.getNodeCommand(launcherPath, node)));
   }
 
   /**
@@ -87,7 +89,8 @@ public final class LocalCluster implements Closeable {
             .planNodes(basePort, workload.racks()),
         overrides);
     LocalCluster cluster =
-        new LocalCluster(directory, new ClusterProcesses(directory, peer::getNodeCommand));
+        new LocalCluster(
+            directory, new ClusterProcesses(directory, _ -> List.of(), peer::getNodeCommand));
     cluster.takeOwnership();
     long startNanos = System.nanoTime();
     peer.startNodes(cluster.processes);

@@ -42,14 +42,7 @@ public final class FaultyCluster {
       throws IOException, InterruptedException {
     directory = new ClusterDirectory(path);
     processes =
-        new ClusterProcesses(
-            directory,
-            node ->
-                Stream.concat(
-                        NamespaceNetwork.getHostCommand(node.host()).stream(),
-                        ClusterProcesses.getNodeCommand(ClusterProcesses.getLauncherPath(), node)
-                            .stream())
-                    .toList());
+        new ClusterProcesses(directory, node -> NamespaceNetwork.getHostCommand(node.host()));
     Topology topology =
         new Topology(
             IntStream.range(0, controllerCount + brokerCount)

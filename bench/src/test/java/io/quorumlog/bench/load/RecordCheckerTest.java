@@ -1,0 +1,104 @@
+package io.quorumlog.bench.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.bench.workload.RecordValues;
+import io.quorumlog.bench.workload.TopicSet;
+import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RecordCheckerTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final RecordValues values = new RecordValues(30, 60, random);
+  private final Violations violations = new Violations();
+  private final RecordChecker checker =
+      new RecordChecker(new TopicSet("orders", 1, 2), 1, 2, violations);
+
+  @BeforeEach
+  void sendThreeRecords() {
+    for (int index = 0; index < 3; index++) {
+      checker.assignSequence(0, 0);
+    }
+    checker.countAcknowledged(0, 0, 3);
+  }
+
+  @Test
+  void acceptsCompleteDeliveryWithRereadsAndProbeRecords() {
+    deliverSequences(0, 0, 1);
+    deliverSequences(0, 0, 1, 2);
+    deliverSequences(1, 0, 1, 2);
+    assertThat(checker.checkDelivery(1, 0, 3, null)).isFalse();
+    checker.checkEndOffset(0, 4);
+    assertThat(violations.getDescriptions()).isEmpty();
+    assertThat(checker.capturePendingRecords().findIncompleteRecord()).isEmpty();
+  }
+
+  @Test
+  void rejectsMissingRecord() {
+    deliverSequences(0, 0, 2);
+    assertViolation("missing record");
+  }
+
+  @Test
+  void rejectsDuplicateRecord() {
+    deliverSequences(0, 0, 1, 1, 2);
+    assertViolation("duplicate or reordered record");
+  }
+
+  @Test
+  void rejectsReorderedRecords() {
+    deliverSequences(0, 0, 2, 1);
+    assertThat(violations.getDescriptions().getLast()).startsWith("duplicate or reordered record");
+  }
+
+  @Test
+  void rejectsCorruptRecord() {
+    byte[] value = values.createValue(0, 0, 0, 0, random);
+    value[value.length - 1] ^= 1;
+    checker.checkDelivery(0, 0, 0, ByteBuffer.wrap(value));
+    assertViolation("corrupt record");
+  }
+
+  @Test
+  void rejectsRecordOfAnotherPartition() {
+    checker.checkDelivery(0, 1, 0, ByteBuffer.wrap(values.createValue(0, 0, 0, 0, random)));
+    assertViolation("corrupt record");
+  }
+
+  @Test
+  void rejectsLogThatEndsBelowAcknowledgedRecords() {
+    checker.checkEndOffset(0, 2);
+    assertViolation("truncated log");
+  }
+
+  @Test
+  void reportsLastRecordThatOneGroupNeverReceives() {
+    deliverSequences(0, 0, 1, 2);
+    deliverSequences(1, 0, 1);
+    assertThat(checker.capturePendingRecords().findIncompleteRecord())
+        .contains("undelivered record: orders-0-0, producer=0, group=1, sequence=2");
+  }
+
+  @Test
+  void reportsUnacknowledgedRecord() {
+    checker.assignSequence(0, 0);
+    assertThat(checker.capturePendingRecords().findIncompleteRecord())
+        .contains("unacknowledged record: orders-0-0, producer=0, sequence=3");
+  }
+
+  private void deliverSequences(int groupIndex, int... sequences) {
+    for (int offset = 0; offset < sequences.length; offset++) {
+      checker.checkDelivery(
+          groupIndex,
+          0,
+          offset,
+          ByteBuffer.wrap(values.createValue(0, 0, sequences[offset], 0, random)));
+    }
+  }
+
+  private void assertViolation(String prefix) {
+    assertThat(violations.getDescriptions()).singleElement().asString().startsWith(prefix);
+  }
+}

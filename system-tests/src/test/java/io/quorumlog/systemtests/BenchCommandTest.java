@@ -1,0 +1,43 @@
+package io.quorumlog.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A short benchmark with both drivers. It asserts no timing. */
+class BenchCommandTest {
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES)
+  void measuresFaultsAndChecksEveryRecord(@TempDir Path directory) throws Exception {
+    String table =
+        Commands.runQuorumlog(
+                "bench",
+                "--workload=smoke",
+                "--rate=200",
+                "--warmup=0",
+                "--duration=1",
+                "--faults=kill-broker,kill-controller",
+                "--repeat=1",
+                "--out",
+                directory)
+            .getSuccessfulOutput();
+
+    assertThat(table)
+        .contains("+lean", "kill-broker x1", "kill-controller x1")
+        .containsPattern("PASSED: [1-9]\\d* records");
+    assertThat(directory.resolve("timeline.svg")).content().contains("<polyline", "kill-broker");
+    String merged =
+        Commands.runQuorumlog(
+                "bench",
+                "merge",
+                "--out",
+                directory.resolve("merged"),
+                directory.resolve("result.json"))
+            .getSuccessfulOutput();
+    assertThat(table).contains(merged.substring(merged.indexOf("smoke on quorumlog")).strip());
+  }
+}
