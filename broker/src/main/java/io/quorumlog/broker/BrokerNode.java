@@ -123,6 +123,10 @@ public final class BrokerNode implements Node {
     return services.metadata();
   }
 
+  public LogStore getLogStore() {
+    return services.store();
+  }
+
   public Replicas getReplicas() {
     return services.replicas();
   }

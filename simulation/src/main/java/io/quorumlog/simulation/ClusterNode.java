@@ -60,6 +60,11 @@ public final class ClusterNode {
     return Objects.requireNonNull(node);
   }
 
+  /** Returns the running broker process or the last one, or null if its start failed. */
+  public @Nullable BrokerNode findBrokerNode() {
+    return node instanceof BrokerNode broker ? broker : null;
+  }
+
   /** Starts a process over whatever the disk holds. */
   public void start() {
     node = null;

@@ -3,6 +3,7 @@ package io.quorumlog.simulation.run;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
+import io.quorumlog.simulation.replica.ReplicaInvariants;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -34,6 +35,7 @@ final class SeededRun {
     SimulatedCluster cluster = startCluster(plan);
     List<TopicPartition> partitions =
         cluster.createTopic("orders", plan.partitionCount(), plan.replicationFactor());
+    ReplicaInvariants.install(cluster);
     Workloads workloads = new Workloads(cluster, partitions, plan);
     workloads.start();
 

@@ -1,0 +1,116 @@
+package io.quorumlog.simulation.replica;
+
+import io.quorumlog.broker.BrokerNode;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.controllerclient.ControllerSession;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.ClusterImages;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.SimulatedCluster;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks after every event that the faults which could follow would lose no committed record, so a
+ * run fails without those faults having to occur.
+ *
+ * <ul>
+ *   <li>All replicas agree below their high watermarks.
+ *   <li>Each replica that the latest committed metadata lets a controller elect without a
+ *       comparison, the leader included, has synced every committed record.
+ *   <li>No ISR member is fenced, because nothing would remove it or replace it as the leader.
+ * </ul>
+ */
+public final class ReplicaInvariants {
+  private final List<ClusterNode> nodes;
+  private final Map<PartitionId, CommittedLog> committedLogs = new HashMap<>();
+  private final Map<Long, BrokerObserver> observersByBrokerEpoch = new HashMap<>();
+  private final Set<PartitionId> changedPartitions = new LinkedHashSet<>();
+  private ClusterImage image = ClusterImages.createEmpty();
+
+  private ReplicaInvariants(SimulatedCluster cluster) {
+    this.nodes = cluster.getNodes();
+  }
+
+  /** Checks {@code cluster} from now on. Its faults must stay within the fault model. */
+  public static void install(SimulatedCluster cluster) {
+    cluster.getSimulator().addInvariantCheck(new ReplicaInvariants(cluster)::checkCluster);
+  }
+
+  private void checkCluster() {
+    for (ClusterNode node : nodes) {
+      if (node.getImage().getEndOffset() > image.getEndOffset()) {
+        image = node.getImage();
+        image
+            .getBrokers()
+            .forEach(
+                broker ->
+                    changedPartitions.addAll(image.listPartitionsOfBroker(broker.brokerId())));
+      }
+      BrokerNode broker = node.findBrokerNode();
+      if (broker != null && broker.getBrokerEpoch() != ControllerSession.UNREGISTERED) {
+        observeBroker(node.getId(), broker);
+      }
+    }
+    if (!changedPartitions.isEmpty()) {
+      changedPartitions.forEach(this::checkPartition);
+      changedPartitions.clear();
+    }
+  }
+
+  private void observeBroker(int brokerId, BrokerNode broker) {
+    BrokerObserver observer = observersByBrokerEpoch.get(broker.getBrokerEpoch());
+    if (observer == null || !observer.isObserving(broker)) {
+      observer = new BrokerObserver(brokerId, broker, this::getCommittedLog);
+      observersByBrokerEpoch.put(broker.getBrokerEpoch(), observer);
+    }
+    observer.observeEvent(changedPartitions);
+  }
+
+  private void checkPartition(PartitionId partitionId) {
+    PartitionState state = image.getPartition(partitionId);
+    if (state == null) {
+      return;
+    }
+    int electableMask = state.isrMask() | (state.elrMask() & ~state.unverifiedMask());
+    for (int brokerId : state.selectReplicas(electableMask)) {
+      String defect =
+          findDefect(Objects.requireNonNull(image.getBroker(brokerId)), partitionId, state);
+      if (defect != null) {
+        throw new AssertionError(
+            "ReplicaInvariants: broker %d %s, but is electable for %s with %s"
+                .formatted(brokerId, defect, getCommittedLog(partitionId), state));
+      }
+    }
+  }
+
+  private @Nullable String findDefect(
+      BrokerRegistration broker, PartitionId partitionId, PartitionState state) {
+    if (broker.state() == BrokerRegistration.State.FENCED && state.isInSync(broker.brokerId())) {
+      return "is fenced";
+    }
+    BrokerObserver observer = observersByBrokerEpoch.get(broker.brokerEpoch());
+    ReplicaObserver replica = observer == null ? null : observer.findReplica(partitionId);
+    return replica == null ? null : replica.findDefect();
+  }
+
+  private CommittedLog getCommittedLog(PartitionId partitionId) {
+    return committedLogs.computeIfAbsent(
+        partitionId,
+        _ -> {
+          TopicImage topic = image.getTopic(partitionId.topicId());
+          return new CommittedLog(
+              (topic == null ? partitionId.topicId() : topic.getName())
+                  + "-"
+                  + partitionId.partitionIndex());
+        });
+  }
+}
