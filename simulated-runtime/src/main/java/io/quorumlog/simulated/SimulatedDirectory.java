@@ -66,7 +66,7 @@ record SimulatedDirectory(
 
   @Override
   public void syncDirectory() throws IOException {
-    disk.beginOperation(Operation.SYNC, ownerAlive);
+    disk.beginDirectorySync(ownerAlive);
     contents.sync();
   }
 

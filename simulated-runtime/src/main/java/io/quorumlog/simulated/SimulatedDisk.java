@@ -50,6 +50,8 @@ public final class SimulatedDisk {
   private boolean stalled;
   private int operationsUntilInterruption;
   private @Nullable Runnable interruption;
+  private int directorySyncsUntilInterruption;
+  private @Nullable Runnable directorySyncInterruption;
 
   SimulatedDisk(String host, RandomGenerator random) {
     this.host = host;
@@ -90,9 +92,25 @@ public final class SimulatedDisk {
     interruption = fault;
   }
 
-  /** Withdraws an {@link #interruptOperation} that has not happened yet. */
+  /** Like {@link #interruptOperation}, but counts and interrupts only directory syncs. */
+  public void interruptDirectorySync(int syncCount, Runnable fault) {
+    directorySyncsUntilInterruption = syncCount;
+    directorySyncInterruption = fault;
+  }
+
+  /** Withdraws the interruptions that have not happened yet. */
   public void cancelInterruption() {
     interruption = null;
+    directorySyncInterruption = null;
+  }
+
+  void beginDirectorySync(BooleanSupplier ownerAlive) throws IOException {
+    Runnable fault = directorySyncInterruption;
+    if (fault != null && directorySyncsUntilInterruption-- == 0) {
+      directorySyncInterruption = null;
+      interruptOperation(0, fault);
+    }
+    beginOperation(Operation.SYNC, ownerAlive);
   }
 
   /** Makes writes fail that would grow the total size of the files beyond {@code capacityBytes}. */

@@ -17,11 +17,13 @@ enum FaultProfile {
    * Faults of controllers alone, under which {@link ControllerFaultMonitor} checks availability.
    */
   CONTROLLERS,
+  /** The sequences of {@link ReplicationFaults}, and no independent faults. */
+  REPLICATION,
   ALL;
 
   List<Fault> listFaults() {
     return switch (this) {
-      case NONE -> List.of();
+      case NONE, REPLICATION -> List.of();
       case PROCESS -> List.copyOf(EnumSet.range(Fault.CRASH, Fault.CLOCK_DRIFT));
       case NETWORK -> List.copyOf(EnumSet.range(Fault.ISOLATION, Fault.DELAY_SPIKES));
       case POWER -> List.copyOf(EnumSet.range(Fault.POWER_LOSS, Fault.DISK_ERROR));
@@ -32,8 +34,11 @@ enum FaultProfile {
     };
   }
 
-  /** Half of all seeds use every kind of fault. */
+  /** Even seeds use scripted sequences or every kind of fault. */
   static FaultProfile selectForSeed(long seed) {
+    if (seed % 6 == 2) {
+      return REPLICATION;
+    }
     return seed % 2 == 0
         ? ALL
         : List.of(PROCESS, NETWORK, POWER, DISK, CONTROLLERS).get(Math.floorMod(seed / 2, 5));

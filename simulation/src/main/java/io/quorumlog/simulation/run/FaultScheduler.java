@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,10 +59,15 @@ final class FaultScheduler {
         profile == FaultProfile.CONTROLLERS ? cluster.getControllers() : cluster.getNodes();
     this.budget = new DiskFaultBudget(cluster, plan, random);
     this.maxGapMillis = random.nextInt(200, 2000);
-    while (faults.isEmpty() && profile != FaultProfile.NONE) {
+    while (faults.isEmpty() && !profile.listFaults().isEmpty()) {
       faults.addAll(drawSubset(profile.listFaults()));
     }
     nodes.forEach(node -> snapshots.put(node, node.getMachine().getDisk().takeSnapshot()));
+  }
+
+  /** Returns scripted faults that share this scheduler's budget and supervisor. */
+  ReplicationFaults createReplicationFaults(List<TopicPartition> partitions) {
+    return new ReplicationFaults(cluster, partitions, supervisor, budget);
   }
 
   void start() {

@@ -46,7 +46,12 @@ final class SeededRun {
       monitor.start();
     }
     faults.start();
+    ReplicationFaults sequences = faults.createReplicationFaults(partitions);
+    if (profile == FaultProfile.REPLICATION) {
+      sequences.start();
+    }
     simulator.runFor(FAULT_PHASE_DURATION);
+    sequences.stop();
     faults.stop();
     workloads.settleGroups();
     simulator.runFor(FaultScheduler.MAX_FAULT_DURATION);

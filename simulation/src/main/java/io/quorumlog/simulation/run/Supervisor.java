@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.run;
 
+import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.simulated.Halt;
 import io.quorumlog.simulated.ProcessKilledError;
@@ -66,6 +67,7 @@ final class Supervisor {
     LOG.info("Starting {}", node);
     try {
       node.start();
+      checkRecovery(node);
     } catch (ProcessKilledError _) {
       simulator.countEvent("supervisor.killed_during_startup");
     } catch (StartupException e) {
@@ -78,6 +80,16 @@ final class Supervisor {
       } else {
         throw simulator.createFailure(node + " refuses to start: " + e.getMessage(), e);
       }
+    }
+  }
+
+  /** Replication would repair the loss, and so hide it from the clients. */
+  private void checkRecovery(ClusterNode node) {
+    BrokerNode broker = node.findBrokerNode();
+    if (broker != null
+        && broker.getLogStore().hasLostSyncedData()
+        && !corruptedMachines.contains(node.getMachine())) {
+      throw simulator.createFailure(node + " has lost synced data, but was never corrupted", null);
     }
   }
 

@@ -34,6 +34,9 @@ final class Workloads {
     RandomGenerator random = simulator.createRandom();
     workloads.add(new TopicAdminWorkload(cluster, plan));
     workloads.add(new StaleLeaderWorkload(cluster, partitions.getFirst()));
+    for (DeposedLeaderWorkload.Subject subject : DeposedLeaderWorkload.Subject.values()) {
+      workloads.add(new DeposedLeaderWorkload(cluster, partitions.getFirst(), subject));
+    }
     for (TopicPartition partition : partitions) {
       ProducerWorkload producer = new ProducerWorkload(cluster, partition, true);
       RecordDeletionWorkload deleter = new RecordDeletionWorkload(cluster, partition, producer);
