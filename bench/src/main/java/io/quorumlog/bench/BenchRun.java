@@ -119,6 +119,9 @@ final class BenchRun {
             () ->
                 violations.getCount() > 0
                     || stock.unassignedMemberCount.get() + lean.unassignedMemberCount.get() == 0);
+        if (!clusterOptions.isAttached()) {
+          waitUntilStable(client);
+        }
         result = measureCluster(client, administrator, creationSeconds);
       }
       // The topics of a failed run stay for inspection.
@@ -129,6 +132,15 @@ final class BenchRun {
     } catch (TimeoutException e) {
       throw new StartupException("cannot start the load: " + e.getMessage(), e);
     }
+  }
+
+  /** Keeps the repair of anything that the start-up disturbed out of the measurement. */
+  private static void waitUntilStable(ClusterClient client)
+      throws IOException, InterruptedException, TimeoutException {
+    List<String> topicNames = ClusterView.fromMetadata(client.fetchMetadata(null)).listTopicNames();
+    RecoveryWaiter waiter = new RecoveryWaiter(client);
+    waiter.waitForFullIsrs(topicNames);
+    waiter.waitForPreferredLeaders(topicNames);
   }
 
   private BenchResult measureCluster(

@@ -25,7 +25,7 @@ public final class RecoveryWaiter {
 
   private final ClusterClient client;
 
-  RecoveryWaiter(ClusterClient client) {
+  public RecoveryWaiter(ClusterClient client) {
     this.client = client;
   }
 
@@ -68,14 +68,15 @@ public final class RecoveryWaiter {
     }
   }
 
-  void waitForFullIsrs(List<String> topicNames) throws InterruptedException, TimeoutException {
+  public void waitForFullIsrs(List<String> topicNames)
+      throws InterruptedException, TimeoutException {
     waitForPartitions(
         "every ISR was full",
         topicNames,
         partition -> partition.isrNodes().size() == partition.replicaNodes().size());
   }
 
-  void waitForPreferredLeaders(List<String> topicNames)
+  public void waitForPreferredLeaders(List<String> topicNames)
       throws InterruptedException, TimeoutException {
     waitForPartitions(
         "every preferred replica led",
