@@ -37,6 +37,16 @@ final class DirectoryContents {
     return files.get(name);
   }
 
+  /** Returns the file that the synced directory entries link at {@code path}. */
+  @Nullable FileContents findDurableFile(String path) {
+    int separatorIndex = path.indexOf('/');
+    if (separatorIndex < 0) {
+      return durableFiles.get(path);
+    }
+    DirectoryContents directory = subdirectories.get(path.substring(0, separatorIndex));
+    return directory == null ? null : directory.findDurableFile(path.substring(separatorIndex + 1));
+  }
+
   List<String> listFiles() {
     return List.copyOf(files.keySet());
   }

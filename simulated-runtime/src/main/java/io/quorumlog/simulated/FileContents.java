@@ -120,6 +120,19 @@ final class FileContents {
     return copy;
   }
 
+  /** Returns the bytes that the medium holds. */
+  byte[] readDurableBytes() {
+    byte[] bytes = new byte[Math.toIntExact(durableSizeBytes)];
+    for (int position = 0; position < bytes.length; position += SECTOR_BYTES) {
+      byte[] sector = durableSectors[getSectorIndex(position)];
+      if (sector != null) {
+        System.arraycopy(
+            sector, 0, bytes, position, Math.min(SECTOR_BYTES, bytes.length - position));
+      }
+    }
+    return bytes;
+  }
+
   /** Inverts one bit in both views, without making any other byte durable. */
   void flipBit(long position, int bitIndex) {
     int index = getSectorIndex(position);

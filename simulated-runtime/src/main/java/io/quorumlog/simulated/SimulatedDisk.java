@@ -47,6 +47,8 @@ public final class SimulatedDisk {
   private long maxSyncNanos = 1_000_000;
   private long busyNanos;
   private long syncCount;
+  private int replacementCount;
+  private boolean corrupted;
   private boolean stalled;
   private int operationsUntilInterruption;
   private @Nullable Runnable interruption;
@@ -134,6 +136,7 @@ public final class SimulatedDisk {
 
   /** Deletes everything. The process must have ended. */
   public void wipe() {
+    replacementCount++;
     root = new DirectoryContents();
   }
 
@@ -143,7 +146,27 @@ public final class SimulatedDisk {
 
   /** Rolls the disk back to {@code snapshot}. The process must have ended. */
   public void restoreSnapshot(Snapshot snapshot) {
+    replacementCount++;
     root = snapshot.root.copy();
+  }
+
+  /** Returns the number of wipes and rollbacks so far. */
+  public int getReplacementCount() {
+    return replacementCount;
+  }
+
+  /** Returns whether {@link #flipBit} or {@link #truncateFile} has ever been called. */
+  public boolean wasCorrupted() {
+    return corrupted;
+  }
+
+  /**
+   * Returns the synced contents of the file at {@code path}: no bytes if its directory entry is not
+   * synced.
+   */
+  public byte[] readDurableBytes(String path) {
+    FileContents file = root.findDurableFile(path);
+    return file == null ? new byte[0] : file.readDurableBytes();
   }
 
   /** Returns the paths of all files, sorted. */
@@ -162,12 +185,14 @@ public final class SimulatedDisk {
 
   /** Durably inverts one random bit of the byte at {@code position}. */
   public void flipBit(String path, long position) {
+    corrupted = true;
     FileContents file = getFile(path);
     file.flipBit(Objects.checkIndex(position, file.getSizeBytes()), random.nextInt(Byte.SIZE));
   }
 
   /** Durably cuts a file to {@code sizeBytes}. */
   public void truncateFile(String path, long sizeBytes) {
+    corrupted = true;
     FileContents file = getFile(path);
     file.setSize(sizeBytes);
     file.sync();

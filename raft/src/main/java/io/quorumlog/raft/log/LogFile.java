@@ -55,10 +55,22 @@ final class LogFile {
     return logFile;
   }
 
-  /** Opens the file for appending after {@code contents}, which it makes durable. */
-  static LogFile openFile(Disk disk, Contents contents) throws IOException {
+  /**
+   * Opens the file for appending after {@code contents}, which it makes durable. The bytes above
+   * {@code marker} are written again: after a failed sync, Linux keeps them in the page cache as
+   * clean pages, which a further sync skips.
+   */
+  static LogFile openFile(Disk disk, Contents contents, SyncMarker marker) throws IOException {
     DiskFile file = disk.openFile(NAME);
     file.truncate(contents.validSizeBytes());
+    long syncedSizeBytes =
+        marker.logStartOffset() == contents.start().endOffset() ? marker.syncedSizeBytes() : 0;
+    if (syncedSizeBytes < contents.validSizeBytes()) {
+      ByteBuffer tail =
+          ByteBuffer.allocate(Math.toIntExact(contents.validSizeBytes() - syncedSizeBytes));
+      file.read(syncedSizeBytes, tail);
+      file.write(syncedSizeBytes, tail.flip());
+    }
     file.sync();
     return new LogFile(file, contents.start().endOffset(), contents.validSizeBytes());
   }

@@ -78,7 +78,7 @@ record RecoveredLog(
       logFile = LogFile.createFile(disk, LogPosition.EMPTY, List.of());
     } else {
       entries = contents.entries();
-      logFile = LogFile.openFile(disk, contents);
+      logFile = LogFile.openFile(disk, contents, marker);
     }
     // Damage can uncover entries that a lost truncation had replaced, which were never committed.
     long commitOffset =

@@ -44,6 +44,7 @@ final class FaultScheduler {
 
   private final List<Fault> faults = new ArrayList<>();
   private final DiskFaultBudget budget;
+  private final ControlPlaneFaults controlPlaneFaults;
   private final Map<ClusterNode, Long> faultEndNanos = new HashMap<>();
   private final Map<ClusterNode, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
   private final int maxGapMillis;
@@ -58,6 +59,7 @@ final class FaultScheduler {
     this.nodes =
         profile == FaultProfile.CONTROLLERS ? cluster.getControllers() : cluster.getNodes();
     this.budget = new DiskFaultBudget(cluster, plan, random);
+    this.controlPlaneFaults = new ControlPlaneFaults(cluster, this::markFault);
     this.maxGapMillis = random.nextInt(200, 2000);
     while (faults.isEmpty() && !profile.listFaults().isEmpty()) {
       faults.addAll(drawSubset(profile.listFaults()));
@@ -184,6 +186,8 @@ final class FaultScheduler {
                         outbound ? machine : other, outbound ? other : machine, duration));
         yield () -> {};
       }
+      case LEADER_CHURN -> controlPlaneFaults.isolateElectedLeaders();
+      case CONTROLLER_REQUEST_DELAYS -> controlPlaneFaults.delayRequests(duration);
       case DELAY_SPIKES ->
           runThen(
               () -> network.setDelaySpikes(0.05, Duration.ofMillis(500)),

@@ -37,6 +37,7 @@ final class SeededRun {
         cluster.createTopic("orders", plan.partitionCount(), plan.replicationFactor());
     ReplicaInvariants.install(cluster);
     Workloads workloads = new Workloads(cluster, partitions, plan);
+    MetadataDurabilityMonitor.install(cluster);
     workloads.start();
 
     FaultScheduler faults = new FaultScheduler(cluster, profile, plan);
@@ -99,7 +100,7 @@ final class SeededRun {
             .setting("log.index.max.extents", drawValue(2, 64))
             .setting("log.scrub.interval.ms", drawValue(3000, 21_600_000))
             .setting("metadata.log.max.entries.between.snapshots", drawValue(5, 30, 10_000))
-            .setting("controller.quorum.message.max.bytes", drawValue(200, 512 * 1024))
+            .setting("controller.quorum.message.max.bytes", drawValue(32, 200, 512 * 1024))
             .setting("log.checkpoint.interval.ms", drawValue(300, 2000, 60_000))
             .setting("log.cache.retention.ms", drawValue(0, 5000))
             .setting("log.index.interval.bytes", drawValue(256, 32_768))

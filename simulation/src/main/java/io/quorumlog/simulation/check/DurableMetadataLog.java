@@ -1,0 +1,82 @@
+package io.quorumlog.simulation.check;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * The epochs of the entries in a node's synced metadata log. The file is parsed here, and not by
+ * the node's own code, so that a check does not depend on what the node believes that it has
+ * synced.
+ *
+ * @param startOffset the end offset of the snapshot that precedes the entries
+ * @param epochs the snapshot's last epoch, followed by the epoch of each entry
+ */
+public record DurableMetadataLog(long startOffset, List<Integer> epochs) {
+  /** The log file, relative to the data directory. */
+  public static final String PATH = "metadata/entries.log";
+
+  private static final int HEADER_BYTES = 20;
+
+  /**
+   * Parses the longest valid prefix of {@code fileBytes}. The file header and the entry headers
+   * have the same layout.
+   */
+  public static DurableMetadataLog parseFile(byte[] fileBytes) {
+    ByteBuffer bytes = ByteBuffer.wrap(fileBytes);
+    if (!hasValidChecksum(bytes, 0, 0)) {
+      return new DurableMetadataLog(0, List.of(0));
+    }
+    long startOffset = bytes.getLong(12);
+    List<Integer> epochs = new ArrayList<>(List.of(bytes.getInt(8)));
+    int position = HEADER_BYTES;
+    while (position + HEADER_BYTES <= fileBytes.length
+        && hasValidChecksum(bytes, position, bytes.getInt(position + 4))) {
+      // An entry replaces the log from its offset on.
+      epochs
+          .subList(Math.toIntExact(bytes.getLong(position + 12) - startOffset) + 1, epochs.size())
+          .clear();
+      epochs.add(bytes.getInt(position + 8));
+      position += HEADER_BYTES + bytes.getInt(position + 4);
+    }
+    return new DurableMetadataLog(startOffset, epochs);
+  }
+
+  public long getEndOffset() {
+    return startOffset + epochs.size() - 1;
+  }
+
+  /**
+   * Returns whether the log has the prefix that ends at {@code endOffset} in {@code epoch}. A later
+   * snapshot has every prefix.
+   */
+  boolean containsPrefix(int epoch, long endOffset) {
+    return endOffset < startOffset
+        || (endOffset <= getEndOffset() && epochs.get((int) (endOffset - startOffset)) == epoch);
+  }
+
+  /**
+   * Returns whether a voter with this log may vote for one with {@code candidate} (Raft section
+   * 5.4.1).
+   */
+  boolean permitsVoteFor(DurableMetadataLog candidate) {
+    int order = Integer.compare(candidate.epochs.getLast(), epochs.getLast());
+    return order > 0 || (order == 0 && candidate.getEndOffset() >= getEndOffset());
+  }
+
+  @Override
+  public String toString() {
+    return "(lastEpoch=%d, endOffset=%d)".formatted(epochs.getLast(), getEndOffset());
+  }
+
+  private static boolean hasValidChecksum(ByteBuffer bytes, int position, int payloadBytes) {
+    if (payloadBytes < 0 || payloadBytes > bytes.limit() - position - HEADER_BYTES) {
+      return false;
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(
+        bytes.slice(position + Integer.BYTES, HEADER_BYTES - Integer.BYTES + payloadBytes));
+    return (int) checksum.getValue() == bytes.getInt(position);
+  }
+}
