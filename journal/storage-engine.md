@@ -95,9 +95,6 @@ now counts as damage after four attempts.
 
 ## Not done
 
-- Segments are neither rewritten nor merged. A partition with long retention keeps whole segments
-  alive, and a nearly idle broker adds up to one small segment per minute. The checkpoint lists every
-  segment and start-up checks each one's size, so both grow with the segment count.
 - WAL damage that a running broker's checkpoint finds halts the broker instead of being repaired online.
 - Recovery discards everything after the first damaged WAL frame, although later frames may be intact.
 - One worker serves all cold reads, one at a time.

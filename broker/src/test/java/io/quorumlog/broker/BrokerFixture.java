@@ -87,6 +87,8 @@ final class BrokerFixture {
             StubProxies.createStub(
                 LogStore.class,
                 Map.of(
+                    "isDiskNearlyFull",
+                    _ -> false,
                     "isAcceptingAppends",
                     _ -> acceptingAppends,
                     "addSyncListener",

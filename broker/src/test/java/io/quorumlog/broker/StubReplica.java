@@ -198,6 +198,11 @@ final class StubReplica implements Replica, ReadableLog {
   }
 
   @Override
+  public long getTombstoneHorizon() {
+    return 0;
+  }
+
+  @Override
   public long getSizeBytes() {
     return getLogBytes().length;
   }

@@ -218,6 +218,11 @@ final class FakePartition {
     }
 
     @Override
+    public long getTombstoneHorizon() {
+      return 0;
+    }
+
+    @Override
     public long getSizeBytes() {
       return FakePartition.this.getSizeBytes();
     }

@@ -18,7 +18,10 @@ public record TopicConfig(
     boolean deletionEnabled,
     boolean compactionEnabled,
     long retentionMillis,
-    long retentionBytes) {
+    long retentionBytes,
+    long tombstoneRetentionMillis,
+    long minCompactionLagMillis,
+    double minDirtyRatio) {
   /** Returns the ISR size below which the high watermark of {@code partition} stops. */
   public int getEffectiveMinIsr(PartitionState partition) {
     return Math.min(minInSyncReplicas, partition.replicas().length);

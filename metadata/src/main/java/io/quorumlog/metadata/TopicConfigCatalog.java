@@ -27,7 +27,6 @@ public final class TopicConfigCatalog {
   private static final String NO_RECOMPRESSION =
       "batches are stored as the producer compressed them";
   private static final String NO_TIERED_STORAGE = "there is no tiered storage";
-  private static final String NO_CLEANER_TUNING = "compaction is not tuned per topic";
   private static final String NO_TIMESTAMP_LIMIT =
       "record timestamps are not compared with the broker's clock";
   private static final String NO_THROTTLE = "replication is not throttled per topic";
@@ -59,7 +58,7 @@ public final class TopicConfigCatalog {
           "cleanup.policy",
           "delete",
           "delete|compact",
-          "With delete, old records are removed by retention.ms and retention.bytes. With only compact, the last record of each key is never removed.");
+          "With delete, old records are removed by retention.ms and retention.bytes. With compact, a record is removed once a later one has its key. Both may be set.");
 
   public static final TopicConfigKey<Long> RETENTION_MILLIS =
       defineLong(
@@ -74,6 +73,23 @@ public final class TopicConfigCatalog {
           -1,
           Long.MIN_VALUE,
           "The partition size above which the oldest records may be deleted, or -1 for no limit.");
+
+  private static final TopicConfigKey<Long> TOMBSTONE_RETENTION_MILLIS =
+      defineLong(
+          "delete.retention.ms",
+          Duration.ofDays(1).toMillis(),
+          0,
+          "The least time for which compaction keeps a tombstone. Tombstones also stay while a replica is out of sync.");
+  private static final TopicConfigKey<Long> MIN_COMPACTION_LAG_MILLIS =
+      defineLong("min.compaction.lag.ms", 0, 0, "The age below which a record is not compacted.");
+  private static final TopicConfigKey<Double> MIN_DIRTY_RATIO =
+      new TopicConfigKey<>(
+          ValueType.DOUBLE,
+          new Setting<>(
+              "min.cleanable.dirty.ratio",
+              "0.5",
+              TopicConfigCatalog::parseRatio,
+              "The share of a partition's bytes that must be uncompacted before it is compacted again."));
 
   private static final SortedMap<String, TopicConfigKey<?>> KEYS =
       indexKeys(
@@ -108,20 +124,14 @@ public final class TopicConfigCatalog {
           defineInt("compression.gzip.level", -1, -1, 9, describeIgnored(NO_RECOMPRESSION)),
           defineInt("compression.lz4.level", 9, 1, 17, describeIgnored(NO_RECOMPRESSION)),
           defineInt("compression.zstd.level", 3, -131_072, 22, describeIgnored(NO_RECOMPRESSION)),
+          TOMBSTONE_RETENTION_MILLIS,
+          MIN_COMPACTION_LAG_MILLIS,
+          MIN_DIRTY_RATIO,
           defineLong(
-              "delete.retention.ms",
-              Duration.ofDays(1).toMillis(),
-              0,
-              describeIgnored(NO_CLEANER_TUNING)),
-          defineLong("min.compaction.lag.ms", 0, 0, describeIgnored(NO_CLEANER_TUNING)),
-          defineLong("max.compaction.lag.ms", MAX_LONG, 1, describeIgnored(NO_CLEANER_TUNING)),
-          new TopicConfigKey<>(
-              ValueType.DOUBLE,
-              new Setting<>(
-                  "min.cleanable.dirty.ratio",
-                  "0.5",
-                  TopicConfigCatalog::parseRatio,
-                  describeIgnored(NO_CLEANER_TUNING))),
+              "max.compaction.lag.ms",
+              MAX_LONG,
+              1,
+              describeIgnored("only min.cleanable.dirty.ratio starts a compaction")),
           defineLong(
               "message.timestamp.before.max.ms", MAX_LONG, 0, describeIgnored(NO_TIMESTAMP_LIMIT)),
           defineLong(
@@ -176,7 +186,10 @@ public final class TopicConfigCatalog {
         cleanupPolicies.contains("delete"),
         cleanupPolicies.contains("compact"),
         RETENTION_MILLIS.parseValue(overrides),
-        Math.max(-1, RETENTION_BYTES.parseValue(overrides)));
+        Math.max(-1, RETENTION_BYTES.parseValue(overrides)),
+        TOMBSTONE_RETENTION_MILLIS.parseValue(overrides),
+        MIN_COMPACTION_LAG_MILLIS.parseValue(overrides),
+        MIN_DIRTY_RATIO.parseValue(overrides));
   }
 
   private static SortedMap<String, TopicConfigKey<?>> indexKeys(TopicConfigKey<?>... keys) {

@@ -38,8 +38,8 @@ final class AckQueue {
   }
 
   /**
-   * Returns whether more frames can be acknowledged. None can while the store is full, which stops
-   * each sender at the end of its window.
+   * Returns whether more frames can be acknowledged. None can while the store is overloaded, which
+   * stops each sender at the end of its window.
    */
   boolean advanceSyncedSequence() {
     long previousSequence = syncedSequence;

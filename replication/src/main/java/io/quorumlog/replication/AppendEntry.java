@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * One partition's share of a frame, as a reusable decoder. All numbers are varints.
  *
  * <pre>
- * entry = session id, from offset, high watermark - from offset, start offset, size, batches
+ * entry = session id, from offset, high watermark - from offset, start offset,
+ *         tombstone horizon, size, batches
  * </pre>
  *
  * <p>The from offset is the end offset that the follower's log must have.
@@ -21,6 +22,7 @@ final class AppendEntry {
   long fromOffset;
   long highWatermark;
   long startOffset;
+  long tombstoneHorizon;
 
   /** Valid only as long as the frame is. */
   ByteBuf batches = Unpooled.EMPTY_BUFFER;
@@ -32,6 +34,7 @@ final class AppendEntry {
     Varints.writeLong(output, fromOffset);
     Varints.writeLong(output, log.getHighWatermark() - fromOffset);
     Varints.writeLong(output, log.getStartOffset());
+    Varints.writeLong(output, log.getTombstoneHorizon());
     Varints.writeLong(output, slice == null ? 0 : slice.getSizeBytes());
     if (slice != null) {
       slice.writeTo(output);
@@ -43,6 +46,7 @@ final class AppendEntry {
     fromOffset = Varints.readLong(input);
     highWatermark = fromOffset + Varints.readLong(input);
     startOffset = Varints.readLong(input);
+    tombstoneHorizon = Varints.readLong(input);
     int sizeBytes = Varints.readLength(input);
     batches = sizeBytes == 0 ? Unpooled.EMPTY_BUFFER : input.readSlice(sizeBytes);
   }

@@ -125,6 +125,7 @@ final class CatchUpSender implements ConnectionHandler {
       return;
     }
     readCount++;
+    long tombstoneHorizon = log.getTombstoneHorizon();
     context.runtime.countEvent("replication.catch_up_disk_read");
     log.readFromDisk(
         session.getSentOffset(),
@@ -133,7 +134,12 @@ final class CatchUpSender implements ConnectionHandler {
         diskSlice -> {
           readCount--;
           if (session.isCatchingUp() && !session.reopenIfBehindLogStart()) {
-            sendChunk(session, diskSlice, endOffset);
+            if (log.getTombstoneHorizon() == tombstoneHorizon) {
+              sendChunk(session, diskSlice, endOffset);
+            } else {
+              // The slice may hold a record that the new horizon declares absent.
+              readySessions.add(session);
+            }
           }
           sendChunks();
         });

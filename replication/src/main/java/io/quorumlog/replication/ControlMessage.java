@@ -56,6 +56,10 @@ sealed interface ControlMessage {
   @WireTag(6)
   record Cancel(PartitionId partitionId) implements ControlMessage {}
 
+  /** From any peer, outside a session: its wall clock, for the {@link RetentionClock}. */
+  @WireTag(7)
+  record Clock(long wallClockMillis) implements ControlMessage {}
+
   /** What is known about the follower's log below the offset of a {@link Start}. */
   enum Prefix {
     /** It equals the leader's. */

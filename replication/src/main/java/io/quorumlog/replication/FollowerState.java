@@ -81,6 +81,23 @@ final class FollowerState {
       replica.refuseLeader(defect);
       return;
     }
+    if (context.store.isDiskFull()
+        && (entry.batches.isReadable() || log.getEndOffset() < entry.highWatermark)) {
+      // Each new session repeats the start offset, so retention frees space outside the ISR too.
+      applyOffsets(entry);
+      context.scheduler.requestSync();
+      context.runtime.countEvent("replication.follower_disk_full");
+      replica.stopFollowing(true);
+      return;
+    }
+    if (!adoptTombstoneHorizon(entry.tombstoneHorizon)) {
+      context.runtime.countEvent("replication.missed_tombstones");
+      // The first reset drops the caught-up epoch, which an empty log must not claim.
+      log.resetTo(entry.startOffset);
+      replica.resetLog(entry.startOffset);
+      replica.stopFollowing(false);
+      return;
+    }
     if (entry.batches.isReadable()) {
       log.appendBatches(entry.batches);
       context.scheduler.countAppend();
@@ -89,6 +106,28 @@ final class FollowerState {
       caughtUpOffset = Long.MAX_VALUE;
       log.setCaughtUpEpoch(leaderEpoch);
     }
+    applyOffsets(entry);
+  }
+
+  /**
+   * Returns false if this log may hold a record whose tombstone the leader has removed. Copying on
+   * would resurrect that key.
+   */
+  private boolean adoptTombstoneHorizon(long leaderHorizon) {
+    long endOffset = log.getEndOffset();
+    if (leaderHorizon > endOffset) {
+      if (log.getStartOffset() < endOffset && log.getTombstoneHorizon() < leaderHorizon) {
+        return false;
+      }
+      log.inheritTombstoneHorizon(leaderHorizon);
+    } else if (log.getTombstoneHorizon() > endOffset) {
+      // This leader has compacted less than the one that the log was copied from so far.
+      log.inheritTombstoneHorizon(endOffset);
+    }
+    return true;
+  }
+
+  private void applyOffsets(AppendEntry entry) {
     replica.advanceHighWatermark(Math.min(entry.highWatermark, log.getEndOffset()));
     long startOffset = Math.min(entry.startOffset, log.getHighWatermark());
     if (startOffset > log.getStartOffset()) {

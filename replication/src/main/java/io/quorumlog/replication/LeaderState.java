@@ -197,6 +197,18 @@ final class LeaderState {
     }
   }
 
+  /**
+   * Raises the start offset for retention. It does so below the minimum ISR too, because followers
+   * with full disks rejoin only once space is freed.
+   */
+  void expireRecordsBefore(long startOffset) {
+    if (Math.min(startOffset, log.getHighWatermark()) > log.getStartOffset()) {
+      log.advanceStartOffset(startOffset);
+      context.runtime.countEvent("replication.records_expired");
+      replicateMutation();
+    }
+  }
+
   void handleLocalSync(long startOffset, long endOffset) {
     localSyncedStartOffset = startOffset;
     localSyncedOffset = endOffset;
@@ -281,6 +293,7 @@ final class LeaderState {
       return Errors.NOT_ENOUGH_REPLICAS;
     }
     if (waiting.getCount() >= context.config.maxWaitingAppends()
+        || context.store.isDiskFull()
         || !context.store.isAcceptingAppends()) {
       context.runtime.countEvent("replication.append_overflow");
       return Errors.REQUEST_TIMED_OUT;

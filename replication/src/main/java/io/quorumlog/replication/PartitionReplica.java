@@ -116,6 +116,13 @@ final class PartitionReplica implements Replica {
     return listeners.addListener(listener);
   }
 
+  /** Applies retention, if this replica leads. */
+  void expireRecordsBefore(long startOffset) {
+    if (leader != null && leader.isServing()) {
+      leader.expireRecordsBefore(startOffset);
+    }
+  }
+
   PartitionState getState() {
     return state;
   }

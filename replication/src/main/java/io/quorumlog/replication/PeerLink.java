@@ -180,6 +180,8 @@ final class PeerLink {
       case ControlMessage.Open open -> receiveStream.handleOpen(open);
       case ControlMessage.Probe probe -> receiveStream.handleProbe(probe);
       case ControlMessage.Start start -> receiveStream.handleStart(start);
+      case ControlMessage.Clock clock ->
+          context.retentionClock.recordPeerClock(getPeer().getBrokerId(), clock.wallClockMillis());
       case ControlMessage.Cancel cancel -> receiveStream.handleCancel(cancel);
       case ControlMessage.Position position -> pushStream.handlePosition(position);
       case ControlMessage.Close close -> pushStream.handleClose(close);

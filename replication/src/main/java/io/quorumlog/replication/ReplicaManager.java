@@ -39,6 +39,7 @@ public final class ReplicaManager implements Replicas {
       ControllerSession session) {
     context = new ReplicationContext(runtime, loop, settings, store, metadata, session);
     metadata.addListener(this::applyDelta);
+    new RetentionSweep(context, settings).scheduleSweep();
     store.addSyncListener(this::handleSync);
     store.addDamageListener(partitionId -> loop.execute(() -> handleDamage(partitionId)));
     loop.getNetwork()

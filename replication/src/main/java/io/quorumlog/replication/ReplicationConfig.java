@@ -20,7 +20,7 @@ record ReplicationConfig(
         settings.get(ReplicationSettings.MAX_WAITING_APPENDS));
   }
 
-  /** Returns the period of the module's only recurring timer. */
+  /** Returns the period of the monitor. */
   long getMonitorIntervalNanos() {
     return stallTimeoutNanos / 7;
   }

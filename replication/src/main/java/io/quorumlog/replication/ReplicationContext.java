@@ -25,6 +25,7 @@ final class ReplicationContext {
   final FlushScheduler scheduler;
   final LocalSyncQueue localSyncs;
   final Peers peers;
+  final RetentionClock retentionClock;
   final IsrProposer proposer;
   final LeadershipConfirmations confirmations;
   private long lastSessionId;
@@ -47,6 +48,7 @@ final class ReplicationContext {
     this.scheduler = new FlushScheduler(loop, store, config.maxTickNanos());
     this.localSyncs = new LocalSyncQueue(store, scheduler);
     this.peers = new Peers(this);
+    this.retentionClock = new RetentionClock(loop);
     this.proposer = new IsrProposer(this);
     this.confirmations = new LeadershipConfirmations(this);
   }

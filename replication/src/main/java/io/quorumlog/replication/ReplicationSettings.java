@@ -46,6 +46,12 @@ public final class ReplicationSettings {
           1 << 24,
           "The uncommitted batches of one partition at which its leader refuses more with a retriable error.");
 
+  public static final Setting<Duration> RETENTION_CHECK_INTERVAL =
+      Setting.ofMillis(
+          "log.retention.check.interval.ms",
+          30_000,
+          1,
+          "The pause between two sweeps that apply each topic's cleanup policy.");
   public static final List<Setting<?>> ALL =
       List.of(
           STALL_TIMEOUT,
@@ -53,7 +59,8 @@ public final class ReplicationSettings {
           MAX_TICK_INTERVAL,
           WINDOW_BYTES,
           CHUNK_BYTES,
-          MAX_WAITING_APPENDS);
+          MAX_WAITING_APPENDS,
+          RETENTION_CHECK_INTERVAL);
 
   private ReplicationSettings() {}
 }

@@ -91,7 +91,7 @@ class MalformedInputTest {
     ControlMessage.CODEC.encode(new ControlMessage.Open(++sessionId, partition, 0), frame);
     ControlMessage.CODEC.encode(
         new ControlMessage.Start(sessionId, 0, ControlMessage.Prefix.MATCHING, 0), frame);
-    for (long field : new long[] {sessionId, 0, 0, 0, batch.readableBytes()}) {
+    for (long field : new long[] {sessionId, 0, 0, 0, 0, batch.readableBytes()}) {
       Varints.writeLong(frame, field);
     }
     return frame.writeBytes(batch);

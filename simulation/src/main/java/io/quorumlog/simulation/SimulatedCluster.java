@@ -258,7 +258,7 @@ public final class SimulatedCluster {
     return records.stream().map(StoredRecord::value).toList();
   }
 
-  private List<TopicPartition> createTopic(CreatableTopic topic) {
+  List<TopicPartition> createTopic(CreatableTopic topic) {
     Outcome<String> outcome = awaitOutcome(callback -> client.createTopic(1, topic, callback));
     if (!outcome.isSuccess()) {
       throw simulator.createFailure(

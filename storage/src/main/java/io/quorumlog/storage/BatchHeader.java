@@ -48,4 +48,11 @@ public final class BatchHeader {
             batchIndex + ATTRIBUTES, getBatchSizeBytes(buffer, batchIndex) - ATTRIBUTES));
     return (int) checksum.getValue();
   }
+
+  /** Returns the batch's largest timestamp, or -1 if compaction has removed all its records. */
+  static long getIndexedTimestamp(ByteBuf buffer, int batchIndex) {
+    return buffer.getInt(batchIndex + RECORD_COUNT) == 0
+        ? -1
+        : buffer.getLong(batchIndex + MAX_TIMESTAMP);
+  }
 }

@@ -7,7 +7,6 @@ import io.quorumlog.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +48,7 @@ final class CheckpointWriter {
   private final ByteBuffer readBuffer;
   private final ByteBuffer window;
   private final StoreState state;
+  private final SegmentSet segmentSet;
 
   /** The last checkpoint, without its logs, which {@link #state} holds. */
   private Checkpoint previous;
@@ -65,6 +65,11 @@ final class CheckpointWriter {
     this.window = UncachedReader.allocateAlignedBuffer(WINDOW_BUFFER_COUNT * readBuffer.capacity());
     this.previous = previous;
     this.state = state;
+    this.segmentSet = new SegmentSet(previous);
+  }
+
+  SegmentSet getSegmentSet() {
+    return segmentSet;
   }
 
   /**
@@ -92,14 +97,14 @@ final class CheckpointWriter {
    */
   Result writeCheckpoint(List<WalFrame> frames, WalCursor walStart, long nowMillis)
       throws IOException {
-    int number = previous.number() + 1;
+    int number = segmentSet.allocateNumber();
     SortedMap<PartitionId, LogState> logs = new TreeMap<>(state.logs);
-    List<Segment> segments = new ArrayList<>(previous.segments());
+
     List<WalFrame> tailFrames;
     try (OpenFiles files = new OpenFiles(disk)) {
       FrameReader reader = new FrameReader(files, readBuffer);
       if (logs.values().stream().anyMatch(log -> countCommittedBatches(log) > 0)) {
-        segments.add(writeSegment(number, logs, frames, reader));
+        segmentSet.addSegment(writeSegment(number, logs, frames, reader));
       }
       logs.values().forEach(log -> updateExtents(number, log));
       tailFrames = writeTailFile(number, logs, frames, reader);
@@ -116,17 +121,19 @@ final class CheckpointWriter {
           }
           storedLogs.add(log.toStored(partitionId));
         });
+    segmentSet.removeUncoveredSegments(state.logs.values());
     Checkpoint checkpoint =
         new Checkpoint(
             number,
             walStart,
             state.hasUnacknowledgedLoss,
-            selectLiveSegments(segments),
+            List.copyOf(segmentSet.getSegments()),
             tailFrames,
             storedLogs);
     checkpoint.writeCopies(disk);
 
     Set<String> obsoleteFileNames = previous.listDataFileNames();
+    obsoleteFileNames.addAll(segmentSet.drainRemovedFileNames());
     obsoleteFileNames.removeAll(checkpoint.listDataFileNames());
     List<Integer> obsoleteGenerations =
         IntStream.range(previous.walStart().generation(), walStart.generation()).boxed().toList();
@@ -238,17 +245,5 @@ final class CheckpointWriter {
       writer.syncFile();
     }
     return tailFrames;
-  }
-
-  private List<Segment> selectLiveSegments(List<Segment> segments) {
-    BitSet liveIndexes = new BitSet(segments.size());
-    for (LogState log : state.logs.values()) {
-      for (Extent extent : log.extents) {
-        liveIndexes.set(
-            Segment.findFirstIndex(segments, extent.firstCheckpoint()),
-            Segment.findEndIndex(segments, extent));
-      }
-    }
-    return liveIndexes.stream().mapToObj(segments::get).toList();
   }
 }

@@ -1,5 +1,6 @@
 package io.quorumlog.storage;
 
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.EventLoop;
@@ -53,6 +54,7 @@ final class Checkpointer {
   private final ColdReader coldReader;
   private final Listener listener;
   private final Worker worker;
+  private final CleanerScheduler cleanerScheduler;
   private final long checkpointBytes;
   private final long intervalNanos;
 
@@ -61,6 +63,10 @@ final class Checkpointer {
   private long lastStartNanos;
   private WalCursor lastWalStart;
   private boolean isDue;
+
+  /** Whether the cleaner has changed segments that no started checkpoint lists. */
+  private boolean hasCleanerChanges;
+
   private @Nullable Timer timer;
 
   /**
@@ -70,6 +76,7 @@ final class Checkpointer {
   private @Nullable Checkpoint recoveredCheckpoint;
 
   private @Nullable CheckpointWriter writer;
+  private @Nullable SegmentCleaner cleaner;
 
   Checkpointer(
       NodeRuntime runtime,
@@ -92,6 +99,20 @@ final class Checkpointer {
     this.recoveredCheckpoint = recovered.checkpoint();
     this.lastWalStart = recovered.checkpoint().walStart();
     this.lastStartNanos = loop.getNanos();
+    this.cleanerScheduler =
+        new CleanerScheduler(
+            runtime, loop, settings, worker, this::getCleaner, this::handleCleanerStep);
+    if (!recovered.checkpoint().segments().isEmpty()) {
+      loop.schedule(intervalNanos, this::requestCleaning);
+    }
+  }
+
+  void requestCompaction(PartitionId partitionId, CompactionRequest request) {
+    cleanerScheduler.requestCompaction(partitionId, request);
+  }
+
+  void requestCleaning() {
+    cleanerScheduler.requestCleaning();
   }
 
   /**
@@ -127,13 +148,20 @@ final class Checkpointer {
     }
     WalCursor end = wal.getSyncedCursor();
     if (phase == Phase.AWAITING_SYNC && end.position() >= awaitedPosition) {
-      phase = end.equals(lastWalStart) ? Phase.IDLE : Phase.WRITING;
+      phase = end.equals(lastWalStart) && !hasCleanerChanges ? Phase.IDLE : Phase.WRITING;
       if (phase == Phase.WRITING) {
         lastStartNanos = loop.getNanos();
         lastWalStart = end;
+        hasCleanerChanges = false;
         long nowMillis = loop.getWallClockMillis();
         worker.submit(
-            () -> getWriter().advanceTo(end, nowMillis), this::completeCheckpoint, runtime::halt);
+            () -> {
+              CheckpointWriter.Result result = getWriter().advanceTo(end, nowMillis);
+              getCleaner().recordCheckpoint();
+              return result;
+            },
+            this::completeCheckpoint,
+            runtime::halt);
       }
     }
     if (end.position() > lastWalStart.position()) {
@@ -145,7 +173,16 @@ final class Checkpointer {
   void close(Runnable onClosed) {
     phase = Phase.CLOSED;
     cancelTimer();
-    worker.submit(() -> true, _ -> onClosed.run(), runtime::halt);
+    cleanerScheduler.close();
+    worker.submit(
+        () -> {
+          if (cleaner != null) {
+            cleaner.close();
+          }
+          return true;
+        },
+        _ -> onClosed.run(),
+        runtime::halt);
   }
 
   private boolean hasEnoughData() {
@@ -165,10 +202,26 @@ final class Checkpointer {
   private CheckpointWriter getWriter() {
     if (writer == null) {
       Checkpoint checkpoint = Objects.requireNonNull(recoveredCheckpoint);
-      writer = new CheckpointWriter(disk, settings, checkpoint, new StoreState(checkpoint));
+      StoreState state = new StoreState(checkpoint);
+      writer = new CheckpointWriter(disk, settings, checkpoint, state);
+      cleaner = new SegmentCleaner(runtime, disk, settings, state, writer.getSegmentSet());
       recoveredCheckpoint = null;
     }
     return writer;
+  }
+
+  private SegmentCleaner getCleaner() {
+    getWriter();
+    return Objects.requireNonNull(cleaner);
+  }
+
+  private void handleCleanerStep(SegmentCleaner.Step step) {
+    hasCleanerChanges |= step.hasChanges();
+    if (hasCleanerChanges && step.removedBytes() >= checkpointBytes) {
+      requestCheckpoint();
+    } else if (hasCleanerChanges) {
+      scheduleCheckpoint();
+    }
   }
 
   private void completeCheckpoint(CheckpointWriter.Result result) {
@@ -210,7 +263,7 @@ final class Checkpointer {
           }
           return true;
         },
-        _ -> {},
+        _ -> requestCleaning(),
         runtime::halt);
   }
 }

@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * values, so it needs no lock; the caller discards the result if the log has changed meanwhile.
  */
 final class ColdReader {
-  /** Bounds the time for which one read of a sparse partition occupies the worker. */
-  private static final int MAX_BLOCKS_PER_READ = 256;
 
   /** A batch that is not in a segment, in a form that the worker may read. */
   private interface TailBatch {
@@ -68,7 +66,9 @@ final class ColdReader {
       List<Extent> extents = log.extents;
       List<Segment> plannedSegments = segments;
       worker.submit(
-          () -> readSegments(partitionId, extents, plannedSegments, fromOffset, toOffset, maxBytes),
+          () ->
+              segmentReader.readBatches(
+                  partitionId, extents, plannedSegments, fromOffset, toOffset, maxBytes),
           onRead,
           onFailure);
       return;
@@ -118,17 +118,18 @@ final class ColdReader {
               segmentReader.visitBlocks(
                   Segment.selectSegments(plannedSegments, extent),
                   partitionId,
-                  startOffset,
+                  Math.max(startOffset, extent.startOffset()),
                   (segment, block) -> {
                     if (scan.canMatch(block.maxTimestampMillis())) {
-                      scan.scanBatches(segmentReader.readBlock(segment, block));
+                      scan.scanBatches(
+                          segmentReader.readBlock(segment, block), extent.startOffset());
                     }
                     return scan.canMatch(extent.maxTimestampMillis());
                   });
             }
           }
           for (TailBatch batch : batches) {
-            scan.scanBatches(batch.readBatch());
+            scan.scanBatches(batch.readBatch(), startOffset);
           }
           return scan.getResult();
         },
@@ -192,35 +193,5 @@ final class ColdReader {
       }
       return batch;
     };
-  }
-
-  private LogSlice readSegments(
-      PartitionId partitionId,
-      List<Extent> extents,
-      List<Segment> plannedSegments,
-      long fromOffset,
-      long toOffset,
-      int maxBytes)
-      throws IOException {
-    CopiedSlice slice = new CopiedSlice(fromOffset);
-    var visitor =
-        new SegmentReader.BlockVisitor() {
-          int blockCount;
-
-          @Override
-          public boolean visitBlock(Segment segment, SegmentBlock block) throws IOException {
-            return slice.addBatches(segmentReader.readBlock(segment, block), toOffset, maxBytes)
-                && block.endOffset() < extents.getLast().endOffset()
-                && ++blockCount < MAX_BLOCKS_PER_READ;
-          }
-        };
-    for (Extent extent : extents) {
-      if (extent.endOffset() > fromOffset
-          && !segmentReader.visitBlocks(
-              Segment.selectSegments(plannedSegments, extent), partitionId, fromOffset, visitor)) {
-        break;
-      }
-    }
-    return slice;
   }
 }

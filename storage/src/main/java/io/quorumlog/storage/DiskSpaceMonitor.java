@@ -7,6 +7,7 @@ import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Worker;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,10 +23,13 @@ final class DiskSpaceMonitor {
   private final Disk disk;
   private final Worker worker;
   private final long minFreeBytes;
+  private final LongSupplier checkpointBacklogBytes;
   private final Runnable onPolled;
+  private boolean isFull;
 
   private boolean isNearlyFull;
   private boolean isPolling;
+  private boolean isTimerPending;
   private boolean isClosed;
   private long lastPollNanos;
   private long lastPollPosition;
@@ -37,6 +41,7 @@ final class DiskSpaceMonitor {
       Settings settings,
       Disk disk,
       Worker worker,
+      LongSupplier checkpointBacklogBytes,
       Runnable onPolled)
       throws IOException {
     this.runtime = runtime;
@@ -44,8 +49,13 @@ final class DiskSpaceMonitor {
     this.disk = disk;
     this.worker = worker;
     this.minFreeBytes = settings.get(StorageSettings.MIN_FREE_BYTES);
+    this.checkpointBacklogBytes = checkpointBacklogBytes;
     this.onPolled = onPolled;
     recordUsableBytes(disk.getUsableBytes());
+  }
+
+  boolean isFull() {
+    return isFull;
   }
 
   boolean isNearlyFull() {
@@ -85,16 +95,25 @@ final class DiskSpaceMonitor {
 
   private void recordUsableBytes(long usableBytes) {
     boolean wasNearlyFull = isNearlyFull;
-    isNearlyFull = usableBytes < minFreeBytes;
-    isPolling = isNearlyFull;
+    // The next checkpoint copies the WAL before it frees it.
+    long freeBytes = Math.max(0, usableBytes - checkpointBacklogBytes.getAsLong());
+    isNearlyFull = freeBytes < minFreeBytes;
+    isFull = freeBytes < minFreeBytes / 4 * 3;
+    isPolling = false;
     lastPollNanos = loop.getNanos();
-    if (isNearlyFull) {
-      loop.schedule(POLL_INTERVAL_NANOS, this::pollUsableBytes);
+    if (isNearlyFull && !isTimerPending) {
+      isTimerPending = true;
+      loop.schedule(
+          POLL_INTERVAL_NANOS,
+          () -> {
+            isTimerPending = false;
+            pollUsableBytes();
+          });
     }
     if (isNearlyFull && !wasNearlyFull) {
       runtime.countEvent("storage.disk_nearly_full");
       LOG.warn(
-          "Refusing appends: {} has usableBytes={}, below {}={}",
+          "Refusing appends: {} has usableBytes={}, which after the next checkpoint is below {}={}",
           disk.getPath(),
           usableBytes,
           StorageSettings.MIN_FREE_BYTES.key(),

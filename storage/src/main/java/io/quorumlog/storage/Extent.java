@@ -2,6 +2,7 @@ package io.quorumlog.storage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongBiFunction;
 
 /**
  * An offset range of one partition that lies in the segments of a range of checkpoints. A partition
@@ -29,27 +30,49 @@ record Extent(
   static List<Extent> appendExtent(List<Extent> extents, Extent added, int maxCount) {
     List<Extent> result = new ArrayList<>(extents);
     result.add(added);
-    while (result.size() > maxCount) {
-      int best = 0;
-      for (int index = 1; index < result.size() - 1; index++) {
-        if (getPairSpan(result, index) < getPairSpan(result, best)) {
-          best = index;
-        }
-      }
-      Extent second = result.remove(best + 1);
-      result.set(best, result.get(best).mergeWith(second));
+    int compactedCount = (int) result.stream().filter(Extent::isCompacted).count();
+    while (result.size() - compactedCount > maxCount) {
+      mergeCheapestPair(
+          result,
+          compactedCount,
+          (first, second) -> second.lastCheckpoint - (long) first.firstCheckpoint);
     }
     return List.copyOf(result);
+  }
+
+  /** Merges the adjacent pair, from {@code firstIndex} on, with the lowest {@code cost}. */
+  static void mergeCheapestPair(
+      List<Extent> extents, int firstIndex, ToLongBiFunction<Extent, Extent> cost) {
+    int best = firstIndex;
+    for (int index = firstIndex + 1; index < extents.size() - 1; index++) {
+      if (cost.applyAsLong(extents.get(index), extents.get(index + 1))
+          < cost.applyAsLong(extents.get(best), extents.get(best + 1))) {
+        best = index;
+      }
+    }
+    Extent second = extents.remove(best + 1);
+    extents.set(best, extents.get(best).mergeWith(second));
+  }
+
+  /** Returns whether a compaction wrote the batches. Such extents precede all others of a log. */
+  boolean isCompacted() {
+    return firstCheckpoint < 0;
+  }
+
+  Extent removeBefore(long offset) {
+    return new Extent(
+        Math.max(startOffset, offset),
+        endOffset,
+        firstCheckpoint,
+        lastCheckpoint,
+        Math.max(1, estimateBytesFrom(offset)),
+        maxTimestampMillis);
   }
 
   /** Estimates the size of the batches at and after {@code offset}. */
   long estimateBytesFrom(long offset) {
     double fraction = (double) (endOffset - offset) / (endOffset - startOffset);
     return offset <= startOffset ? sizeBytes : Math.round(Math.max(0, fraction) * sizeBytes);
-  }
-
-  private static int getPairSpan(List<Extent> extents, int index) {
-    return extents.get(index + 1).lastCheckpoint - extents.get(index).firstCheckpoint;
   }
 
   private Extent mergeWith(Extent next) {

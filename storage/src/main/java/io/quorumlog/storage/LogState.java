@@ -25,7 +25,9 @@ final class LogState {
       List<ProducerTable.StoredProducer> producers,
       List<Extent> extents,
       long tailStartOffset,
-      long[] tailFields) {}
+      long[] tailFields,
+      TombstoneState tombstones,
+      long inheritedHorizon) {}
 
   long startOffset;
   long endOffset;
@@ -41,6 +43,11 @@ final class LogState {
   /** All later batches, and those in segments that are still cached. */
   TailIndex tail = new TailIndex(0);
 
+  TombstoneState tombstones = TombstoneState.NONE;
+
+  /** The tombstone horizon that the batches copied from a leader already had. */
+  long inheritedHorizon;
+
   static LogState fromStored(Stored stored) {
     LogState state = new LogState();
     state.startOffset = stored.startOffset();
@@ -51,6 +58,8 @@ final class LogState {
     state.epochs = new EpochHistory(stored.epochs());
     state.producers = new ProducerTable(stored.maxForgottenProducerId(), stored.producers());
     state.extents = stored.extents();
+    state.tombstones = stored.tombstones();
+    state.inheritedHorizon = stored.inheritedHorizon();
     state.tail = new TailIndex(stored.tailStartOffset(), stored.tailFields());
     return state;
   }
@@ -68,7 +77,18 @@ final class LogState {
         producers.copyProducers(highWatermark),
         extents,
         tail.getStartOffset(),
-        tail.copyFields());
+        tail.copyFields(),
+        tombstones,
+        inheritedHorizon);
+  }
+
+  /** Returns the end of the compacted extents, or 0. */
+  long getCompactedOffset() {
+    long offset = 0;
+    for (int index = 0; index < extents.size() && extents.get(index).isCompacted(); index++) {
+      offset = extents.get(index).endOffset();
+    }
+    return offset;
   }
 
   /** Returns the offset below which batches are in segments or have been discarded. */
@@ -91,7 +111,7 @@ final class LogState {
         endOffset,
         position,
         BatchHeader.getBatchSizeBytes(batches, batchIndex),
-        batches.getLong(batchIndex + BatchHeader.MAX_TIMESTAMP));
+        BatchHeader.getIndexedTimestamp(batches, batchIndex));
   }
 
   /** Applies the type and value of a WAL entry. */
@@ -105,6 +125,7 @@ final class LogState {
         producers.truncateTo(value);
       }
       case RESET -> resetTo(value);
+      case TOMBSTONE_HORIZON -> inheritedHorizon = value;
       case START_OFFSET -> {
         startOffset = value;
         highWatermark = Math.max(highWatermark, value);
@@ -142,5 +163,7 @@ final class LogState {
     producers = new ProducerTable(offset == 0 ? -1 : Long.MAX_VALUE, List.of());
     extents = List.of();
     tail = new TailIndex(offset);
+    tombstones = TombstoneState.NONE;
+    inheritedHorizon = 0;
   }
 }

@@ -40,11 +40,17 @@ public interface LogStore {
    */
   void addSyncListener(Runnable listener);
 
-  /**
-   * Returns false while unwritten data exceeds its bound or the disk is nearly full. Callers then
-   * stop adding batches.
-   */
+  /** Returns false while unwritten data exceeds its bound. Callers then stop adding batches. */
   boolean isAcceptingAppends();
+
+  /** Returns whether free space is below the reserve, so that producers must be refused. */
+  boolean isDiskNearlyFull();
+
+  /**
+   * Returns whether so much of the reserve is used that no batch may be appended. The margin lets
+   * followers store what leaders accepted, and consumer groups continue.
+   */
+  boolean isDiskFull();
 
   /** Returns how long the running sync has taken so far, or 0. */
   long getSyncStallNanos();

@@ -1,6 +1,7 @@
 package io.quorumlog.storage;
 
 import io.netty.buffer.ByteBuf;
+import java.util.function.LongConsumer;
 
 /**
  * The write side of one partition's log, which only its replica uses. A mutation is all or nothing.
@@ -27,6 +28,24 @@ public interface PartitionLog extends ReadableLog {
 
   /** Raises the start offset, to at most the high watermark. */
   void advanceStartOffset(long startOffset);
+
+  /**
+   * Returns a start offset that keeps at least {@code retentionBytes} of committed batches, or all
+   * of them.
+   */
+  long findOffsetRetainingBytes(long retentionBytes);
+
+  /**
+   * Finds the offset below which all records are committed and older than {@code cutoffMillis}. The
+   * callback may run at once, and gets 0 if the log cannot be read.
+   */
+  void findExpiredOffset(long cutoffMillis, LongConsumer callback);
+
+  /** Queues a compaction of committed batches, if {@code policy} makes one due. */
+  void requestCompaction(CompactionPolicy policy);
+
+  /** Records the {@link #getTombstoneHorizon} of the batches that are copied from a leader. */
+  void inheritTombstoneHorizon(long horizonOffset);
 
   /** Raises the high watermark, to at most the end offset. It needs no sync of its own. */
   void advanceHighWatermark(long highWatermark);

@@ -33,6 +33,12 @@ public interface ReadableLog {
    */
   EpochEnd findEpochEnd(int leaderEpoch);
 
+  /**
+   * Returns the offset below which compaction may have removed tombstones. The log holds no record
+   * that a tombstone below it deleted.
+   */
+  long getTombstoneHorizon();
+
   /** Returns the size of the retained batches, which is an estimate once some were discarded. */
   long getSizeBytes();
 

@@ -17,6 +17,15 @@ record Segment(
     return FileNames.getSegmentFileName(fileNumber);
   }
 
+  Segment withRange(int firstNumber, int lastNumber) {
+    return new Segment(fileNumber, firstNumber, lastNumber, indexFileOffset, blockCount);
+  }
+
+  /** Compacted batches, whose range numbers are negative, never share a segment with others. */
+  boolean canMergeWith(Segment other) {
+    return (firstCheckpoint < 0) == (other.firstCheckpoint < 0);
+  }
+
   long getFileBytes() {
     long usedBytes = indexFileOffset + (long) blockCount * SegmentBlock.ENCODED_BYTES;
     return Math.ceilDiv(usedBytes, Disk.UNCACHED_ALIGNMENT_BYTES) * Disk.UNCACHED_ALIGNMENT_BYTES;
@@ -45,7 +54,10 @@ record Segment(
    * extent}.
    */
   static int findEndIndex(List<Segment> segments, Extent extent) {
-    return Math.min(segments.size(), findFirstIndex(segments, extent.lastCheckpoint()) + 1);
+    int index = findFirstIndex(segments, extent.lastCheckpoint());
+    return index < segments.size() && segments.get(index).firstCheckpoint <= extent.lastCheckpoint()
+        ? index + 1
+        : index;
   }
 
   /** Returns those of the sorted {@code segments} that may hold batches of {@code extent}. */

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,11 @@ final class SegmentReader {
 
   /** Smaller blocks gain more from the kernel's read-ahead than they lose to the page cache. */
   private static final int MIN_UNCACHED_BLOCK_BYTES = 128 * 1024;
+
+  /** Bounds the time for which one read of a sparse partition occupies the worker. */
+  private static final int MAX_BLOCKS_PER_READ = 256;
+
+  private static final int ENTRIES_PER_READ = 1024;
 
   private final OpenFiles files;
   private final UncachedReader uncachedReader;
@@ -72,6 +78,63 @@ final class SegmentReader {
       }
     }
     return true;
+  }
+
+  /** Reads from the segments of {@code extents} as {@link ReadableLog#readFromDisk} does. */
+  LogSlice readBatches(
+      PartitionId partitionId,
+      List<Extent> extents,
+      List<Segment> segments,
+      long fromOffset,
+      long toOffset,
+      int maxBytes)
+      throws IOException {
+    CopiedSlice slice = new CopiedSlice(fromOffset);
+    var visitor =
+        new BlockVisitor() {
+          int blockCount;
+
+          @Override
+          public boolean visitBlock(Segment segment, SegmentBlock block) throws IOException {
+            return slice.addBatches(readBlock(segment, block), toOffset, maxBytes)
+                && block.endOffset() < extents.getLast().endOffset()
+                && ++blockCount < MAX_BLOCKS_PER_READ;
+          }
+        };
+    for (Extent extent : extents) {
+      if (extent.endOffset() > fromOffset
+          && !visitBlocks(
+              Segment.selectSegments(segments, extent),
+              partitionId,
+              slice.getEndOffset(),
+              visitor)) {
+        break;
+      }
+    }
+    return slice;
+  }
+
+  /** Returns all index entries of {@code segment}, with null in place of damaged ones. */
+  List<@Nullable SegmentBlock> readIndex(Segment segment) throws IOException {
+    List<@Nullable SegmentBlock> blocks = new ArrayList<>();
+    try {
+      while (blocks.size() < segment.blockCount()) {
+        ByteBuffer entries =
+            ByteBuffer.allocate(
+                Math.min(ENTRIES_PER_READ, segment.blockCount() - blocks.size())
+                    * SegmentBlock.ENCODED_BYTES);
+        files.read(
+            segment.getFileName(),
+            segment.indexFileOffset() + (long) blocks.size() * SegmentBlock.ENCODED_BYTES,
+            entries);
+        for (int index = 0; index < entries.capacity(); index += SegmentBlock.ENCODED_BYTES) {
+          blocks.add(SegmentBlock.decode(entries.slice(index, SegmentBlock.ENCODED_BYTES)));
+        }
+      }
+    } catch (DamagedDataException e) {
+      blocks.add(null);
+    }
+    return blocks;
   }
 
   /** Returns the verified batches of {@code block}. */

@@ -57,6 +57,41 @@ public final class StorageSettings {
           2,
           65_536,
           "The most in-memory index entries per partition. Beyond it, adjacent entries are merged.");
+  public static final Setting<Integer> SEGMENT_BYTES =
+      Setting.ofInt(
+          "log.segment.bytes",
+          256 * MIB,
+          16 * KIB,
+          1024 * MIB,
+          "The size up to which segments are merged. Keep it at or below half of log.disk.min.free.bytes, so that a full disk has room to rewrite one.");
+  public static final Setting<Integer> SEGMENT_MERGE_THRESHOLD =
+      Setting.ofInt(
+          "log.segment.merge.threshold",
+          1024,
+          1,
+          Integer.MAX_VALUE,
+          "The segment count above which the smallest adjacent segments are merged.");
+  public static final Setting<Integer> CLEANER_MIN_DEAD_PERCENT =
+      Setting.ofInt(
+          "log.cleaner.min.dead.percent",
+          25,
+          1,
+          100,
+          "The share of deleted records at which a segment is rewritten. A lower value frees space earlier and copies more.");
+  public static final Setting<Integer> CLEANER_BYTES_PER_SECOND =
+      Setting.ofInt(
+          "log.cleaner.io.max.bytes.per.second",
+          64 * MIB,
+          KIB,
+          Integer.MAX_VALUE,
+          "The rate at which the background cleaner reads segments.");
+  public static final Setting<Integer> CLEANER_MAX_KEYS =
+      Setting.ofInt(
+          "log.cleaner.max.keys",
+          700_000,
+          1,
+          100_000_000,
+          "How many distinct new keys one compaction of a partition covers. The default needs 24 MiB of heap.");
   public static final Setting<Long> MIN_FREE_BYTES =
       Setting.ofLong(
           "log.disk.min.free.bytes",
@@ -94,6 +129,11 @@ public final class StorageSettings {
           CHECKPOINT_INTERVAL,
           INDEX_INTERVAL_BYTES,
           MAX_EXTENTS,
+          SEGMENT_BYTES,
+          SEGMENT_MERGE_THRESHOLD,
+          CLEANER_MIN_DEAD_PERCENT,
+          CLEANER_BYTES_PER_SECOND,
+          CLEANER_MAX_KEYS,
           MIN_FREE_BYTES,
           PRODUCER_EXPIRATION,
           SCRUB_INTERVAL,

@@ -33,8 +33,11 @@ final class TimestampScan {
    */
   static TimestampScan forMaximum(LogState log) {
     long lowerBoundMillis = 0;
+    long compactedOffset = log.getCompactedOffset();
     for (Extent extent : log.extents) {
-      if (extent.startOffset() >= log.startOffset) {
+      // The maximum of the extent after the compacted ones may lie in a part that was compacted.
+      if (extent.startOffset() >= log.startOffset
+          && (compactedOffset == 0 || extent.startOffset() != compactedOffset)) {
         lowerBoundMillis = Math.max(lowerBoundMillis, extent.maxTimestampMillis());
       }
     }
@@ -59,9 +62,11 @@ final class TimestampScan {
     return result;
   }
 
-  void scanBatches(ByteBuf batches) {
+  /** Skips the batches below {@code fromOffset}, which a compaction may have replaced. */
+  void scanBatches(ByteBuf batches, long fromOffset) {
     for (RecordBatch batch : MemoryRecords.readableRecords(batches.nioBuffer()).batches()) {
-      if (batch.lastOffset() >= startOffset && canMatch(batch.maxTimestamp())) {
+      if (batch.lastOffset() >= Math.max(startOffset, fromOffset)
+          && canMatch(batch.maxTimestamp())) {
         scanRecords(batch);
       }
     }

@@ -33,7 +33,8 @@ final class WalEntry {
     LOST_TAIL(7),
     UNREADABLE_RANGE(8),
     DELETE(9),
-    LOSS_ACKNOWLEDGED(10);
+    LOSS_ACKNOWLEDGED(10),
+    TOMBSTONE_HORIZON(11);
 
     private static final List<Type> ALL = List.of(values());
 

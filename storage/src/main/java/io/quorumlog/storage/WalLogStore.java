@@ -60,7 +60,13 @@ public final class WalLogStore implements LogStore {
             runtime, loop, settings, recovered, wal, coldReader, new CheckpointListener());
     this.diskSpace =
         new DiskSpaceMonitor(
-            runtime, loop, settings, recovered.disk(), readWorker, this::handleDiskSpace);
+            runtime,
+            loop,
+            settings,
+            recovered.disk(),
+            readWorker,
+            wal::getDiskBytesSinceCheckpoint,
+            this::handleDiskSpace);
     recovered
         .state()
         .logs
@@ -161,7 +167,17 @@ public final class WalLogStore implements LogStore {
 
   @Override
   public boolean isAcceptingAppends() {
-    return !wal.isBufferFull() && !checkpointer.isOverloaded() && !diskSpace.isNearlyFull();
+    return !wal.isBufferFull() && !checkpointer.isOverloaded();
+  }
+
+  @Override
+  public boolean isDiskNearlyFull() {
+    return diskSpace.isNearlyFull();
+  }
+
+  @Override
+  public boolean isDiskFull() {
+    return diskSpace.isFull();
   }
 
   @Override
@@ -197,6 +213,10 @@ public final class WalLogStore implements LogStore {
           appendPendingHighWatermarks();
           wal.close(() -> coldReader.close(onClosed));
         });
+  }
+
+  void requestCompaction(PartitionId partitionId, CompactionRequest request) {
+    checkpointer.requestCompaction(partitionId, request);
   }
 
   ColdReader getColdReader() {
@@ -247,8 +267,8 @@ public final class WalLogStore implements LogStore {
     if (diskSpace.isNearlyFull()) {
       // Only a checkpoint frees the space of deleted batches.
       checkpointer.requestCheckpoint();
+      checkpointer.requestCleaning();
     }
-    notifyIfAcceptingAgain();
   }
 
   private void notifyIfAcceptingAgain() {

@@ -6,6 +6,7 @@ import io.quorumlog.common.PartitionId;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,10 @@ final class WalPartitionLog implements PartitionLog {
   /** Counts truncations, so that a read on the worker can tell whether its batches may be gone. */
   private int truncationCount;
 
+  /** The last answer of a search for expired records, which holds while the log starts there. */
+  private TimestampSearch.@Nullable Found firstUnexpiredRecord;
+
+  private boolean hasRequestedCompaction;
   private long loggedHighWatermark;
 
   /** Whether the store will call {@link #appendHighWatermark}. */
@@ -177,6 +182,59 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   @Override
+  public long findOffsetRetainingBytes(long retentionBytes) {
+    return RetentionLimits.findSizeLimit(state, retentionBytes);
+  }
+
+  @Override
+  public void findExpiredOffset(long cutoffMillis, LongConsumer callback) {
+    long highWatermark = state.highWatermark;
+    if (state.startOffset == highWatermark
+        || (firstUnexpiredRecord != null
+            && firstUnexpiredRecord.offset() == state.startOffset
+            && firstUnexpiredRecord.timestampMillis() >= cutoffMillis)) {
+      callback.accept(state.startOffset);
+      return;
+    }
+    findOffsetByTimestamp(
+        cutoffMillis,
+        result -> {
+          long offset =
+              switch (result) {
+                case TimestampSearch.Found found -> {
+                  firstUnexpiredRecord = found;
+                  yield found.offset();
+                }
+                case TimestampSearch.NotFound _ -> highWatermark;
+                case TimestampSearch.Failed _ -> 0;
+              };
+          callback.accept(RetentionLimits.excludeUndatedBatches(state, offset));
+        });
+  }
+
+  @Override
+  public long getTombstoneHorizon() {
+    return Math.max(state.inheritedHorizon, state.tombstones.removedOffset());
+  }
+
+  @Override
+  public void inheritTombstoneHorizon(long horizonOffset) {
+    if (horizonOffset != state.inheritedHorizon) {
+      applyMutation(WalEntry.Type.TOMBSTONE_HORIZON, horizonOffset);
+    }
+  }
+
+  @Override
+  public void requestCompaction(CompactionPolicy policy) {
+    long maxOffset = state.getCheckpointedOffset();
+    boolean isDue = policy.findTargetOffset(state, maxOffset) > 0;
+    if (isDue || hasRequestedCompaction) {
+      store.requestCompaction(partitionId, new CompactionRequest(policy, maxOffset));
+    }
+    hasRequestedCompaction = isDue;
+  }
+
+  @Override
   public void appendBatches(ByteBuf batches) {
     checkBatches(batches);
     for (int index = batches.readerIndex(); index < batches.writerIndex(); ) {
@@ -206,6 +264,7 @@ final class WalPartitionLog implements PartitionLog {
     applyMutation(WalEntry.Type.RESET, startOffset);
     resetPosition = wal.getAppendedPosition();
     loggedHighWatermark = startOffset;
+    firstUnexpiredRecord = null;
   }
 
   @Override
@@ -275,6 +334,9 @@ final class WalPartitionLog implements PartitionLog {
     }
     state.extents = stored.extents();
     TailIndex tail = state.tail;
+    state.tombstones = stored.tombstones();
+    // The cache must not serve a record whose tombstone is gone.
+    tail.removeFirst(tail.findBatch(state.getCompactedOffset()));
     tail.removeFirst(
         Math.min(
             tail.findBatch(state.getCheckpointedOffset()),

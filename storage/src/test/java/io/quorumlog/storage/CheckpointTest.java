@@ -104,6 +104,8 @@ class CheckpointTest {
 
     harness.store.deleteLog(StoreHarness.getPartitionId(0));
     harness.waitForCheckpoint();
+    // The second checkpoint replaces the segment with its rewritten half.
+    harness.waitForCheckpoint();
     assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX)).hasSize(1);
 
     harness.openLog(1).advanceStartOffset(2);
@@ -118,18 +120,13 @@ class CheckpointTest {
     harness.setValue(StorageSettings.MIN_FREE_BYTES, 1_000_000);
     harness.disk.setCapacityBytes(3_000_000);
     harness.startStore();
-    while (harness.store.isAcceptingAppends()) {
+    while (!harness.store.isDiskNearlyFull()) {
       harness.appendCheckpointed(0, 5, 5_000);
     }
     assertThat(harness.simulator.getEventCount("storage.disk_nearly_full")).isPositive();
 
     harness.store.deleteLog(StoreHarness.getPartitionId(0));
-    List<Boolean> notifications = new ArrayList<>();
-    harness.store.addSyncListener(() -> notifications.add(harness.store.isAcceptingAppends()));
-
     harness.simulator.waitUntil(
-        "a listener hears that appends resume",
-        Duration.ofSeconds(5),
-        () -> notifications.contains(true));
+        "the disk has space again", Duration.ofSeconds(5), () -> !harness.store.isDiskNearlyFull());
   }
 }

@@ -47,6 +47,9 @@ final class ModelRun {
     harness.setValue(StorageSettings.WAL_FILE_BYTES, 4096 << random.nextInt(5));
     harness.setValue(StorageSettings.CHECKPOINT_BYTES, 4096 << random.nextInt(5));
     harness.setValue(StorageSettings.CACHE_BYTES, 1024 << random.nextInt(7));
+    harness.setValue(StorageSettings.SEGMENT_BYTES, 16_384 << random.nextInt(4));
+    harness.setValue(StorageSettings.SEGMENT_MERGE_THRESHOLD, random.nextInt(1, 6));
+    harness.setValue(StorageSettings.CLEANER_BYTES_PER_SECOND, 1024 << random.nextInt(12));
     harness.setValue(StorageSettings.MAX_EXTENTS, random.nextInt(2, 6));
     harness.setValue(StorageSettings.SCRUB_INTERVAL, random.nextBoolean() ? 3_000 : 3_000_000);
     harness.simulator.allowHalts(

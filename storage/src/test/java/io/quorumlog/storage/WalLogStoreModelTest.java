@@ -21,7 +21,10 @@ class WalLogStoreModelTest {
   @Test
   void recoversPrefixOfMutationsAfterAnyCrash() {
     assertThat(runSeeds(false))
-        .containsOnlyKeys("storage.checkpoint_written", "test.recovery_interrupted");
+        .containsOnlyKeys(
+            "storage.checkpoint_written",
+            "storage.segments_rewritten",
+            "test.recovery_interrupted");
   }
 
   /**

@@ -13,6 +13,7 @@ import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.storage.LogStore;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -43,6 +44,7 @@ public final class ProduceHandler {
   private static final int EXPECTED_COMPRESSION_RATIO = 4;
 
   private final EventLoop loop;
+  private final LogStore store;
   private final LeaderLookup leaders;
   private final Deadlines deadlines;
   private final DeferredBatches deferredBatches;
@@ -61,6 +63,7 @@ public final class ProduceHandler {
 
   public ProduceHandler(BrokerServices services) {
     loop = services.loop();
+    store = services.store();
     leaders = new LeaderLookup(services);
     deadlines = new Deadlines(loop);
     brokerId = services.settings().get(NodeSettings.NODE_ID);
@@ -201,6 +204,10 @@ public final class ProduceHandler {
       append.refuseBatch(
           Errors.INVALID_RECORD,
           "compacted topic %s does not accept a record without a key".formatted(topic.getName()));
+    } else if (store.isDiskNearlyFull()) {
+      append.refuseBatch(
+          Errors.KAFKA_STORAGE_ERROR,
+          "the free disk space of broker %d is below log.disk.min.free.bytes".formatted(brokerId));
     } else {
       if (config.usesLogAppendTime()) {
         validator.setLogAppendTime(batch, loop.getWallClockMillis());

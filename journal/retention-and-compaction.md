@@ -1,0 +1,61 @@
+# Retention and compaction
+
+The rules are in `docs/storage-format.md`. Alternatives were rejected by reasoning and not built.
+
+## The problem
+
+Partitions share segments, so one partition with a long retention kept every segment alive, and a nearly idle broker
+added a segment per minute for ever. Retention and compaction settings were only stored.
+
+## Decisions
+
+**The cleaner runs on the checkpoint worker, in steps of at most 4 MiB.** That worker already owns a copy of the
+state, and a checkpoint is already an atomic switch of files. A thread of its own would need snapshots, and a second
+commit protocol. A job checks before each step that its inputs still exist.
+
+**Dead bytes are measured, not tracked.** Exact counters would need memory for partitions x segments. Instead a
+segment's index is read again after a log has discarded batches in its checkpoint range, and once after a restart.
+
+**Rewriting is lazy.** A segment must be 25% dead, so a freed byte costs at most three copied ones (19 when space is
+short). Such bytes must also be 10% of the store, because under uniform retention a segment is partly dead only
+shortly before it dies whole. Merging starts only above 1,024 segments.
+
+**Compaction writes to segments of its own.** Filtering the shared segments in place would copy all other topics'
+data in each pass. Now a pass copies one partition's surviving records, and its input becomes ordinary dead bytes.
+
+**Empty batches carry the history.** A replica derives epoch boundaries from the batches that it copies. Had
+compaction removed an epoch's last batch, a rebuilt replica would later, as the leader, ask a follower to truncate
+committed records, and be refused. So that header stays, as do those of each producer's recent batches.
+
+**A tombstone horizon, and not only a timeout.** With `delete.retention.ms` alone, a follower that is away for longer
+keeps a deleted key. Waiting for all replicas is not enough either, because a disk can be restored from an old image.
+So every replication entry carries the leader's horizon, and a follower below it starts again.
+
+**Time needs a second source.** Limiting the wall clock by the monotonic one does not survive a restart with a wrong
+clock. Brokers therefore tell their peers the time once per sweep. A broker without peers has only the weaker limit.
+
+**A full follower refuses sessions instead of withholding acknowledgements.** Withholding filled the link's window, so
+by reasoning the follower could never have received the start offset that frees its disk. For the same reason
+retention, unlike DeleteRecords, proceeds below the minimum ISR.
+
+## Measurements
+
+**Write amplification of merging (simulated disk, one run).** 200 checkpoints of 12 KB with the threshold lowered to 16
+segments wrote 2.80 bytes of segment files per stored byte, the first write included and the WAL excluded
+(`SegmentCleanerTest`). That of rewriting and compaction was not measured; the bounds above are derived.
+
+**A full disk (real processes, one run).** Three brokers shared a 400 MiB tmpfs with a reserve of 150 MB. Four fifths
+of the records had `retention.ms=15000`, and shared their segments with records that stayed. The Java producer got
+`KAFKA_STORAGE_ERROR` after 805 records of 100 KB, with 124 MB free, and kcat then read all 161 records of the second
+topic. Writes succeeded again at the sample at 18 s, and 314 MB were free at 21 s.
+
+**A bug that a scenario found.** Once nearly full, the monitor polled only once per second and no longer by WAL growth.
+A follower, which keeps appending into the reserve, ran out of space within that second and halted.
+
+## Not done
+
+- The segment count is bounded by the larger of 1,024 and about twice the data divided by 256 MiB, so it still grows
+  with the data. Start-up time and checkpoint size were not measured at scale, nor the cleaner's effect on latency.
+- A compaction covers 700,000 new keys and copies the partition's whole compacted part, for which it needs free space.
+  Partitions with far more keys have a high write amplification.
+- The seeded cluster runs include rewriting and merging, but no compacted topic and no short retention.

@@ -1,0 +1,62 @@
+package io.quorumlog.replication;
+
+import io.quorumlog.runtime.EventLoop;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The time by which records expire: this broker's wall clock, but no later than a second source
+ * confirms. A clock that jumps forward on one broker therefore deletes nothing early.
+ */
+final class RetentionClock {
+  /** The time if no peer has reported its clock. No record is older. */
+  static final long UNKNOWN = 0;
+
+  /** Without peers, the wall clock may gain one part in this many on the monotonic clock. */
+  private static final int MAX_DRIFT_DIVISOR = 100;
+
+  private record Reading(long wallClockMillis, long nanos) {}
+
+  private final EventLoop loop;
+  private final Map<Integer, Reading> readingsByPeerId = new TreeMap<>();
+  private Reading ownReading;
+
+  RetentionClock(EventLoop loop) {
+    this.loop = loop;
+    this.ownReading = new Reading(loop.getWallClockMillis(), loop.getNanos());
+  }
+
+  void recordPeerClock(int peerId, long wallClockMillis) {
+    readingsByPeerId.put(peerId, new Reading(wallClockMillis, loop.getNanos()));
+  }
+
+  /**
+   * Returns the time that one of {@code peerIds} confirms, or the monotonic clock if there is none.
+   */
+  long getConfirmedMillis(int[] peerIds) {
+    long confirmedMillis = UNKNOWN;
+    if (peerIds.length == 0) {
+      long elapsedMillis = getElapsedMillis(ownReading);
+      confirmedMillis =
+          ownReading.wallClockMillis() + elapsedMillis + elapsedMillis / MAX_DRIFT_DIVISOR;
+    }
+    for (int peerId : peerIds) {
+      Reading reading = readingsByPeerId.get(peerId);
+      if (reading != null) {
+        confirmedMillis =
+            Math.max(confirmedMillis, reading.wallClockMillis() + getElapsedMillis(reading));
+      }
+    }
+    long ownMillis = loop.getWallClockMillis();
+    if (ownMillis <= confirmedMillis
+        && ownMillis >= ownReading.wallClockMillis() + getElapsedMillis(ownReading)) {
+      ownReading = new Reading(ownMillis, loop.getNanos());
+    }
+    return Math.min(ownMillis, confirmedMillis);
+  }
+
+  private long getElapsedMillis(Reading reading) {
+    return TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - reading.nanos());
+  }
+}

@@ -1,0 +1,192 @@
+package io.quorumlog.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.broker.BrokerNode;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.simulated.SimulatedDisk;
+import io.quorumlog.simulation.client.Outcome;
+import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.ReadableLog;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class CompactionScenarioTest {
+  private final SimulatedCluster cluster =
+      SimulatedCluster.builder()
+          .seed(7)
+          .setting("log.retention.check.interval.ms", 500)
+          .setting("log.checkpoint.interval.ms", 500)
+          .setting("replica.chunk.bytes", 100)
+          .build();
+  private final TopicPartition partition = createPartition();
+
+  @Test
+  void rebuildsWipedFollowerFromCompactedLeader() {
+    for (int round = 0; round < 3; round++) {
+      produceRecord("a", "a" + round);
+      produceRecord("b", "b" + round);
+      restartBroker(cluster.getLeaderId(partition));
+    }
+    produceRecord("a", null);
+    waitForCompaction();
+
+    cluster.getBroker(3).getMachine().losePower();
+    cluster.getBroker(3).getMachine().getDisk().wipe();
+    restartBroker(3);
+
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      assertThat(readRecords(brokerId)).containsExactly("5:b=b2");
+      for (int leaderEpoch = 0; leaderEpoch <= getLog(1).getLastEpoch(); leaderEpoch++) {
+        assertThat(getLog(brokerId).findEpochEnd(leaderEpoch))
+            .isEqualTo(getLog(1).findEpochEnd(leaderEpoch));
+      }
+    }
+  }
+
+  @Test
+  void keepsTombstoneWhileFollowerIsOutOfSync() {
+    produceRecord("a", "old");
+    cluster.getBroker(3).getMachine().crash();
+    produceRecord("a", null);
+    produceRecord("b", "new");
+    waitForCompaction();
+    assertThat(readRecords(1)).containsExactly("1:a=null", "2:b=new");
+
+    restartBroker(3);
+    waitForCompaction();
+
+    assertThat(readRecords(3)).containsExactly("2:b=new");
+    assertThat(cluster.getSimulator().getEventCount("replication.missed_tombstones")).isZero();
+  }
+
+  @Test
+  void doesNotResurrectKeyFromRestoredDisk() {
+    produceRecord("a", "old");
+    SimulatedDisk disk = cluster.getBroker(3).getMachine().getDisk();
+    SimulatedDisk.Snapshot snapshot = disk.takeSnapshot();
+    produceRecord("a", null);
+    produceRecord("b", "new");
+    waitForCompaction();
+    assertThat(readRecords(1)).containsExactly("2:b=new");
+
+    cluster.getBroker(3).getMachine().losePower();
+    disk.restoreSnapshot(snapshot);
+    restartBroker(3);
+
+    assertThat(readRecords(3)).containsExactly("2:b=new");
+    assertThat(cluster.getSimulator().getEventCount("replication.missed_tombstones")).isOne();
+  }
+
+  private TopicPartition createPartition() {
+    CreatableTopic topic =
+        new CreatableTopic().setName("table").setNumPartitions(-1).setReplicationFactor((short) -1);
+    topic.assignments().add(new CreatableReplicaAssignment().setBrokerIds(List.of(1, 2, 3)));
+    topic.configs().add(new CreatableTopicConfig().setName("cleanup.policy").setValue("compact"));
+    topic.configs().add(new CreatableTopicConfig().setName("retention.ms").setValue("1"));
+    topic.configs().add(new CreatableTopicConfig().setName("delete.retention.ms").setValue("2000"));
+    topic
+        .configs()
+        .add(new CreatableTopicConfig().setName("min.cleanable.dirty.ratio").setValue("0"));
+    return cluster.createTopic(topic).getFirst();
+  }
+
+  private void restartBroker(int brokerId) {
+    cluster.getBroker(brokerId).getMachine().crash();
+    cluster.getSimulator().runFor(Duration.ofSeconds(1));
+    cluster.getBroker(brokerId).start();
+    cluster.getSimulator().runFor(Duration.ofSeconds(5));
+    cluster.waitUntilConverged();
+  }
+
+  private void waitForCompaction() {
+    cluster.getSimulator().runFor(Duration.ofSeconds(15));
+  }
+
+  private void produceRecord(String key, @Nullable String value) {
+    SimpleRecord record =
+        new SimpleRecord(
+            1,
+            key.getBytes(StandardCharsets.UTF_8),
+            value == null ? null : value.getBytes(StandardCharsets.UTF_8));
+    ProduceRequestData request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(3_000);
+    request
+        .topicData()
+        .add(
+            new ProduceRequestData.TopicProduceData()
+                .setName(partition.topic())
+                .setPartitionData(
+                    List.of(
+                        new ProduceRequestData.PartitionProduceData()
+                            .setRecords(MemoryRecords.withRecords(Compression.NONE, record)))));
+    List<Outcome<ProduceResponseData>> outcomes = new ArrayList<>();
+    // A new client has no connection that a restart has closed.
+    cluster
+        .createClient(Duration.ofSeconds(3))
+        .sendRequest(
+            cluster.getLeaderId(partition), request, 9, ProduceResponseData.class, outcomes::add);
+    cluster.waitUntil("the record is answered", () -> !outcomes.isEmpty());
+    assertThat(
+            outcomes
+                .getFirst()
+                .getResult()
+                .responses()
+                .iterator()
+                .next()
+                .partitionResponses()
+                .getFirst()
+                .errorCode())
+        .isZero();
+  }
+
+  private List<String> readRecords(int brokerId) {
+    ReadableLog log = getLog(brokerId);
+    ByteBuf batches = Unpooled.buffer();
+    for (long offset = log.getStartOffset(); offset < log.getEndOffset(); ) {
+      List<LogSlice> slices = new ArrayList<>();
+      log.readFromDisk(offset, log.getEndOffset(), 1 << 20, slices::add);
+      cluster.waitUntil("the read has ended", () -> !slices.isEmpty());
+      slices.getFirst().writeTo(batches);
+      offset = slices.getFirst().getEndOffset();
+    }
+    List<String> records = new ArrayList<>();
+    MemoryRecords.readableRecords(batches.nioBuffer())
+        .records()
+        .forEach(
+            record ->
+                records.add(
+                    "%d:%s=%s"
+                        .formatted(
+                            record.offset(),
+                            StandardCharsets.UTF_8.decode(record.key()),
+                            record.hasValue()
+                                ? StandardCharsets.UTF_8.decode(record.value())
+                                : null)));
+    return records;
+  }
+
+  private ReadableLog getLog(int brokerId) {
+    PartitionId partitionId =
+        new PartitionId(
+            cluster.getImage().getTopic(partition.topic()).getId(), partition.partition());
+    return ((BrokerNode) cluster.getBroker(brokerId).getNode())
+        .getReplicas()
+        .getReplica(partitionId)
+        .getLog();
+  }
+}
