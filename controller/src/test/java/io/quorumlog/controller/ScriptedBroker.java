@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * fields stand for the disk, so they survive restarts.
  */
 final class ScriptedBroker implements LocalReplicas {
+  private static final int MIN_ISR = 2;
+
   final int id;
   final SimulatedMachine machine;
   long walPosition;
@@ -146,7 +148,9 @@ final class ScriptedBroker implements LocalReplicas {
                       Objects.requireNonNull(image.getBroker(brokerId)).state()
                           == BrokerRegistration.State.ACTIVE)
               .toArray();
-      if (state.leaderId() == id && activeIds.length > Integer.bitCount(state.isrMask())) {
+      if (state.leaderId() == id
+          && (activeIds.length > Integer.bitCount(state.isrMask())
+              || (state.elrMask() != 0 && activeIds.length >= MIN_ISR))) {
         proposals.add(createProposal(partitionId, activeIds));
       }
     }

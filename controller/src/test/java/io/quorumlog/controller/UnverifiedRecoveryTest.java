@@ -101,6 +101,24 @@ class UnverifiedRecoveryTest {
     assertStaysLeaderless();
   }
 
+  /** Broker 3 lacks what was committed without it, so it cannot reveal a rollback of broker 1. */
+  @Test
+  void doesNotAcceptFormerMemberAsSecondCandidate() {
+    crashBrokers(3);
+    cluster.waitUntil(
+        "the leader has confirmed the ISR",
+        200,
+        () -> cluster.getPartition(partitionId).elrMask() == 0);
+    crashBrokers(2, 1);
+    startBrokers(1, 3);
+
+    assertStaysLeaderless();
+
+    cluster.getBroker(2).position = new ReplicaPosition(0, 101, false);
+    startBrokers(2);
+    assertThat(waitForElection(300)).isEqualTo(2);
+  }
+
   @Test
   void waitsForSecondCandidateBecauseRollbackCanGoUnnoticed() {
     crashBrokers(3, 2, 1);

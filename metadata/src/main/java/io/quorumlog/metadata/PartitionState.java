@@ -12,8 +12,9 @@ import java.util.Objects;
  *     of the same broker
  * @param partitionEpoch grows with every change
  * @param isrMask the in-sync replicas, all of which sync a write before it is acknowledged
- * @param elrMask the eligible leader replicas (KIP-966): dropped while the ISR was below the
- *     minimum, so they hold every committed record
+ * @param elrMask the eligible leader replicas (KIP-966), which hold every committed record: the
+ *     leader commits nothing while there are any. Its proposal of an ISR of at least the minimum
+ *     size removes them.
  * @param unverifiedMask candidates that may lead only after their logs have been compared. One that
  *     is also in the ELR has restarted, so its disk may have been rolled back. Any other has
  *     recently left the ISR, so it is complete only if the leader has committed nothing since.

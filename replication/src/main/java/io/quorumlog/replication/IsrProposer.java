@@ -72,6 +72,7 @@ final class IsrProposer {
     private final Set<Integer> removedBrokerIds = new TreeSet<>();
     private int shrinkCount;
     private int handoverCount;
+    private int confirmationCount;
 
     void addProposal(IsrState proposer, IsrProposal proposal, int removedMask, int leaderBit) {
       proposers.add(proposer);
@@ -85,6 +86,9 @@ final class IsrProposer {
       } else if (removedMask != 0) {
         shrinkCount++;
         context.runtime.countEvent("replication.shrink_proposed");
+      } else if (proposal.isr().size() == Integer.bitCount(proposer.getState().isrMask())) {
+        confirmationCount++;
+        context.runtime.countEvent("replication.confirmation_proposed");
       } else {
         context.runtime.countEvent("replication.expansion_proposed");
       }
@@ -95,8 +99,9 @@ final class IsrProposer {
         return;
       }
       LOG.info(
-          "Proposing {} ISR expansions, {} shrinks and {} handovers; brokers to remove: {}",
-          proposals.size() - shrinkCount - handoverCount,
+          "Proposing {} ISR expansions, {} confirmations, {} shrinks and {} handovers; brokers to remove: {}",
+          proposals.size() - shrinkCount - handoverCount - confirmationCount,
+          confirmationCount,
           shrinkCount,
           handoverCount,
           removedBrokerIds);

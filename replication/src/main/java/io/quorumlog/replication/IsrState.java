@@ -51,6 +51,16 @@ final class IsrState {
     return Integer.bitCount(state.isrMask()) < minIsr;
   }
 
+  /** Returns whether the high watermark must stand still, so that ELR members stay complete. */
+  boolean isCommitSuspended() {
+    return isBelowMinimum() || state.elrMask() != 0;
+  }
+
+  /** Returns whether commits wait only for a proposal, which may repeat the current ISR. */
+  boolean needsConfirmation() {
+    return state.elrMask() != 0 && !isBelowMinimum();
+  }
+
   private boolean hasFollowers() {
     return (state.isrMask() & ~getLeaderBit()) != 0;
   }
@@ -90,7 +100,8 @@ final class IsrState {
 
     int targetMask = (state.isrMask() & ~laggingMask) | joiningMask;
     boolean shouldResign = leader.isIncomplete() || (leader.isDamaged() && hasFollowers());
-    if (proposalPending || (targetMask == state.isrMask() && !shouldResign)) {
+    if (proposalPending
+        || (targetMask == state.isrMask() && !shouldResign && !needsConfirmation())) {
       return true;
     }
     if (!quorumReachable || isRecent(refusalNanos, context.config.getMonitorIntervalNanos())) {
@@ -111,7 +122,7 @@ final class IsrState {
       }
       targetMask = state.isrMask() & ~getLeaderBit();
     }
-    if (targetMask == state.isrMask()) {
+    if (targetMask == state.isrMask() && !needsConfirmation()) {
       return false;
     }
     proposalPending = true;

@@ -215,9 +215,9 @@ final class LeaderState {
     advanceHighWatermark();
   }
 
-  /** Commits what the maximal ISR has synced, unless the ISR is below its minimum (KIP-966). */
+  /** Commits what the maximal ISR has synced, unless an ELR member would fall behind (KIP-966). */
   void advanceHighWatermark() {
-    if (mode == Mode.CLOSED || isr.isBelowMinimum()) {
+    if (mode == Mode.CLOSED || isr.isCommitSuspended()) {
       return;
     }
     long startOffset = localSyncedStartOffset;
@@ -349,6 +349,10 @@ final class LeaderState {
       }
     }
     followers = updated;
-    context.proposer.requestReview(this);
+    if (isr.needsConfirmation()) {
+      context.proposer.requestUrgentReview(this);
+    } else {
+      context.proposer.requestReview(this);
+    }
   }
 }

@@ -1,10 +1,7 @@
 package io.quorumlog.controller.admin;
 
 import io.quorumlog.metadata.MetadataRecord;
-import io.quorumlog.metadata.MetadataRecord.ChangePartitions;
-import io.quorumlog.metadata.MetadataRecord.PartitionChange;
 import io.quorumlog.metadata.MetadataRecord.SetTopicConfig;
-import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.metadata.TopicConfigCatalog;
 import io.quorumlog.metadata.TopicConfigKey;
@@ -12,7 +9,6 @@ import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.admin.AdminRequest.ConfigChange;
 import io.quorumlog.protocol.admin.AdminRequest.TopicConfiguration;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,16 +29,11 @@ final class TopicConfigChanges {
         TopicConfigCatalog.createConfig(
             applyChanges(
                 request.replacesAll() ? Map.of() : previous.overrides(), request.changes()));
-    List<MetadataRecord> records = new ArrayList<>();
-    if (!next.equals(previous)) {
-      OffsetsTopic.checkUnprotected(topic, "another configuration could lose committed offsets");
-      records.add(new SetTopicConfig(topic.getId(), next.overrides()));
-      List<PartitionChange> changes = clearEligibleReplicas(topic, next);
-      if (!changes.isEmpty()) {
-        records.add(new ChangePartitions(topic.getId(), changes));
-      }
+    if (next.equals(previous)) {
+      return List.of();
     }
-    return records;
+    OffsetsTopic.checkUnprotected(topic, "another configuration could lose committed offsets");
+    return List.of(new SetTopicConfig(topic.getId(), next.overrides()));
   }
 
   /**
@@ -102,33 +93,5 @@ final class TopicConfigChanges {
       throw Errors.INVALID_CONFIG.exception(error);
     }
     return value;
-  }
-
-  /**
-   * An ELR member holds all committed records only while the high watermark is stopped (KIP-966).
-   * Where the new minimum releases it, the member is from now on like any replica that has just
-   * left the ISR. Elsewhere nothing can commit, and the ELR stays: a partition without a leader
-   * needs it to elect one.
-   */
-  private static List<PartitionChange> clearEligibleReplicas(TopicImage topic, TopicConfig next) {
-    List<PartitionChange> changes = new ArrayList<>();
-    if (next.minInSyncReplicas() == topic.getConfig().minInSyncReplicas()) {
-      return changes;
-    }
-    for (int index = 0; index < topic.getPartitionCount(); index++) {
-      PartitionState partition = topic.getPartition(index);
-      if (partition.elrMask() != 0
-          && Integer.bitCount(partition.isrMask()) >= next.getEffectiveMinIsr(partition)) {
-        changes.add(
-            new PartitionChange(
-                index,
-                partition.leaderId(),
-                false,
-                partition.isrMask(),
-                0,
-                partition.unverifiedMask() | partition.elrMask()));
-      }
-    }
-    return changes;
   }
 }

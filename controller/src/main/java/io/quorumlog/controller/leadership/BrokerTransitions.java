@@ -78,11 +78,7 @@ public final class BrokerTransitions {
     int partitionIndex = partitionId.partitionIndex();
     PartitionChange change =
         PartitionTransitions.restrictToActive(
-            partitionIndex,
-            state,
-            batch.getMinIsr(partitionId, state),
-            computeActiveMask(state),
-            selector);
+            partitionIndex, state, computeActiveMask(state), selector);
     for (int brokerId : restartedBrokerIds) {
       change = PartitionTransitions.markRestarted(change, state.getReplicaBit(brokerId));
     }

@@ -41,8 +41,7 @@ final class ChangeBatch {
   void addIsrChange(PartitionId partitionId, PartitionState state, int leaderId, int isrMask) {
     addChange(
         partitionId,
-        PartitionTransitions.changeIsr(
-            partitionId.partitionIndex(), state, getMinIsr(partitionId, state), leaderId, isrMask));
+        PartitionTransitions.changeIsr(partitionId.partitionIndex(), state, leaderId, isrMask));
   }
 
   List<MetadataRecord> buildRecords() {

@@ -8,6 +8,7 @@ import io.quorumlog.controllerclient.message.ControllerRequest.ChangeIsrs;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataRecord.PartitionChange;
 import io.quorumlog.metadata.PartitionState;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -70,11 +71,16 @@ public final class IsrChanges {
       return Outcome.SUPERSEDED;
     }
     boolean keepsLeader = (isrMask & state.getReplicaBit(state.leaderId())) != 0;
-    batch.addIsrChange(
-        partitionId,
-        state,
-        keepsLeader ? state.leaderId() : selector.selectLeader(state, isrMask),
-        isrMask);
+    PartitionChange change =
+        PartitionTransitions.changeIsr(
+            partitionId.partitionIndex(),
+            state,
+            keepsLeader ? state.leaderId() : selector.selectLeader(state, isrMask),
+            isrMask);
+    // The proposal shows that the leader has outlived the removal of the ELR members from the ISR.
+    boolean releasesElr =
+        keepsLeader && Integer.bitCount(isrMask) >= batch.getMinIsr(partitionId, state);
+    batch.addChange(partitionId, releasesElr ? PartitionTransitions.releaseElr(change) : change);
     return Outcome.COMMITTED;
   }
 

@@ -8,17 +8,27 @@ final class PartitionTransitions {
   private PartitionTransitions() {}
 
   /**
-   * Sets the leader and the ISR, and derives the other masks. Below {@code minIsr} the high
-   * watermark stops, so dropped candidates stay complete and form the ELR (KIP-966). Otherwise they
-   * become former members, which are complete only if the leader commits nothing more.
+   * Sets the leader and the ISR, and moves the dropped members to the ELR. A leader commits nothing
+   * while the ELR is not empty, so they stay complete. If the remaining members have failed as
+   * well, as in a power loss, the order of fencing therefore disqualifies nobody.
    */
   static PartitionChange changeIsr(
-      int partitionIndex, PartitionState state, int minIsr, int leaderId, int isrMask) {
-    int droppedMask = (state.isrMask() | state.elrMask()) & ~isrMask;
-    int elrMask = Integer.bitCount(isrMask) < minIsr ? droppedMask : 0;
-    int unverifiedMask = (state.unverifiedMask() | (droppedMask & ~elrMask)) & ~isrMask;
+      int partitionIndex, PartitionState state, int leaderId, int isrMask) {
     return new PartitionChange(
-        partitionIndex, leaderId, leaderId != state.leaderId(), isrMask, elrMask, unverifiedMask);
+        partitionIndex,
+        leaderId,
+        leaderId != state.leaderId(),
+        isrMask,
+        (state.isrMask() | state.elrMask()) & ~isrMask,
+        state.unverifiedMask() & ~isrMask);
+  }
+
+  /**
+   * Lets the leader commit without the ELR, whose members become former members: they are complete
+   * only if it commits nothing more.
+   */
+  static PartitionChange releaseElr(PartitionChange change) {
+    return withCandidates(change, 0, change.unverifiedMask() | change.elrMask());
   }
 
   /**
@@ -26,17 +36,13 @@ final class PartitionTransitions {
    * one of them. With an empty ISR, {@link RecoveryRule} takes over.
    */
   static PartitionChange restrictToActive(
-      int partitionIndex,
-      PartitionState state,
-      int minIsr,
-      int activeMask,
-      LeaderSelector selector) {
+      int partitionIndex, PartitionState state, int activeMask, LeaderSelector selector) {
     int isrMask = state.isrMask() & activeMask;
     int leaderId = state.leaderId();
     if ((isrMask & state.getReplicaBit(leaderId)) == 0) {
       leaderId = selector.selectLeader(state, isrMask);
     }
-    return changeIsr(partitionIndex, state, minIsr, leaderId, isrMask);
+    return changeIsr(partitionIndex, state, leaderId, isrMask);
   }
 
   /** Withdraws the trust in a replica outside the ISR whose process has restarted. */

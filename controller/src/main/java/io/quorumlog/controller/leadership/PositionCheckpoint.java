@@ -51,11 +51,12 @@ public final class PositionCheckpoint {
         .forEach(
             (partitionId, lastChange) -> {
               PartitionState state = image.getPartition(partitionId);
-              // Below the min ISR nothing commits, so a former member is as complete as when the
-              // ISR fell below it.
+              // The positions of ELR members are not recorded here, and nothing commits below the
+              // min ISR, so in both cases a former member can still reveal a rollback.
               if (state != null
                   && state.partitionEpoch() == lastChange.partitionEpoch()
                   && lastChange.appliedNanos() <= changedBeforeNanos
+                  && state.elrMask() == 0
                   && Integer.bitCount(state.isrMask()) >= batch.getMinIsr(partitionId, state)
                   && Arrays.stream(state.selectReplicas(state.isrMask()))
                       .allMatch(

@@ -77,17 +77,17 @@ public final class RecoveryRule {
           state.selectReplicas(verifiedMask)[0], /* isProvisional= */ false);
     }
     int candidateMask = state.elrMask() | state.unverifiedMask();
-    int intactCandidateCount = Integer.bitCount(intactMask & candidateMask);
-    if (best == null || intactCandidateCount == 0) {
+    if (best == null || (intactMask & candidateMask) == 0) {
       return new Outcome.Blocked();
     }
-    boolean allCandidatesAnswered = (missingMask & candidateMask) == 0;
-    // An ELR member is complete unless its disk was rolled back unnoticed, which a second candidate
-    // covers. A former ISR member alone is accepted only if no surviving log can be ahead of it.
+    // An ELR member is complete unless its disk was rolled back unnoticed, which only a second ELR
+    // member covers: a former member may lack the same records. With fewer, every candidate must
+    // answer, and former members alone are accepted only if no damaged log is ahead of them.
+    int intactElrCount = Integer.bitCount(intactMask & state.elrMask());
     boolean isSafe =
-        (intactMask & state.elrMask()) != 0
-            ? allCandidatesAnswered || intactCandidateCount >= 2
-            : allCandidatesAnswered && !isAnyAhead(positions, best);
+        intactElrCount >= 2
+            || ((missingMask & candidateMask) == 0
+                && (intactElrCount == 1 || !isAnyAhead(positions, best)));
     return isSafe ? new Outcome.Electable(leaderId, missingMask != 0) : new Outcome.Blocked();
   }
 

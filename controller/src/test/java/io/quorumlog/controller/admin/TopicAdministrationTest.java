@@ -241,7 +241,7 @@ class TopicAdministrationTest {
   }
 
   @Test
-  void lowerMinIsrClearsTheElrWhereItReleasesTheHighWatermark() {
+  void lowerMinIsrLeavesTheReleaseOfTheElrToTheLeader() {
     UUID topicId = cluster.createTopic("orders", 2, 3).getId();
     int leaderId = cluster.image.getTopic(topicId).getLeaderId(0);
     cluster.applyRecords(
@@ -258,7 +258,7 @@ class TopicAdministrationTest {
     assertThat(cluster.image.getEndOffset()).isEqualTo(previousEndOffset + 1);
     assertThat(AdminFixture.listPartitions(cluster.image.getTopic(topicId)))
         .extracting(PartitionState::elrMask)
-        .containsExactly(0, 0b011);
+        .containsExactly(0b010, 0b011);
   }
 
   @Test

@@ -33,6 +33,14 @@ class ElectionSafetyTest {
         .isPositive();
   }
 
+  @Test
+  void keepsRecordsOfAnyIntactReplicaUnderOneUndetectableRollbackWhateverIsDown() {
+    assertThat(
+            countRecoveredHistories(
+                DiskFaults.SINGLE_UNDETECTABLE, /* electsWithMissingReplicas= */ true))
+        .isPositive();
+  }
+
   /** This is the documented limit of the rule. It also shows that the model's check can fail. */
   @Test
   void canLoseRecordsWhenUndetectableRollbacksCoincideWithMissingReplicas() {

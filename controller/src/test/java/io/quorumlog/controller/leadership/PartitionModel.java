@@ -43,7 +43,12 @@ final class PartitionModel {
     /** Wipes, and rollbacks below the recorded WAL position. */
     DETECTABLE,
     /** Wipes, and rollbacks to any earlier state. */
-    ANY
+    ANY,
+    /**
+     * Like {@link #ANY}, but with one undetectable rollback at a time. It lasts until its broker is
+     * in the ISR again.
+     */
+    SINGLE_UNDETECTABLE
   }
 
   private record DiskState(
@@ -57,6 +62,9 @@ final class PartitionModel {
     final Set<Integer> acknowledgedRecords = new TreeSet<>();
 
     boolean running;
+
+    /** Whether the disk was rolled back undetectably, and is not repaired yet. */
+    boolean faulty;
 
     Broker(int id) {
       this.id = id;
@@ -109,7 +117,7 @@ final class PartitionModel {
   void runRandomEvents(int eventCount) {
     for (int index = 0; index < eventCount; index++) {
       Broker broker = brokers.get(random.nextInt(brokers.size()));
-      switch (random.nextInt(24)) {
+      switch (random.nextInt(26)) {
         case 0, 1 -> crashBroker(broker);
         case 2, 3 -> brokers.forEach(this::crashBroker);
         case 4, 5 -> changeState(broker, State.FENCED);
@@ -118,6 +126,7 @@ final class PartitionModel {
         case 13 -> toggleIsrMembership(broker);
         case 14 -> recordPositions();
         case 15, 16 -> repairPartition();
+        case 17, 18 -> proposeIsr(getState().isrMask());
         default -> appendRecord();
       }
       attemptRecovery();
@@ -193,7 +202,7 @@ final class PartitionModel {
             .toList();
     receivers.forEach(broker -> broker.writeLog(state.leaderEpoch(), log));
     List<Broker> isr = brokers.stream().filter(broker -> state.isInSync(broker.id)).toList();
-    if (isr.size() >= minIsr && receivers.containsAll(isr)) {
+    if (isr.size() >= minIsr && state.elrMask() == 0 && receivers.containsAll(isr)) {
       isr.forEach(broker -> broker.acknowledgedRecords.addAll(log));
     }
   }
@@ -208,9 +217,19 @@ final class PartitionModel {
       leader.writeLog(state.leaderEpoch(), leader.getDisk().log());
       follower.writeLog(state.leaderEpoch(), leader.getDisk().log());
     }
+    proposeIsr(state.isrMask() ^ state.getReplicaBit(follower.id));
+    follower.faulty &= !(follower.running && getState().isInSync(follower.id));
+  }
+
+  private void proposeIsr(int isrMask) {
+    Broker leader = findRunningLeader();
+    if (leader == null) {
+      return;
+    }
+    PartitionState state = getState();
     List<IsrProposal.Member> isr =
         brokers.stream()
-            .filter(broker -> state.isInSync(broker.id) != broker.equals(follower))
+            .filter(broker -> (isrMask & state.getReplicaBit(broker.id)) != 0)
             .map(broker -> new IsrProposal.Member(broker.id, getRegistration(broker).brokerEpoch()))
             .toList();
     applyRecords(
@@ -262,10 +281,17 @@ final class PartitionModel {
     }
     int retainedCount =
         random.nextInt(10) == 0 ? 0 : Math.max(0, broker.history.size() - random.nextInt(1, 3));
-    if (retainedCount == 0
-        || (diskFaults == DiskFaults.DETECTABLE
+    boolean isUndetectable =
+        retainedCount > 0
             && broker.history.get(retainedCount - 1).walPosition()
-                >= getRegistration(broker).walPosition())) {
+                >= getRegistration(broker).walPosition();
+    if (diskFaults == DiskFaults.SINGLE_UNDETECTABLE && isUndetectable) {
+      if (brokers.stream().anyMatch(other -> other.faulty && !other.equals(broker))) {
+        return;
+      }
+      broker.faulty = true;
+    }
+    if (retainedCount == 0 || (diskFaults == DiskFaults.DETECTABLE && isUndetectable)) {
       broker.history.clear();
       broker.history.add(new DiskState(Uuids.createRandomUuid(random), 0, -1, List.of()));
     } else {
@@ -300,6 +326,7 @@ final class PartitionModel {
   private void checkLeader() {
     Broker leader = findRunningLeader();
     if (leader != null) {
+      leader.faulty = false;
       Set<Integer> leaderRecords = new HashSet<>(leader.getDisk().log());
       for (Broker broker : brokers) {
         if (!leaderRecords.containsAll(broker.acknowledgedRecords)) {

@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  * to survive.
  *
  * <p>Any number of brokers may be wiped or rolled back at once, as long as each partition keeps an
- * intact replica in its ISR. Controllers lose their data one at a time, each after the previous one
- * has been verified again. Corruption can stay unnoticed, so a run that corrupts a broker or a
- * controller destroys the data of no other one.
+ * intact replica in its ISR or, without a leader, in its ELR. Controllers lose their data one at a
+ * time, each after the previous one has been verified again. Corruption can stay unnoticed, so a
+ * run that corrupts a broker or a controller destroys the data of no other one.
  */
 final class DiskFaultBudget {
   private final SimulatedCluster cluster;
@@ -78,11 +78,17 @@ final class DiskFaultBudget {
     return listPartitions(image, node.getId())
         .allMatch(
             state ->
-                Arrays.stream(state.selectReplicas(state.isrMask()))
+                Arrays.stream(state.selectReplicas(getCompleteMask(state)))
                     .anyMatch(
                         brokerId ->
                             brokerId != node.getId()
                                 && !damagedBrokerEpochs.containsKey(brokerId)));
+  }
+
+  /** Two such rollbacks at once are survived only if every other replica answers in time. */
+  boolean mayRollBackUnnoticed(ClusterNode broker) {
+    return mayLoseData(broker)
+        && damagedBrokerEpochs.keySet().stream().allMatch(brokerId -> brokerId == broker.getId());
   }
 
   void recordDataLoss(ClusterNode node) {
@@ -101,6 +107,11 @@ final class DiskFaultBudget {
         .map(ClusterNode::getImage)
         .max(Comparator.comparingLong(ClusterImage::getEndOffset))
         .orElseThrow();
+  }
+
+  /** The ELR of a partition with a leader does not count, because its release may be under way. */
+  private static int getCompleteMask(PartitionState state) {
+    return state.leaderId() == PartitionState.NO_LEADER ? state.elrMask() : state.isrMask();
   }
 
   private static boolean isRepaired(ClusterImage image, int brokerId, long damagedBrokerEpoch) {

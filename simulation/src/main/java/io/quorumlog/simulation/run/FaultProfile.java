@@ -29,7 +29,9 @@ enum FaultProfile {
       case POWER -> List.copyOf(EnumSet.range(Fault.POWER_LOSS, Fault.DISK_ERROR));
       case DISK -> List.copyOf(EnumSet.range(Fault.POWER_LOSS_OF_MANY, Fault.FILE_TRUNCATION));
       case CONTROLLERS ->
-          List.copyOf(EnumSet.complementOf(EnumSet.of(Fault.CLIENT_CUT, Fault.DELAY_SPIKES)));
+          List.copyOf(
+              EnumSet.complementOf(
+                  EnumSet.of(Fault.CLIENT_CUT, Fault.DELAY_SPIKES, Fault.RECENT_ROLLBACK)));
       case ALL -> List.of(Fault.values());
     };
   }

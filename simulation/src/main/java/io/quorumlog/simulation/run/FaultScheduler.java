@@ -224,6 +224,7 @@ final class FaultScheduler {
         yield runThen(() -> disk.failNext(operation, 1), () -> disk.failNext(operation, 0));
       }
       case DISK_WIPE, DISK_ROLLBACK -> destroyData(node, duration, fault == Fault.DISK_WIPE);
+      case RECENT_ROLLBACK -> runThen(this::beginRecentRollback, () -> {});
       case DATA_LOSS_OF_MANY -> {
         for (ClusterNode victim : nodes) {
           if (random.nextInt(3) != 0 && budget.mayLoseData(victim)) {
@@ -277,6 +278,40 @@ final class FaultScheduler {
           } else {
             disk.restoreSnapshot(Objects.requireNonNull(snapshots.put(node, disk.takeSnapshot())));
           }
+        });
+  }
+
+  /**
+   * Takes an image of one broker and crashes another, which leaves the ISRs. Moments later all
+   * brokers lose power, the image is restored, and one other broker stays down for longer than the
+   * controller waits for it.
+   */
+  private void beginRecentRollback() {
+    ClusterNode victim = drawElement(cluster.getBrokers());
+    SimulatedDisk disk = victim.getMachine().getDisk();
+    SimulatedDisk.Snapshot image = disk.takeSnapshot();
+    Duration imageAge = Duration.ofMillis(1 + random.nextInt(300));
+    List<ClusterNode> others =
+        cluster.getBrokers().stream().filter(broker -> !broker.equals(victim)).toList();
+    SimulatedMachine formerMember = drawElement(others).getMachine();
+    stopMachine(formerMember, imageAge, formerMember::crash);
+    simulator.schedule(
+        imageAge,
+        () -> {
+          if (!budget.mayRollBackUnnoticed(victim)) {
+            return;
+          }
+          LOG.info("Rolling back the disk of {} by {} ms", victim, imageAge.toMillis());
+          simulator.countEvent("fault.recent_image_restored");
+          budget.recordDataLoss(victim);
+          ClusterNode lateBroker = drawElement(others);
+          for (ClusterNode broker : cluster.getBrokers()) {
+            stopMachine(
+                broker.getMachine(),
+                broker.equals(lateBroker) ? MAX_FAULT_DURATION.minus(imageAge) : Duration.ZERO,
+                broker.getMachine()::losePower);
+          }
+          disk.restoreSnapshot(image);
         });
   }
 

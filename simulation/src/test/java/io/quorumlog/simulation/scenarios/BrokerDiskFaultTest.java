@@ -100,6 +100,55 @@ class BrokerDiskFaultTest {
     assertAllReplicasAreRepaired();
   }
 
+  /** Both answering replicas lack the last record, and nothing in their answers shows it. */
+  @Test
+  void waitsForIntactReplicaWhenRecentRollbackMeetsFormerIsrMember() {
+    scenario.crashAndFence(2);
+    produceValue();
+    losePowerOnAllNodes();
+    injectFault(1, DiskFault.RECENT_ROLLBACK);
+
+    startAllNodesExcept(3);
+    scenario.assertStaysLeaderless();
+    assertThat(scenario.cluster.getImage().getBroker(1))
+        .matches(broker -> !broker.rolledBack(), "the rollback is unnoticed");
+
+    scenario.startBrokers(3);
+    assertAllReplicasAreRepaired();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void recoversWithOneBrokerMissingWhenControllersOutliveThePowerLoss(int missingId) {
+    REPLICA_IDS.forEach(brokerId -> scenario.getMachine(brokerId).losePower());
+    scenario.assertStaysLeaderless();
+
+    REPLICA_IDS.stream().filter(brokerId -> brokerId != missingId).forEach(scenario::startBrokers);
+
+    assertThat(scenario.cluster.readCommittedValues(scenario.partition)).isEqualTo(values);
+  }
+
+  /** The limit of the election rule: the leader lacks a record, and the last copy must remain. */
+  @Test
+  void keepsCommittedRecordsOfReplicaThatReturnsAfterTwoRecentRollbacks() {
+    // The second value makes the high watermark of the first durable on broker 3.
+    produceValue();
+    scenario.runForMillis(20);
+    produceValue();
+    losePowerOnAllNodes();
+    injectFault(1, DiskFault.RECENT_ROLLBACK);
+    injectFault(2, DiskFault.RECENT_ROLLBACK);
+    startAllNodesExcept(3);
+    scenario.waitForIsr(1, 2);
+
+    scenario.startBrokers(3);
+    scenario.waitForEvent("replication.leader_refused");
+    scenario.runForMillis(10_000);
+
+    assertThat(scenario.readLog(3)).isEqualTo(values);
+    assertThat(scenario.getState().isInSync(3)).isFalse();
+  }
+
   @ParameterizedTest
   @EnumSource(
       names = {"RECENT_ROLLBACK", "SEGMENT_BIT_FLIP"},

@@ -151,8 +151,10 @@ class DiskFailureTest {
     scenario.network.heal();
     scenario.startBrokers(2);
 
-    assertThat(scenario.waitForLeaderOtherThan(1)).isEqualTo(2);
+    // Only broker 1 could reveal a rollback of broker 2, and broker 3 must never lead.
+    scenario.assertStaysLeaderless();
     scenario.getMachine(1).resume();
+    assertThat(scenario.waitForLeader()).isIn(1, 2);
     scenario.assertReplicasHold("acknowledged");
   }
 
