@@ -18,6 +18,12 @@ public final class RaftSettings {
           300,
           10,
           "How long an election without a majority of verified voters waits for the remaining voters and brokers.");
+  public static final Setting<Duration> WITNESS_CONNECT_WAIT =
+      Setting.ofMillis(
+          "controller.quorum.witness.connect.wait.ms",
+          2000,
+          2000,
+          "How long after its start a candidate without a majority of verified voters waits for brokers that have not connected. A running broker replaces a dead connection within 1.6 s.");
   public static final Setting<Duration> DISK_STALL_TIMEOUT =
       Setting.ofMillis(
           "controller.quorum.disk.stall.timeout.ms",
@@ -63,6 +69,7 @@ public final class RaftSettings {
       List.of(
           ELECTION_TIMEOUT,
           RECOVERY_WAIT,
+          WITNESS_CONNECT_WAIT,
           DISK_STALL_TIMEOUT,
           MAX_MESSAGE_BYTES,
           MAX_SNAPSHOT_TRANSFERS,

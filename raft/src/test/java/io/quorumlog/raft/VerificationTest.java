@@ -33,30 +33,51 @@ class VerificationTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 5})
-  void recoversAtOnceWhenAllVotersRestart(int voterCount) {
-    var quorum = startQuorum(2, voterCount, 0);
-    quorum.voters.forEach(node -> node.machine.losePower());
-    quorum.voters.forEach(SimulatedNode::startProcess);
+  void recoversAtOnceWhenAllVotersAndWitnessesRestart(int voterCount) {
+    var quorum = startQuorum(2, voterCount, 3);
+    quorum.getNodes().forEach(node -> node.machine.losePower());
+    quorum.getNodes().forEach(SimulatedNode::startProcess);
     assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(60));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void recoversWithoutAnyBrokerAfterWaitingForTheirConnections(int runningVoterCount) {
+    var quorum = startQuorum(3, 5, 3);
+    quorum.getNodes().forEach(node -> node.machine.losePower());
+    quorum.voters.subList(0, runningVoterCount).forEach(SimulatedNode::startProcess);
+    assertThat(quorum.measureCommit()).isBetween(Duration.ofSeconds(2), Duration.ofMillis(2500));
+  }
+
+  /** The length of the outage decides how late the brokers replace their dead connections. */
   @Test
-  void recoversWithFourOfFiveVotersAndNoBroker() {
-    var quorum = startQuorum(3, 5, 0);
-    quorum.voters.forEach(node -> node.machine.losePower());
-    quorum.voters.subList(1, 5).forEach(SimulatedNode::startProcess);
-    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(500));
+  void electsNoRolledBackVoterWhileBrokersHoldLaterEntries() {
+    for (int outageMillis = 0; outageMillis < 4000; outageMillis += 130) {
+      var quorum = startQuorum(outageMillis, 5, 3);
+      List<SimulatedDisk.Snapshot> images =
+          quorum.voters.stream().map(node -> node.machine.getDisk().takeSnapshot()).toList();
+      quorum.commitEntries(1);
+      quorum.waitForConvergence();
+      quorum.voters.forEach(node -> node.machine.losePower());
+      quorum.runForMillis(outageMillis);
+      for (int index = 0; index < images.size(); index++) {
+        quorum.voters.get(index).machine.getDisk().restoreSnapshot(images.get(index));
+        quorum.voters.get(index).startProcess();
+      }
+      quorum.runForMillis(4000);
+      assertThat(quorum.findLeader()).isNull();
+    }
   }
 
   @Test
-  void recoversWithThreeOfFiveVotersOnceMostBrokersReport() {
-    var quorum = startQuorum(4, 5, 3);
+  void recoversWithThreeOfFiveVotersOnceAllBrokersButOneReport() {
+    var quorum = startQuorum(4, 5, 5);
     quorum.getNodes().forEach(node -> node.machine.losePower());
     quorum.voters.subList(2, 5).forEach(SimulatedNode::startProcess);
-    quorum.observers.get(0).startProcess();
+    quorum.observers.subList(0, 3).forEach(SimulatedNode::startProcess);
     quorum.runForMillis(3000);
     assertThat(quorum.findLeader()).isNull();
-    quorum.observers.get(1).startProcess();
+    quorum.observers.get(3).startProcess();
     assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(500));
     assertThat(quorum.getEventCount("elected_by_witnessed_majority")).isEqualTo(1);
   }
@@ -111,6 +132,27 @@ class VerificationTest {
     quorum.runForMillis(5000);
     assertThat(quorum.findLeader()).isNull();
     assertThat(quorum.getEventCount("witness_veto")).isPositive();
+
+    leader.startProcess();
+    quorum.commitEntries(1);
+    quorum.waitForConvergence();
+  }
+
+  /** No broker holds the entry, so only the wiped voter's own report can protect it. */
+  @Test
+  void electsNoBareMajorityThatIncludesWipedVoter() {
+    var quorum = startQuorum(14, 3, 3);
+    SimulatedNode leader = quorum.waitForLeader();
+    List<SimulatedNode> followers = quorum.getFollowers(leader);
+    followers.getFirst().machine.crash();
+    quorum.observers.forEach(node -> node.machine.crash());
+    quorum.commitEntries(1);
+    quorum.voters.forEach(node -> node.machine.crash());
+    followers.getLast().machine.getDisk().wipe();
+    followers.forEach(SimulatedNode::startProcess);
+    quorum.observers.forEach(SimulatedNode::startProcess);
+    quorum.runForMillis(5000);
+    assertThat(quorum.findLeader()).isNull();
 
     leader.startProcess();
     quorum.commitEntries(1);

@@ -30,6 +30,7 @@ public final class MetadataLog {
 
   private QuorumState state;
   private QuorumState syncedState;
+  private boolean isStateRewriteDue;
   private Snapshot snapshot;
   private long commitOffset;
 
@@ -133,6 +134,12 @@ public final class MetadataLog {
       state = newState;
       requestWrite();
     }
+  }
+
+  /** Writes the state even if it has not changed, which halts the node if its disk refuses. */
+  public void rewriteState() {
+    isStateRewriteDue = true;
+    requestWrite();
   }
 
   /** Runs {@code callback} when all changes made so far are durable. */
@@ -269,7 +276,7 @@ public final class MetadataLog {
     long firstOffset = isLogFileOutdated ? snapshot.getEndOffset() : submittedEndOffset;
     LogWriter.Batch batch =
         new LogWriter.Batch(
-            state.equals(syncedState) ? null : state,
+            state.equals(syncedState) && !isStateRewriteDue ? null : state,
             isSnapshotUnwritten ? snapshot : null,
             isLogFileOutdated ? snapshot.position() : null,
             firstOffset,
@@ -277,6 +284,7 @@ public final class MetadataLog {
             commitOffset,
             isMarkerSyncDue);
     submittedEndOffset = entries.getEndOffset();
+    isStateRewriteDue = false;
     isSnapshotUnwritten = false;
     isLogFileOutdated = false;
     isMarkerSyncDue = false;

@@ -5,6 +5,7 @@ import io.quorumlog.raft.log.MetadataLog;
 import io.quorumlog.raft.observer.FetchMessage.WitnessQuery;
 import io.quorumlog.raft.observer.FetchMessage.WitnessReport;
 import io.quorumlog.raft.voter.VoteTally.Rule;
+import io.quorumlog.raft.voter.VoteTally.Wait;
 import io.quorumlog.raft.voter.VoterMessage.PreVoteRequest;
 import io.quorumlog.raft.voter.VoterMessage.VoteRequest;
 import io.quorumlog.raft.voter.VoterMessage.VoteResponse;
@@ -110,7 +111,6 @@ final class Candidacy {
   void endCandidacy() {
     phase = Phase.ENDED;
     if (isQueryingWitnesses) {
-
       listener.setWitnessQuery(null);
     }
   }
@@ -167,21 +167,29 @@ final class Candidacy {
     if (phase == Phase.PRE_VOTE) {
       long nowNanos = context.clock().getNanos();
       long waitNanos = context.timing().recoveryWaitNanos();
-      if (waitStartNanos == 0 && tally.findSatisfiedRule(listener.getWitnessIds(), true) != null) {
+      if (waitStartNanos == 0 && tally.findSatisfiedRule(listener.getWitnessIds(), Wait.FOR_CONNECTIONS) != null) {
         waitStartNanos = nowNanos;
         restartTimeout(waitNanos);
       }
-      boolean hasWaited = waitStartNanos != 0 && nowNanos - waitStartNanos >= waitNanos;
-      Rule rule = tally.findSatisfiedRule(listener.getWitnessIds(), hasWaited);
+      Rule rule = tally.findSatisfiedRule(listener.getWitnessIds(), getCompletedWait(nowNanos));
       if (rule != null) {
         startVote(rule == Rule.WITNESSED_MAJORITY);
       }
     } else if (phase == Phase.VOTE && tally.hasGrant(context.nodeId())) {
-      Rule rule = tally.findSatisfiedRule(listener.getWitnessIds(), true);
+      Rule rule = tally.findSatisfiedRule(listener.getWitnessIds(), Wait.FOR_CONNECTIONS);
       if (rule != null && (rule != Rule.WITNESSED_MAJORITY || isQueryingWitnesses)) {
         declareVictory(rule);
       }
     }
+  }
+
+  private Wait getCompletedWait(long nowNanos) {
+    VoterTiming timing = context.timing();
+    if (waitStartNanos == 0 || nowNanos - waitStartNanos < timing.recoveryWaitNanos()) {
+      return Wait.NONE;
+    }
+    // The clock starts with the process.
+    return nowNanos < timing.witnessConnectWaitNanos() ? Wait.FOR_RESPONSES : Wait.FOR_CONNECTIONS;
   }
 
   private void startVote(boolean needsWitnesses) {

@@ -50,6 +50,12 @@ final class Election implements Candidacy.Listener {
   private boolean isStateMachineLoaded;
 
   /**
+   * A voter that halts on its first write would interrupt the others' candidacies after each
+   * restart.
+   */
+  private boolean hasWrittenState;
+
+  /**
    * The highest epoch in a response. Entering it would forfeit the vote for its candidate, whose
    * request may still be on its way.
    */
@@ -60,6 +66,8 @@ final class Election implements Candidacy.Listener {
     this.log = context.log();
     this.fetchServer = fetchServer;
     this.listener = listener;
+    log.rewriteState();
+    log.runAfterSync(() -> hasWrittenState = true);
     scheduleCandidacy(getStaggerNanos(context.voters().getIds().getFirst()));
   }
 
@@ -315,6 +323,7 @@ final class Election implements Candidacy.Listener {
     QuorumState state = log.getState();
     boolean hasLostClusterId = state.clusterId() == null && log.getEntries().getEndOffset() > 0;
     return isStateMachineLoaded
+        && hasWrittenState
         && context.clock().getNanos() >= ineligibleUntilNanos
         && state.epoch() == log.getSyncedState().epoch()
         && !hasLostClusterId

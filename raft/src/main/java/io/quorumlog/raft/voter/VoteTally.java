@@ -29,6 +29,15 @@ final class VoteTally {
     WITNESSED_MAJORITY
   }
 
+  /** How long the candidate has waited for absent voters and brokers. */
+  enum Wait {
+    NONE,
+    /** Those that are connected have had time to answer. */
+    FOR_RESPONSES,
+    /** Running brokers have also had time to connect to this process. */
+    FOR_CONNECTIONS
+  }
+
   private final VoterSet voters;
   private final boolean isGenesis;
   private final Map<Integer, DiskTrust> grants = new TreeMap<>();
@@ -65,9 +74,8 @@ final class VoteTally {
    * Returns the rule that the support meets, or null.
    *
    * @param witnessIds the unfenced brokers
-   * @param hasWaited whether absent voters and brokers have had time to answer
    */
-  @Nullable Rule findSatisfiedRule(Set<Integer> witnessIds, boolean hasWaited) {
+  @Nullable Rule findSatisfiedRule(Set<Integer> witnessIds, Wait wait) {
     boolean isUnanimous = grants.size() == voters.getSize();
     if (isGenesis) {
       return isUnanimous ? Rule.GENESIS : null;
@@ -79,10 +87,29 @@ final class VoteTally {
     if (isVetoed || !hasMajority()) {
       return null;
     }
-    if (grants.size() >= getSupermajoritySize() && (isUnanimous || hasWaited)) {
-      return Rule.SUPERMAJORITY;
+    boolean isSupermajority = grants.size() >= getSupermajoritySize();
+    if (wait == Wait.NONE) {
+      boolean hasHeardEveryWitness =
+          !witnessIds.isEmpty() && supportingObserverIds.containsAll(witnessIds);
+      return isSupermajority && isUnanimous && hasHeardEveryWitness ? Rule.SUPERMAJORITY : null;
     }
-    return hasWaited && hasEnoughWitnesses(witnessIds, isUnanimous)
+    boolean hasWaitedForConnections = wait == Wait.FOR_CONNECTIONS;
+    if (isSupermajority) {
+      return hasWaitedForConnections || hasAllWitnessesButOne(witnessIds)
+          ? Rule.SUPERMAJORITY
+          : null;
+    }
+    if (isUnanimous) {
+      // No further voter can arrive, so waiting for every broker could last for ever.
+      boolean hasMostWitnesses =
+          witnessIds.isEmpty() || countWitnesses(witnessIds) > witnessIds.size() / 2;
+      return hasAllWitnessesButOne(witnessIds) || (hasWaitedForConnections && hasMostWitnesses)
+          ? Rule.WITNESSED_MAJORITY
+          : null;
+    }
+    // If the majority is known to have forgotten entries, an absent voter may hold the last copy.
+    return grants.size() - countGrants(DiskTrust.LOST_DATA) >= voters.getMajoritySize()
+            && hasAllWitnessesButOne(witnessIds)
         ? Rule.WITNESSED_MAJORITY
         : null;
   }
@@ -104,15 +131,16 @@ final class VoteTally {
     return voters.getMajoritySize() + Math.max(1, countGrants(DiskTrust.LOST_DATA));
   }
 
-  private boolean hasEnoughWitnesses(Set<Integer> witnessIds, boolean isUnanimous) {
+  /** Returns whether the reports form a majority that includes one of any two witnesses. */
+  private boolean hasAllWitnessesButOne(Set<Integer> witnessIds) {
     if (witnessIds.isEmpty()) {
-      return isUnanimous || !supportingObserverIds.isEmpty();
+      return !supportingObserverIds.isEmpty();
     }
-    long witnessCount = witnessIds.stream().filter(supportingObserverIds::contains).count();
-    // If the majority is known to have forgotten entries, one absent broker may hold the last copy.
-    boolean needsAll =
-        !isUnanimous && grants.size() - countGrants(DiskTrust.LOST_DATA) < voters.getMajoritySize();
-    return needsAll ? witnessCount == witnessIds.size() : witnessCount > witnessIds.size() / 2;
+    return countWitnesses(witnessIds) >= Math.max(witnessIds.size() - 1, witnessIds.size() / 2 + 1);
+  }
+
+  private long countWitnesses(Set<Integer> witnessIds) {
+    return witnessIds.stream().filter(supportingObserverIds::contains).count();
   }
 
   private int countGrants(DiskTrust trust) {

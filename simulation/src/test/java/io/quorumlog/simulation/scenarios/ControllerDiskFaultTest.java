@@ -85,7 +85,7 @@ class ControllerDiskFaultTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"WIPE", "DAMAGE"})
+  @EnumSource
   void waitsForTheOnlyIntactControllerWhileBrokersKeepServing(DiskFault fault) {
     controllers.getLast().getMachine().losePower();
     IntStream.range(0, 4).forEach(index -> injectFault(index, fault));
