@@ -29,6 +29,9 @@ public final class QuorumSession implements ControllerSession {
   /** Above this many pending requests, a request with a timeout fails at once. */
   private static final int MAX_PENDING_REQUEST_COUNT = 4096;
 
+  /** One more than an admin response waits for, so that one slow broker delays none. */
+  private static final int EAGER_WITNESS_COUNT = 3;
+
   private static final long PROBE_METADATA_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final NodeRuntime runtime;
@@ -78,7 +81,7 @@ public final class QuorumSession implements ControllerSession {
         new HeartbeatSender(heartbeatLoop, loop, settings, reporter, reporter.sampleHeartbeat());
     metadata.addListener(
         _ -> {
-          if (recordStateChange()) {
+          if (recordStateChange() || isEagerWitness()) {
             Heartbeat sample = reporter.sampleHeartbeat();
             heartbeatLoop.execute(() -> sender.sendSample(sample));
           }
@@ -199,6 +202,25 @@ public final class QuorumSession implements ControllerSession {
                 applied ->
                     callback.accept(
                         applied ? envelope.response() : new ControllerResponse.Unavailable())));
+  }
+
+  /**
+   * Returns whether this is one of the first unfenced brokers. They report each change at once, so
+   * that an admin response, which needs two witnesses, does not wait for a periodic heartbeat.
+   */
+  private boolean isEagerWitness() {
+    int rank = 0;
+    for (BrokerRegistration broker : metadata.getImage().getBrokers()) {
+      if (broker.state() != BrokerRegistration.State.FENCED) {
+        if (broker.brokerId() == brokerId) {
+          return reportedState != null;
+        }
+        if (++rank == EAGER_WITNESS_COUNT) {
+          break;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns whether the state of this incarnation's registration differs from the last call. */

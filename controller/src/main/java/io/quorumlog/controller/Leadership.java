@@ -122,7 +122,8 @@ final class Leadership {
       case ControllerRequest.ReadCommitOffset _ -> queries.readCommitOffset(responder);
       case ControllerRequest.ReadQuorumStatus _ -> queries.readQuorumStatus(responder);
       case ControllerRequest.Administer administer -> {
-        if (!adminQueue.offerRequest(administer.request(), responder)) {
+        if (!adminQueue.offerRequest(
+            administer.request(), response -> respondOnceWitnessed(response, responder))) {
           refuseRequest(responder);
         }
       }
@@ -191,6 +192,14 @@ final class Leadership {
   private @Nullable BrokerRegistration findIncarnation(int brokerId, long brokerEpoch) {
     BrokerRegistration broker = pipeline.getImage().getBroker(brokerId);
     return broker != null && broker.brokerEpoch() == brokerEpoch ? broker : null;
+  }
+
+  private void respondOnceWitnessed(
+      ControllerResponse response, Consumer<ControllerResponse> responder) {
+    context
+        .liveness()
+        .waitForWitnesses(
+            context.committed().getImage().getEndOffset(), () -> responder.accept(response));
   }
 
   private void refuseRequest(Consumer<ControllerResponse> responder) {

@@ -5,8 +5,10 @@ import static io.quorumlog.raft.SimulatedQuorum.startQuorum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulated.SimulatedNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -162,14 +164,45 @@ class ElectionTest {
     assertThat(quorum.getEventCount("election_started")).isEqualTo(electionCount);
   }
 
-  /** One connection at a time stalls, as it does behind a large entry on a slow network. */
+  /**
+   * The leader's output stalls, as it does behind a large entry on a slow network, and so does any
+   * single connection. Two voters have two connections; if both stall, a timeout is correct.
+   */
   @Test
   void keepsLeaderWhileItsConnectionStalls() {
-    var quorum = startQuorum(13, 3, 0);
-    quorum.simulator.getNetwork().setDelaySpikes(0.001, Duration.ofSeconds(2));
-    quorum.runForMillis(120_000);
-    assertThat(quorum.getEventCount("leader_timeout")).isZero();
-    assertThat(quorum.getEventCount("leader_resigned")).isZero();
+    for (long seed = 0; seed < Long.getLong("raft.seedCount", 100); seed++) {
+      var quorum = startQuorum(seed, 3, 0);
+      SimulatedNetwork network = quorum.simulator.getNetwork();
+      SimulatedMachine leader = quorum.waitForLeader().machine;
+      List<SimulatedMachine> followers = getMachines(quorum.getFollowers(quorum.waitForLeader()));
+      RandomGenerator random = quorum.simulator.createRandom();
+      for (int round = 0; round < 10; round++) {
+        Duration stall = Duration.ofMillis(random.nextInt(2000));
+        if (random.nextBoolean()) {
+          followers.forEach(
+              follower -> network.delayConnectionsOpenedBy(leader, leader, follower, stall));
+        } else {
+          List<SimulatedMachine> ends = new ArrayList<>(List.of(leader, followers.get(round % 2)));
+          Collections.shuffle(ends, random);
+          network.delayConnectionsOpenedBy(
+              ends.get(random.nextInt(2)), ends.getFirst(), ends.getLast(), stall);
+        }
+        quorum.runForMillis(stall.toMillis() + random.nextInt(200, 300));
+      }
+      assertThat(quorum.getEventCount("leader_timeout")).isZero();
+      assertThat(quorum.getEventCount("leader_resigned")).isZero();
+    }
+  }
+
+  @Test
+  void replacesWinnerWhoseApplicationHangs() {
+    var quorum = startQuorum(14, 5, 0);
+    SimulatedNode leader = quorum.waitForLeader();
+    SimulatedNode firstCandidate = quorum.getFollowers(leader).getFirst();
+    firstCandidate.machine.stallEventLoop("application", Duration.ofHours(1));
+    leader.machine.losePower();
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(750));
+    assertThat(quorum.getEventCount("leader_resigned")).isEqualTo(1);
   }
 
   @Test

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.common.StartupException;
+import io.quorumlog.runtime.Disk;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulated.Simulator;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -336,6 +338,31 @@ class VerificationTest {
                     .hasMessageContainingAll(
                         quorum.waitForLeader().state.clusterId.toString(),
                         other.waitForLeader().state.clusterId.toString()));
+  }
+
+  @Test
+  void haltsObserverWithoutMetadataDirectoryInAnotherCluster() throws IOException {
+    var quorum = startQuorum(15, 3, 1);
+    var other = new SimulatedQuorum(quorum.simulator, "other", 3, 1, Map.of());
+    other.startNodes();
+    SimulatedNode observer = quorum.observers.getFirst();
+    SimulatedDisk disk = observer.machine.getDisk();
+    observer.machine.crash();
+    disk.restoreSnapshot(other.observers.getFirst().machine.getDisk().takeSnapshot());
+    Disk metadata = disk.openRoot().openDirectory("metadata");
+    for (String name : metadata.listFiles()) {
+      metadata.deleteFile(name);
+    }
+    observer.checker = other.checker;
+    quorum.simulator.allowHalts(halt -> halt.machine().equals(observer.machine));
+
+    observer.startProcess();
+    quorum.runForMillis(1000);
+
+    assertThat(observer.state.endOffset).isZero();
+    assertThat(quorum.simulator.getHalts())
+        .singleElement()
+        .satisfies(halt -> assertThat(halt.cause()).hasMessageContaining("belongs to cluster id"));
   }
 
   /** Flips a bit in, or truncates, each file whose path contains {@code fileName}. */

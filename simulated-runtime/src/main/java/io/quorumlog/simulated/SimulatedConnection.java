@@ -36,6 +36,7 @@ final class SimulatedConnection implements Connection {
   /** Null for a client's connection. */
   private @Nullable Service service;
 
+  private boolean initiator;
   private boolean open = true;
   private boolean closeSent;
   private boolean readEnabled = true;
@@ -61,6 +62,7 @@ final class SimulatedConnection implements Connection {
     SimulatedMachine source = loop.process.machine;
     SimulatedConnection local = new SimulatedConnection(simulator, source, endpoint.host());
     local.handler = handler;
+    local.initiator = true;
     local.attachTo(loop);
     SimulatedMachine target = simulator.getNetwork().findMachine(endpoint.host());
     if (target == null || !loop.process.isAlive()) {
@@ -76,6 +78,11 @@ final class SimulatedConnection implements Connection {
     remote.output = new SegmentStream(simulator, target, source, local);
     local.sendSegment(new Segment.Connect(endpoint.port(), service));
     return local;
+  }
+
+  /** Returns whether this end opened the connection. */
+  boolean isInitiator() {
+    return initiator;
   }
 
   @Override

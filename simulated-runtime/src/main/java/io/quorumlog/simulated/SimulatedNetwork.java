@@ -145,6 +145,20 @@ public final class SimulatedNetwork {
         .forEach(connection -> connection.delayOutput(duration.toNanos()));
   }
 
+  /**
+   * Like {@link #delayConnections}, but only on the connections that {@code initiator}, which is
+   * one of the two machines, has opened.
+   */
+  public void delayConnectionsOpenedBy(
+      SimulatedMachine initiator,
+      SimulatedMachine source,
+      SimulatedMachine target,
+      Duration duration) {
+    listConnections(source, target).stream()
+        .filter(connection -> connection.isInitiator() == source.equals(initiator))
+        .forEach(connection -> connection.delayOutput(duration.toNanos()));
+  }
+
   @Nullable SimulatedMachine findMachine(String host) {
     return machines.get(host);
   }

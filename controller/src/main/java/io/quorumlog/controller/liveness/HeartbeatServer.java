@@ -41,6 +41,8 @@ final class HeartbeatServer {
   interface Listener {
     void handleUnfencingRequest();
 
+    void handleAppliedOffset(long appliedOffset);
+
     /** Reports that the last heartbeat connection of a process has closed. */
     void handleDisconnect();
   }
@@ -214,6 +216,7 @@ final class HeartbeatServer {
       if (!heartbeat.stalled()) {
         incarnation.lastProgressNanos = lastFrameNanos;
       }
+      listener.handleAppliedOffset(heartbeat.appliedOffset());
       if (++unansweredCount >= HEARTBEATS_PER_STATUS || !status.equals(sentStatus)) {
         sendStatus();
       }

@@ -52,6 +52,7 @@ public final class LivenessMonitor {
   private final CrashDetector crashDetector;
   private final FencingPolicy policy;
   private final LoopWatchdog watchdog;
+  private final WitnessBarrier witnessBarrier;
   private final List<StandbyLink> standbys = new ArrayList<>();
   private final List<Runnable> crashWaiters = new ArrayList<>();
 
@@ -83,6 +84,7 @@ public final class LivenessMonitor {
     this.listener = listener;
     this.clock = new ObservedClock(loop, timeouts.getTickNanos());
     this.heartbeats = new HeartbeatServer(clock, timeouts, new HeartbeatEvents());
+    this.witnessBarrier = new WitnessBarrier(heartbeats);
     this.crashDetector = new CrashDetector(loop, timeouts, this::handleProbeResult);
     this.policy = new FencingPolicy(clock, timeouts, voters.size(), heartbeats, crashDetector);
     this.watchdog = new LoopWatchdog(loop, controllerLoop, clock, timeouts.controllerStallNanos());
@@ -107,6 +109,7 @@ public final class LivenessMonitor {
         () -> {
           leaderEpoch = newLeaderEpoch;
           active = leaderId == nodeId;
+          witnessBarrier.discardWaiters();
           heartbeats.setLeader(newLeaderEpoch, leaderId);
           standbys.forEach(StandbyLink::closeConnection);
           probeDisconnectedBrokers();
@@ -140,6 +143,20 @@ public final class LivenessMonitor {
         });
   }
 
+  /**
+   * Calls back once two unfenced brokers, or all if there are fewer, have synced the entries below
+   * {@code endOffset}. A leader change drops the callback.
+   */
+  public void waitForWitnesses(long endOffset, Runnable callback) {
+    loop.execute(
+        () -> {
+          if (active) {
+            witnessBarrier.addWaiter(endOffset, () -> controllerLoop.execute(callback));
+            witnessBarrier.releaseWaiters(unfencedBrokers);
+          }
+        });
+  }
+
   private void applyDelta(MetadataDelta delta) {
     image = delta.image();
     heartbeats.setCommitOffset(image.getEndOffset());
@@ -158,6 +175,7 @@ public final class LivenessMonitor {
         image.getBrokers().stream()
             .filter(broker -> broker.state() != BrokerRegistration.State.FENCED)
             .toList();
+    witnessBarrier.releaseWaiters(unfencedBrokers);
   }
 
   private void runTick() {
@@ -290,6 +308,13 @@ public final class LivenessMonitor {
     public void handleUnfencingRequest() {
       if (active) {
         scheduleEvaluation();
+      }
+    }
+
+    @Override
+    public void handleAppliedOffset(long appliedOffset) {
+      if (witnessBarrier.isWaitingFor(appliedOffset)) {
+        witnessBarrier.releaseWaiters(unfencedBrokers);
       }
     }
 

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * A node's log and election state. Changes take effect in memory at once and reach the disk by
@@ -146,6 +147,11 @@ public final class MetadataLog {
   public void runAfterSync(Runnable callback) {
     syncCallbacks.add(callback);
     requestWrite();
+  }
+
+  /** Runs {@code task} on the log's worker. A failure halts the node, as that of a write does. */
+  public <T> void submitTask(Worker.Task<T> task, Consumer<T> onSuccess) {
+    worker.submit(task, onSuccess, runtime::halt);
   }
 
   public void appendEntry(LogEntry entry) {

@@ -47,7 +47,7 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
       new VoterLink.Protocol<>(
           Service.METADATA_FETCH,
           FetchMessage.CODEC,
-          5 * TICK_NANOS,
+          2 * TICK_NANOS,
           15 * TICK_NANOS,
           120 * TICK_NANOS,
           TICK_NANOS / 2);
@@ -67,6 +67,8 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
   /** The voters that owe a response. A former source may still send one. */
   private final Set<Integer> fetchingVoterIds = new TreeSet<>();
 
+  private boolean isJoining;
+
   /** Recovers the local log, which blocks, and starts fetching on {@code loop}. */
   public MetadataFetcher(
       NodeRuntime runtime,
@@ -79,6 +81,7 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
     VoterSet voters = new VoterSet(settings.get(NodeSettings.VOTERS));
     ActiveClock clock = new ActiveClock(loop, TICK_NANOS);
     log = MetadataLog.openLog(runtime, loop, clock, true);
+    UUID pinnedId = ClusterIdPin.recoverClusterId(runtime.getDisk(), log.getState().clusterId());
     feed =
         new CommitFeed(
             log,
@@ -104,6 +107,9 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
     log.setSyncListener(this::handleSync);
     loop.execute(
         () -> {
+          if (pinnedId != null) {
+            log.setState(log.getState().withClusterId(pinnedId));
+          }
           log.advanceCommitOffset(log.getEntries().getEndOffset());
           handleSync();
           links.values().forEach(VoterLink::openConnection);
@@ -156,16 +162,22 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
     UUID majorityId = clusterIds.findMajorityClusterId();
     if (pinnedId != null) {
       clusterIds.checkPinnedClusterId(pinnedId, runtime.getDisk());
-    } else if (majorityId != null) {
-      LOG.info("Joining the cluster with clusterId={}", majorityId);
-      log.setState(log.getState().withClusterId(majorityId));
-      links.values().forEach(VoterLink::sendKeepalive);
+    } else if (majorityId != null && !isJoining) {
+      isJoining = true;
+      log.submitTask(
+          () -> ClusterIdPin.writeClusterId(runtime.getDisk(), majorityId), this::joinCluster);
     }
     selector.selectUsableSource();
     if (isUsableSource(voterId)) {
       log.checkQuorumPosition(status.committedPosition());
     }
     selector.handleCommitHint(voterId, status.committedPosition().endOffset());
+  }
+
+  private void joinCluster(UUID clusterId) {
+    LOG.info("Joining the cluster with clusterId={}", clusterId);
+    log.setState(log.getState().withClusterId(clusterId));
+    links.values().forEach(VoterLink::sendKeepalive);
   }
 
   private void handleEntries(int voterId, Entries response) {

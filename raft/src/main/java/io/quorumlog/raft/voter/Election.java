@@ -111,6 +111,8 @@ final class Election implements Candidacy.Listener {
   }
 
   void handleTick() {
+    // A higher epoch may have been reported while this node was still a candidate.
+    stepDownIfSuperseded();
     if (candidacy != null && candidacy.isExpired()) {
       if (context.clock().getNanos() >= nextWarningNanos) {
         nextWarningNanos = context.clock().getNanos() + WARNING_INTERVAL_NANOS;
@@ -136,9 +138,15 @@ final class Election implements Candidacy.Listener {
   /** Notes the epoch in a response. A leader steps down if it is newer. */
   void handlePeerEpoch(int epoch) {
     highestPeerEpoch = Math.max(highestPeerEpoch, epoch);
-    if (leaderId == context.nodeId() && epoch > context.getEpoch()) {
+    stepDownIfSuperseded();
+  }
+
+  private void stepDownIfSuperseded() {
+    if (leaderId == context.nodeId() && highestPeerEpoch > context.getEpoch()) {
       LOG.info(
-          "Stepping down from epoch={}: a voter has reached epoch={}", context.getEpoch(), epoch);
+          "Stepping down from epoch={}: a voter or a witness has reached epoch={}",
+          context.getEpoch(),
+          highestPeerEpoch);
       releaseLeader(context.timing().getStaggerNanos());
     }
   }

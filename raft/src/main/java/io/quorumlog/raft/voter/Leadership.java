@@ -50,6 +50,9 @@ final class Leadership {
   /** How many voters in any state form a quorum, until a majority is verified. */
   private int recoveryQuorumSize;
 
+  /** Since when the application has not taken the notice that this node leads, or 0. */
+  private long activationStartNanos;
+
   private long sequence;
   private long lastQuorumContactNanos;
   private boolean isSendScheduled;
@@ -76,6 +79,14 @@ final class Leadership {
   /** Returns whether the epoch's first entry, and so every earlier one, has committed. */
   boolean isEstablished() {
     return log.getCommitOffset() > epochStartOffset;
+  }
+
+  void startActivation() {
+    activationStartNanos = context.clock().getNanos();
+  }
+
+  void completeActivation() {
+    activationStartNanos = 0;
   }
 
   /** Appends {@code payload}. It is sent while the leader's own sync runs. */
@@ -139,6 +150,13 @@ final class Leadership {
     if (!replicators.isEmpty() && silenceNanos > context.timing().getCheckQuorumTimeoutNanos()) {
       return "no quorum has responded for %d ms"
           .formatted(TimeUnit.NANOSECONDS.toMillis(silenceNanos));
+    }
+    long activationNanos = context.clock().getNanos() - activationStartNanos;
+    if (!replicators.isEmpty()
+        && activationStartNanos != 0
+        && activationNanos > context.timing().electionTimeoutNanos()) {
+      return "the application has not taken over within %d ms"
+          .formatted(TimeUnit.NANOSECONDS.toMillis(activationNanos));
     }
     // Only if the others commit without this node is a successor any better.
     if (context.isDiskStalled() && log.getCommitOffset() > log.getSyncedEndOffset()) {

@@ -52,6 +52,7 @@ public final class QuorumMember {
   private final Election election;
   private final FetchServer fetchServer;
   private final CommitFeed feed;
+  private final EventLoop applicationLoop;
   private final Voter.LeaderListener leaderListener;
 
   private @Nullable Leadership leadership;
@@ -114,11 +115,10 @@ public final class QuorumMember {
             log,
             snapshot -> loop.execute(() -> compactLog(snapshot)));
     feed = new CommitFeed(log, List.of(fetchServer, driver));
-    leaderListener =
-        (epoch, leaderId) ->
-            applicationLoop.execute(() -> listener.handleLeaderChange(epoch, leaderId));
+    this.applicationLoop = applicationLoop;
+    leaderListener = listener;
     log.setSyncListener(this::handleSync);
-    loop.execute(() -> startVoter(applicationLoop));
+    loop.execute(this::startVoter);
   }
 
   public void appendEntry(int leaderEpoch, byte[] payload) {
@@ -191,7 +191,7 @@ public final class QuorumMember {
         contactMillis);
   }
 
-  private void startVoter(EventLoop applicationLoop) {
+  private void startVoter() {
     LOG.info(
         "Starting as an unverified voter at {} with commitOffset={} and {}",
         log.getEntries().getEndPosition(),
@@ -254,7 +254,12 @@ public final class QuorumMember {
     if (!current.equals(reportedLeader)
         && (leaderId != Voter.NO_LEADER || reportedLeader.leaderId() != Voter.NO_LEADER)) {
       reportedLeader = current;
-      leaderListener.handleLeaderChange(current.epoch(), leaderId);
+      if (leadership != null && leaderId == context.nodeId()) {
+        Leadership announced = leadership;
+        announced.startActivation();
+        applicationLoop.execute(() -> context.loop().execute(announced::completeActivation));
+      }
+      applicationLoop.execute(() -> leaderListener.handleLeaderChange(current.epoch(), leaderId));
       if (leaderId != Voter.NO_LEADER) {
         completeShutdown();
       }

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.client.Outcome;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +102,26 @@ class ControllerDiskFaultTest {
 
     scenario.startStoppedNodes();
     assertNothingIsLost("without-quorum");
+  }
+
+  /** A change on one broker alone would be lost with that broker and a rolled-back controller. */
+  @Test
+  void acknowledgesNoChangeThatOnlyOneBrokerHolds() {
+    scenario.cluster.getBrokers().stream()
+        .filter(broker -> broker.getId() != 1)
+        .forEach(broker -> broker.getMachine().stallEventLoop("broker", Duration.ofMillis(200)));
+    var topic =
+        new CreateTopicsRequestData.CreatableTopic()
+            .setName("witnessed")
+            .setNumPartitions(1)
+            .setReplicationFactor((short) 3);
+    Pending<Outcome<String>> creation =
+        scenario.startOperation(callback -> scenario.client.createTopic(1, topic, callback));
+
+    scenario.runForMillis(150);
+    assertThat(scenario.cluster.getBroker(1).getImage().getTopic("witnessed")).isNotNull();
+    assertThat(creation.isDone()).isFalse();
+    assertThat(creation.waitForResult().isSuccess()).isTrue();
   }
 
   /** Stops the controller and changes its disk. */
