@@ -204,6 +204,8 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
             snapshot.bytes().length,
             voterId);
         log.installSnapshot(snapshot);
+      } else {
+        runtime.countEvent("raft.snapshot_chunk_buffered");
       }
       selector.handleProgress(snapshot != null);
     }

@@ -66,6 +66,8 @@ final class Follower {
           snapshot.bytes().length);
       log.installSnapshot(snapshot);
       matchedEndOffset = Math.max(matchedEndOffset, snapshot.getEndOffset());
+    } else {
+      context.runtime().countEvent("raft.snapshot_chunk_buffered");
     }
     acknowledgeEntries();
   }

@@ -24,6 +24,7 @@ import org.apache.kafka.common.protocol.Errors;
  */
 final class ClassicGroupMember extends GroupMember {
   private static final String PROTOCOL_TYPE = "simulation";
+  private static final int UUID_LENGTH = 36;
   private static final String PROTOCOL_NAME = "random";
 
   private final int partitionCount;
@@ -41,6 +42,7 @@ final class ClassicGroupMember extends GroupMember {
       client.sendCheckedRequest(
           brokerId,
           new HeartbeatRequestData()
+              .setGroupInstanceId(instanceId)
               .setGroupId(groupId)
               .setMemberId(memberId)
               .setGenerationId(generation),
@@ -57,6 +59,10 @@ final class ClassicGroupMember extends GroupMember {
   void leaveGroup(int brokerId) {
     var request = new LeaveGroupRequestData().setGroupId(groupId).setMemberId(memberId);
     forgetMembership();
+    if (instanceId != null) {
+      joinGroup(brokerId);
+      return;
+    }
     client.sendCheckedRequest(
         brokerId,
         request,
@@ -69,6 +75,7 @@ final class ClassicGroupMember extends GroupMember {
   private void joinGroup(int brokerId) {
     var request =
         new JoinGroupRequestData()
+            .setGroupInstanceId(instanceId)
             .setGroupId(groupId)
             .setMemberId(memberId)
             .setProtocolType(PROTOCOL_TYPE)
@@ -100,9 +107,16 @@ final class ClassicGroupMember extends GroupMember {
   private void syncGroup(int brokerId, JoinGroupResponseData join) {
     memberId = join.memberId();
     generation = join.generationId();
-    history.recordObservation(new Observation.GroupJoined(groupId, generation, join.leader()));
+    // A static leader that restarts gets another UUID after its instance id, in the same
+    // generation.
+    String leaderId =
+        join.leader().startsWith(groupId)
+            ? join.leader().substring(0, join.leader().length() - UUID_LENGTH)
+            : join.leader();
+    history.recordObservation(new Observation.GroupJoined(groupId, generation, leaderId));
     var request =
         new SyncGroupRequestData()
+            .setGroupInstanceId(instanceId)
             .setGroupId(groupId)
             .setMemberId(memberId)
             .setGenerationId(generation)
@@ -151,7 +165,8 @@ final class ClassicGroupMember extends GroupMember {
   }
 
   private void handleOutcome(Outcome<?> outcome) {
-    if (outcome.error() == Errors.UNKNOWN_MEMBER_ID) {
+    if (outcome.error() == Errors.UNKNOWN_MEMBER_ID
+        || outcome.error() == Errors.FENCED_INSTANCE_ID) {
       forgetMembership();
     } else if (outcome.error() == Errors.REBALANCE_IN_PROGRESS
         || outcome.error() == Errors.ILLEGAL_GENERATION) {

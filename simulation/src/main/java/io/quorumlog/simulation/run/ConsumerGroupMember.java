@@ -14,6 +14,7 @@ import org.apache.kafka.common.protocol.Errors;
 /** A member of a group with the protocol of KIP-848. Each heartbeat carries its whole state. */
 final class ConsumerGroupMember extends GroupMember {
   private static final int LEAVE_EPOCH = -1;
+  private static final int STATIC_LEAVE_EPOCH = -2;
 
   private Uuid topicId = Uuid.ZERO_UUID;
 
@@ -52,7 +53,10 @@ final class ConsumerGroupMember extends GroupMember {
 
   @Override
   void leaveGroup(int brokerId) {
-    sendHeartbeat(brokerId, createRequest(LEAVE_EPOCH), this::finishOperation);
+    sendHeartbeat(
+        brokerId,
+        createRequest(instanceId == null ? LEAVE_EPOCH : STATIC_LEAVE_EPOCH),
+        this::finishOperation);
     generation = 0;
     memberId = name + "@" + simulator.getNanos();
   }
@@ -74,6 +78,7 @@ final class ConsumerGroupMember extends GroupMember {
   private ConsumerGroupHeartbeatRequestData createRequest(int memberEpoch) {
     return new ConsumerGroupHeartbeatRequestData()
         .setGroupId(groupId)
+        .setInstanceId(instanceId)
         .setMemberId(memberId)
         .setMemberEpoch(memberEpoch);
   }

@@ -6,8 +6,10 @@ import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,13 +79,53 @@ final class ControlPlaneFaults {
     return () -> {};
   }
 
+  /** Blocks one event loop of {@code node} while its other threads run. */
+  Runnable stallEventLoop(ClusterNode node, Duration duration) {
+    List<String> loopNames =
+        cluster.getControllers().contains(node)
+            ? List.of("controller", "raft", "metadata-fetch", "heartbeat")
+            : List.of("broker", "heartbeat");
+    if (node.getMachine().isRunning()) {
+      String loopName = loopNames.get(random.nextInt(loopNames.size()));
+      LOG.info("Stalling the {} loop of {}", loopName, node);
+      node.getMachine().stallEventLoop(loopName, duration);
+    }
+    return () -> {};
+  }
+
+  /**
+   * Calls {@code injector} between two chunks of a snapshot, with the receiver or a possible
+   * sender, up to four times.
+   */
+  void interruptSnapshotTransfers(Consumer<ClusterNode> injector) {
+    List<ClusterNode> controllers = cluster.getControllers();
+    simulator.addEventListener(
+        eventName -> {
+          if (eventName.equals("raft.snapshot_chunk_buffered")
+              && simulator.getEventCount("fault.inside_snapshot_transfer") < 4
+              && random.nextInt(16) == 0) {
+            simulator.countEvent("fault.inside_snapshot_transfer");
+            ClusterNode node =
+                random.nextBoolean()
+                    ? getCurrentNode()
+                    : controllers.get(random.nextInt(controllers.size()));
+            simulator.schedule(Duration.ZERO, () -> injector.accept(node));
+          }
+        });
+  }
+
+  private ClusterNode getCurrentNode() {
+    return cluster.getNodes().stream()
+        .filter(node -> node.getMachine().equals(simulator.getCurrentMachine()))
+        .findFirst()
+        .orElseThrow();
+  }
+
   private void handleEvent(String eventName) {
     if (remainingIsolationCount > 0 && eventName.startsWith("raft.elected_by_")) {
       remainingIsolationCount--;
       simulator.countEvent("fault.elected_leader_isolated");
-      cluster.getControllers().stream()
-          .filter(controller -> controller.getMachine().equals(simulator.getCurrentMachine()))
-          .forEach(this::replaceIsolatedLeader);
+      replaceIsolatedLeader(getCurrentNode());
     }
   }
 

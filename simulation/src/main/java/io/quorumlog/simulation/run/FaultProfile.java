@@ -31,7 +31,11 @@ enum FaultProfile {
       case CONTROLLERS ->
           List.copyOf(
               EnumSet.complementOf(
-                  EnumSet.of(Fault.CLIENT_CUT, Fault.DELAY_SPIKES, Fault.RECENT_ROLLBACK)));
+                  EnumSet.of(
+                      Fault.CLIENT_CUT,
+                      Fault.DELAY_SPIKES,
+                      Fault.EVENT_LOOP_STALL,
+                      Fault.RECENT_ROLLBACK)));
       case ALL -> List.of(Fault.values());
     };
   }

@@ -76,6 +76,8 @@ final class FaultScheduler {
     FaultTriggers.install(
         cluster,
         node -> injectFault(nodes.contains(node) && random.nextInt(3) != 0 ? node : drawNode()));
+    controlPlaneFaults.interruptSnapshotTransfers(
+        node -> injectFault(nodes.contains(node) ? node : drawNode()));
     scheduleFault();
   }
 
@@ -146,6 +148,7 @@ final class FaultScheduler {
           runThen(
               () -> machine.setThreadStalls(0.05, MAX_THREAD_STALL),
               () -> machine.setThreadStalls(0, Duration.ZERO));
+      case EVENT_LOOP_STALL -> controlPlaneFaults.stallEventLoop(node, duration);
       case CLOCK_JUMP -> {
         Duration offset = Duration.ofSeconds(random.nextInt(-3600, 3600));
         yield runThen(

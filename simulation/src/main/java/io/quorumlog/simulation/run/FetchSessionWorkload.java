@@ -3,6 +3,7 @@ package io.quorumlog.simulation.run;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient.Leader;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
@@ -16,6 +17,8 @@ import org.apache.kafka.common.protocol.Errors;
  * that is never woken fails the run.
  */
 final class FetchSessionWorkload extends Workload {
+  private static final long NOT_SENT = -1;
+
   private final List<TopicPartition> partitions;
   private final long[] positions;
 
@@ -47,8 +50,13 @@ final class FetchSessionWorkload extends Workload {
     sessionEpoch = sessionId == 0 ? 0 : sessionEpoch;
     int maxBytes = random.nextInt(1, 65_536);
     var topic = new FetchRequestData.FetchTopic().setTopic(partitions.getFirst().topic());
-    for (int index = 0; index < positions.length; index++) {
-      if (sessionEpoch == 0 || sentPositions[index] != positions[index]) {
+    if (sessionEpoch == 0) {
+      Arrays.fill(sentPositions, NOT_SENT);
+    }
+    // Some sessions start with the first partition alone and grow, which can exceed the cache.
+    int partitionCount = sessionEpoch == 0 && random.nextInt(4) == 0 ? 1 : positions.length;
+    for (int index = 0; index < partitionCount; index++) {
+      if (sentPositions[index] != positions[index]) {
         sentPositions[index] = positions[index];
         topic
             .partitions()

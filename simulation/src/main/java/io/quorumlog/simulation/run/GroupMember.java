@@ -7,17 +7,20 @@ import io.quorumlog.simulation.client.SimulatedClient.Leader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the members of both group protocols share. A member commits offsets for the partitions that
  * it holds. Until it is told to settle, it sometimes leaves, or stays silent beyond its session
- * timeout and then continues as if it had not.
+ * timeout and then continues as if it had not. A static member (KIP-345) restarts instead of
+ * leaving, and checks that its previous member id can no longer commit.
  */
 abstract class GroupMember extends Workload {
   static final int SESSION_TIMEOUT_MILLIS = 1500;
@@ -25,6 +28,7 @@ abstract class GroupMember extends Workload {
 
   final String groupId;
   final String topicName;
+  final @Nullable String instanceId;
   String memberId = "";
 
   /** The generation of a classic group, or the member epoch of KIP-848. */
@@ -32,11 +36,13 @@ abstract class GroupMember extends Workload {
 
   private final Map<Integer, Long> assignmentNanosByPartition = new TreeMap<>();
   private boolean settling;
+  private @Nullable String replacedMemberId;
 
   GroupMember(SimulatedCluster cluster, String groupId, int memberIndex, String topicName) {
     super(groupId + "-member-" + memberIndex, cluster, SESSION_TIMEOUT_MILLIS);
     this.groupId = groupId;
     this.topicName = topicName;
+    this.instanceId = random.nextInt(3) == 0 ? name : null;
   }
 
   /** Sends the next request that joins the group or keeps the membership. */
@@ -54,9 +60,14 @@ abstract class GroupMember extends Workload {
   }
 
   final void acceptAssignment(String assignmentId, Set<Integer> partitionIndexes) {
+    // A static member keeps its partitions and its generation under a new member id.
     history.recordObservation(
         new Observation.PartitionsAssigned(
-            groupId, generation, memberId, assignmentId, partitionIndexes));
+            groupId,
+            generation,
+            instanceId == null ? memberId : instanceId,
+            assignmentId,
+            partitionIndexes));
     assignmentNanosByPartition.keySet().retainAll(partitionIndexes);
     partitionIndexes.forEach(
         index -> assignmentNanosByPartition.putIfAbsent(index, simulator.getNanos()));
@@ -77,6 +88,7 @@ abstract class GroupMember extends Workload {
       continueSession(target.brokerId());
     } else if (random.nextBoolean()) {
       releasePartitions();
+      replacedMemberId = instanceId == null ? null : memberId;
       leaveGroup(target.brokerId());
     } else {
       simulator.schedule(
@@ -104,12 +116,16 @@ abstract class GroupMember extends Workload {
                         new OffsetCommitRequestData.OffsetCommitRequestPartition()
                             .setPartitionIndex(index)
                             .setCommittedOffset(generation)));
+    boolean usesReplacedId = replacedMemberId != null && !replacedMemberId.equals(memberId);
+    String senderId = usesReplacedId ? Objects.requireNonNull(replacedMemberId) : memberId;
+    replacedMemberId = null;
     long sendNanos = simulator.getNanos();
     client.sendCheckedRequest(
         brokerId,
         new OffsetCommitRequestData()
             .setGroupId(groupId)
-            .setMemberId(memberId)
+            .setMemberId(senderId)
+            .setGroupInstanceId(instanceId)
             .setGenerationIdOrMemberEpoch(generation)
             .setTopics(List.of(topic)),
         9,
@@ -121,7 +137,15 @@ abstract class GroupMember extends Workload {
                 .findFirst()
                 .orElse(Errors.NONE.code()),
         outcome -> {
-          if (outcome.isSuccess()) {
+          if (usesReplacedId) {
+            if (outcome.isSuccess()) {
+              throw simulator.createFailure(
+                  "a commit of memberId=%s was accepted after memberId=%s had taken over instanceId=%s"
+                      .formatted(senderId, memberId, instanceId),
+                  null);
+            }
+            simulator.countEvent("workload.replaced_member_refused");
+          } else if (outcome.isSuccess()) {
             assignmentNanosByPartition.forEach(
                 (index, startNanos) ->
                     history.recordObservation(

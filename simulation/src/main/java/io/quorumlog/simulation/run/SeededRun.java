@@ -89,6 +89,8 @@ final class SeededRun {
             .setting("group.consumer.heartbeat.interval.ms", 250)
             .setting("offsets.commit.timeout.ms", drawValue(500, 5000))
             .setting("max.incremental.fetch.session.cache.slots", drawValue(1, 1000))
+            .setting("max.incremental.fetch.session.cache.partitions", drawValue(2, 250_000))
+            .setting("controller.stall.timeout.ms", drawValue(1000, 3000))
             .setting("fetch.session.max.idle.ms", drawValue(200, 120_000))
             .setting("connections.max.idle.ms", drawValue(3000, 600_000))
             .setting("produce.inline.decompression.bytes", drawValue(100, 256 << 10))
