@@ -219,7 +219,7 @@ final class BenchRun {
         initialView.countLeaderEpochChanges(ClusterView.fromMetadata(client.fetchMetadata(null)));
   }
 
-  private void measureSteps() throws InterruptedException, TimeoutException {
+  private void measureSteps() throws IOException, InterruptedException, TimeoutException {
     for (int rate :
         options.rates.isEmpty() ? List.of(workload.recordsPerSecond()) : options.rates) {
       setRate(rate);
@@ -239,6 +239,7 @@ final class BenchRun {
 
   private void injectFaults(FaultRunner runner)
       throws IOException, InterruptedException, TimeoutException {
+    runner.warmUpProbe();
     for (int index = 0;
         index < options.repeatCount * options.faultKinds.size() && violations.getCount() == 0;
         index++) {

@@ -1,5 +1,6 @@
 package io.quorumlog.bench;
 
+import io.quorumlog.bench.cluster.MachineUsage;
 import io.quorumlog.bench.cluster.ProcessUsage;
 import io.quorumlog.bench.fault.RecoveryWaiter;
 import io.quorumlog.bench.load.Traffic;
@@ -8,6 +9,7 @@ import io.quorumlog.bench.report.ResourceUsage;
 import io.quorumlog.bench.report.StepResult;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.NodeRole;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,15 +23,17 @@ final class StepMeasurement {
   private final Traffic lean;
   private final List<NodeEntry> nodes;
   private final Map<Long, ProcessUsage> initialUsage;
+  private final MachineUsage initialMachineUsage;
   private final long startNanos;
   private final long initialStockCount;
   private final long initialLeanCount;
 
-  StepMeasurement(Traffic stock, Traffic lean, List<NodeEntry> nodes) {
+  StepMeasurement(Traffic stock, Traffic lean, List<NodeEntry> nodes) throws IOException {
     this.stock = stock;
     this.lean = lean;
     this.nodes = nodes;
     initialUsage = readUsage();
+    initialMachineUsage = MachineUsage.readUsage();
     startNanos = System.nanoTime();
     initialStockCount = stock.produceLatencies.getTotalCount();
     initialLeanCount = lean.produceLatencies.getTotalCount();
@@ -43,8 +47,9 @@ final class StepMeasurement {
    * Ends the step. Its latencies include the records that are still outstanding, so that a stall at
    * its end is not hidden.
    */
-  StepResult finishStep() throws InterruptedException, TimeoutException {
+  StepResult finishStep() throws IOException, InterruptedException, TimeoutException {
     Map<Long, ProcessUsage> usage = readUsage();
+    double machineBusyFraction = MachineUsage.readUsage().getBusyFractionSince(initialMachineUsage);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     double stockRate = (stock.produceLatencies.getTotalCount() - initialStockCount) / seconds;
     double leanRate = (lean.produceLatencies.getTotalCount() - initialLeanCount) / seconds;
@@ -56,7 +61,8 @@ final class StepMeasurement {
         createDriverResult(lean, leanRate),
         sumUsage(listPids(NodeRole.BROKER), usage, seconds),
         sumUsage(listPids(NodeRole.CONTROLLER), usage, seconds),
-        sumUsage(List.of(ProcessHandle.current().pid()), usage, seconds));
+        sumUsage(List.of(ProcessHandle.current().pid()), usage, seconds),
+        machineBusyFraction);
   }
 
   private static StepResult.DriverResult createDriverResult(Traffic traffic, double achievedRate) {

@@ -58,6 +58,17 @@ public final class FaultRunner {
     this.random = random;
   }
 
+  /**
+   * Makes one metadata change, so that the first fault does not time the loading of the probe's
+   * classes.
+   */
+  public void warmUpProbe() throws InterruptedException, TimeoutException {
+    try (Probe change = createChangeProbe(List.copyOf(view.brokers().values()))) {
+      change.startProbing();
+      change.awaitRecovery(System.nanoTime());
+    }
+  }
+
   public FaultResult runFault(FaultKind kind, @Nullable Duration minimumOutage)
       throws IOException, InterruptedException, TimeoutException {
     List<NodeEntry> targets;

@@ -128,6 +128,7 @@ final class ResultTable {
     appendUsage("brokers", step.brokers());
     appendUsage("controllers", step.controllers());
     appendUsage("generators", step.generators());
+    appendLine("machine: %.0f%% busy".formatted(100 * step.machineBusyFraction()));
   }
 
   private void appendUsage(String role, ResourceUsage usage) {

@@ -2,14 +2,19 @@ package io.quorumlog.bench.report;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 
-/** One measured interval at a constant rate, without injected faults. */
+/**
+ * One measured interval at a constant rate, without injected faults.
+ *
+ * @param machineBusyFraction the CPU utilization of the busiest machine, by all its processes
+ */
 public record StepResult(
     double seconds,
     DriverResult stock,
     DriverResult lean,
     ResourceUsage brokers,
     ResourceUsage controllers,
-    ResourceUsage generators) {
+    ResourceUsage generators,
+    double machineBusyFraction) {
   /** Rates are in records per second. */
   public record DriverResult(
       double offeredRate, double achievedRate, Latencies produce, Latencies endToEnd) {
@@ -39,6 +44,7 @@ public record StepResult(
         lean.mergeWith(other.lean),
         brokers.mergeWith(other.brokers),
         controllers.mergeWith(other.controllers),
-        generators.mergeWith(other.generators));
+        generators.mergeWith(other.generators),
+        Math.max(machineBusyFraction, other.machineBusyFraction));
   }
 }
