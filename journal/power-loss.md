@@ -65,6 +65,9 @@ sync. A missing directory sync or segment sync would therefore pass here. Only t
   Java client restart their sequences. Later epochs keep the old error, because a leader change is the likely cause there,
   and librdkafka is expected to fail on `UNKNOWN_PRODUCER_ID` for a retried batch. So it can still die if the recreated
   partition changes its leader before the producer's next write. Accepting any sequence would bring back KAFKA-15591.
+  A later attempt answered `LEADER_NOT_AVAILABLE` first, and `UNKNOWN_PRODUCER_ID` once the same batch returned with no earlier one.
+  kcat still died, and the change was dropped: librdkafka recovers from that error only if it is the first response to the batch. By its
+  source, the first epoch has the same limit. A batch that first reaches the old leader can thus be saved only by accepting it.
   Both clients also continued after DeleteRecords and after a pause beyond `producer.id.expiration.ms`.
 
 ## Suspicions from the review of storage

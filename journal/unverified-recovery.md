@@ -14,10 +14,16 @@ so by KIP-966 it is no longer eligible, although its leader may have been dead a
 | Masks | Meaning |
 |---|---|
 | ISR | Has every committed record. |
-| ELR | Left while the ISR was below the minimum, so it has every committed record. Same process since. |
+| ELR | Left the ISR, and nothing has committed since. Same process since. |
 | ELR and unverified | The same, but restarted: complete unless its disk was rolled back unnoticed. |
-| unverified only ("former member") | Left an ISR that could go on committing. Complete only if it did not. |
+| unverified only ("former member") | Was in the ISR or ELR when the leader was allowed to commit without it. |
 | none | Behind, or known to be wiped or rolled back. |
+
+Removal takes two steps. The controller moves a fenced member to the ELR, and a leader commits nothing while the ELR is not
+empty. The leader then proposes its ISR, which turns the ELR into former members. After a power cut no leader does, so all
+replicas end in the ELR, in whichever order they are fenced. A leader that drops a follower itself needs only the second step.
+This departs from KIP-966, where the ELR exists only below the min ISR, and it makes the clearing of the ELR on a change of
+the minimum unnecessary.
 
 A former member is forgotten 2 to 4 s later, once all ISR members report that they have applied its removal. The same
 batch records their WAL positions, so from then on a rollback that loses a record of the former member is detected.
@@ -30,8 +36,8 @@ A remaining ISR member is elected in the batch that fences the leader. With an e
 active replica, candidate or not, for (caught-up epoch, end offset, damaged). An undamaged ELR member that has not
 restarted is elected at once. Otherwise the best undamaged log is elected if
 
-1. an undamaged restarted ELR member has answered, and either all candidates or two undamaged ones have; or
-2. all candidates have answered, only former members among them are undamaged, and no damaged log is ahead.
+1. two undamaged ELR members have answered; or
+2. one has, and so have all other ELR members and all former members.
 
 If a replica is missing, the election first waits 2 s for it.
 
@@ -41,34 +47,40 @@ If a replica is missing, the election first waits 2 s for it.
 
 | Disk faults | Result |
 |---|---|
-| None | Survives, and recovers once all candidates or two of them (one from the ELR) are back. |
-| Any number of wipes, and rollbacks below the recorded position | Survives. If every candidate was hit, the partition stays without a leader. |
+| None | Survives, and recovers once all candidates or two ELR members are back. |
+| Any number of wipes, and rollbacks below the recorded position | Survives. If every ELR member was hit, the partition stays without a leader. |
+| The same, and one rollback of any age, whatever is down | Survives. |
 | Any number of rollbacks of any age, and all replicas answer within the wait | Survives. |
-| Rollbacks to a state newer than the recorded position on every answering replica that had the record, while an intact one stays down beyond the wait | **Can lose the record.** |
+| Two rollbacks to a state newer than the recorded position, while the intact replica stays down beyond the wait | **Can lose the record.** |
 
-The last row needs a disk image from about the final 2 s before the failure (the final 100 ms if the controllers
-outlived the broker). Closing it would mean waiting for all replicas, and one machine often fails to boot.
+The last row needs two disk images from about the final 2 s before the failure (the final 100 ms if the controllers
+outlived the brokers). Closing it would mean waiting for all replicas, and one machine often fails to boot. The intact
+replica refuses to truncate below its stored high watermark when it returns.
 
-`ElectionSafetyTest` checks all four rows on random histories with one to five replicas, and expects a loss in the last.
+`ElectionSafetyTest` checks all five rows on random histories with one to five replicas, and expects a loss in the last.
 Its first two event distributions found none in 2,000 histories, so the passing rows meant little. Events are now
-compound, rollbacks are shorter, and recovery is tried after each event.
-
-The last row needs only one disk fault if the second answer comes from a former member, which may lack the record without any
-fault. That case is open. See the first option below.
+compound, rollbacks are shorter, and recovery is tried after each event. In the seeded simulator, `RECENT_ROLLBACK` stages
+the third row.
 
 ## When no election is possible
 
 - **UnregisterBroker** declares a fenced broker's disk lost, so elections stop waiting for it. It is refused for a running broker.
-- **ElectLeaders of type UNCLEAN** is refused, with the reason, while a registered replica is not active or a candidate remains.
-  Otherwise it makes all replicas former members, so the ordinary rule elects the best log once all have answered.
-- Open: neither helps if the remaining candidates, or the best log, are damaged.
+- **ElectLeaders of type UNCLEAN** elects the best log, damaged or not, and is refused until every registered replica has answered.
+  The leader becomes the only candidate, which is what lets it serve a log that has lost its tail. The first version only made all
+  replicas candidates again, so it reported success before any election and could not elect a damaged log.
+- Open: a best log with an unreadable range leads, but followers that need the range cannot catch up.
 
 ## Options considered
 
-- **Removal in two steps (not built, cost not measured).** A power cut just after a follower's fencing looks the same as a commit
-  without that follower plus a rollback, unless a third disk records that commits resumed. So the fencing would move the follower to
-  the ELR, the leader would commit nothing until its own proposal has cleared the ELR, and only ELR members would count as two
-  candidates. This closes the single-fault case, and adds one metadata commit to every failover.
+- **Counting a former member as the second answer,** as the first version did. It needs no confirmation, so failovers took one
+  metadata commit less. It lost records with one disk fault: see the bugs below.
+- **Letting the replicas testify** to the last ISR under which they synced. A rollback removes that testimony with the records. A
+  power cut just after a fencing then looks the same as a commit without the fenced replica plus a rollback, unless a third disk
+  records that commits resumed. Only the metadata log can.
+- **Confirming only when a write waits.** Idle partitions would keep more candidates, but their first write could then need a controller
+  majority long after the fencing, although their ISR is healthy.
+- **Electing among former members when every ELR member is lost,** as the first version did. With the confirmation, a former member
+  is one that the leader has gone on without, so that would be an unclean election. It is left to the operator.
 - **One unverified mask, disjoint from the ELR.** With `min.insync.replicas=1`, two followers that left just before
   the leader committed alone would count as "two candidates" and lose records with no disk fault. One of the two must
   come from the ELR, so the masks overlap.
@@ -87,3 +99,7 @@ fault. That case is open. See the first option below.
 
 - A partition that was created with one active replica had no other candidate, so one wiped disk left it without a
   leader for good. Its other replicas now start in the ELR. Found by the whole-cluster simulation.
+- One replica that was rolled back by less than 2 s and a former member counted as two candidates, and their election lost records
+  while the intact replica was down. Found by review. `DiskFailureTest` had a case that required exactly that election, with an intact
+  disk; the controller cannot tell the two apart, so the case now requires the partition to wait.
+- A partition whose candidates were all damaged had no way to a leader, not even an unclean election. Found by review.

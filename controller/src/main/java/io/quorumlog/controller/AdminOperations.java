@@ -14,7 +14,7 @@ public interface AdminOperations {
    *
    * @throws io.quorumlog.common.wire.MalformedMessageException if {@code request} cannot be decoded
    */
-  Decision<byte[]> decideRequest(ClusterImage image, byte[] request);
+  Decision<byte[]> decideRequest(ClusterImage image, ReplicaAnswers answers, byte[] request);
 
   /**
    * Returns the records that create the offsets topic if it is due, or none. Called periodically.

@@ -21,12 +21,19 @@ final class AdminQueue {
   private final EventLoop loop;
   private final DecisionPipeline pipeline;
   private final AdminOperations operations;
+  private final ReplicaAnswers answers;
   private final int capacity;
   private final ArrayDeque<QueuedRequest> requests = new ArrayDeque<>();
   private long queuedBytes;
   private boolean drainScheduled;
 
-  AdminQueue(EventLoop loop, DecisionPipeline pipeline, AdminOperations operations, int capacity) {
+  AdminQueue(
+      EventLoop loop,
+      DecisionPipeline pipeline,
+      AdminOperations operations,
+      ReplicaAnswers answers,
+      int capacity) {
+    this.answers = answers;
     this.loop = loop;
     this.pipeline = pipeline;
     this.operations = operations;
@@ -68,7 +75,7 @@ final class AdminQueue {
 
   private Decision<ControllerResponse> decideRequest(byte[] request) {
     try {
-      Decision<byte[]> decision = operations.decideRequest(pipeline.getImage(), request);
+      Decision<byte[]> decision = operations.decideRequest(pipeline.getImage(), answers, request);
       return new Decision<>(
           decision.records(), new ControllerResponse.AdminResult(decision.response()));
     } catch (MalformedMessageException e) {

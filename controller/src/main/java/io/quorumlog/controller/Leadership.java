@@ -45,9 +45,6 @@ final class Leadership {
   Leadership(ControllerContext context, int leaderEpoch) {
     this.context = context;
     this.pipeline = new DecisionPipeline(context.voter(), leaderEpoch, context.committed());
-    this.adminQueue =
-        new AdminQueue(
-            context.loop(), pipeline, context.adminOperations(), context.config().adminQueueSize());
     this.originFilter = new OriginFilter(leaderEpoch);
     this.queries = new QuorumQueries(context, pipeline);
     this.recovery =
@@ -58,6 +55,14 @@ final class Leadership {
             context.tracker(),
             pipeline,
             context.config().recoveryWaitNanos());
+    this.adminQueue =
+        new AdminQueue(
+            context.loop(),
+            pipeline,
+            context.adminOperations(),
+            recovery,
+            context.config().adminQueueSize());
+    new LeaderlessReport(context, pipeline, recovery).scheduleReport();
     new MaintenanceTasks(context, pipeline).scheduleRound();
   }
 

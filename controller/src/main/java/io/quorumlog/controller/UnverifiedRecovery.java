@@ -37,11 +37,10 @@ import org.slf4j.LoggerFactory;
  * <p>A broker answers after applying the committed leader epoch that has no leader, so an answer
  * stays true for as long as that leader epoch and the broker's incarnation last.
  */
-final class UnverifiedRecovery {
+final class UnverifiedRecovery implements ReplicaAnswers {
   private static final Logger LOGGER = LoggerFactory.getLogger(UnverifiedRecovery.class);
   private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MAX_PARTITIONS_PER_TASK = 10_000;
 
   private record Answer(long brokerEpoch, ReplicaPosition position) {}
@@ -53,8 +52,6 @@ final class UnverifiedRecovery {
 
     /** The end of the wait for missing replicas, or 0 while no election is possible. */
     long deadlineNanos;
-
-    boolean isWarningScheduled;
 
     Recovery(int leaderEpoch) {
       this.leaderEpoch = leaderEpoch;
@@ -75,7 +72,6 @@ final class UnverifiedRecovery {
 
   private final Set<Integer> probedBrokerIds = new HashSet<>();
   private boolean examinationScheduled;
-  private long nextWarningNanos;
 
   UnverifiedRecovery(
       NodeRuntime runtime,
@@ -110,6 +106,24 @@ final class UnverifiedRecovery {
         markChanged(delta.image().listPartitionsOfBroker(brokerId));
       }
     }
+  }
+
+  @Override
+  public @Nullable ReplicaPosition findPosition(PartitionId partitionId, int brokerId) {
+    Recovery recovery = recoveries.get(partitionId);
+    PartitionState state = pipeline.getImage().getPartition(partitionId);
+    BrokerRegistration broker = pipeline.getImage().getBroker(brokerId);
+    if (recovery == null
+        || state == null
+        || state.leaderEpoch() != recovery.leaderEpoch
+        || broker == null
+        || broker.state() != BrokerRegistration.State.ACTIVE) {
+      return null;
+    }
+    Answer answer = recovery.answersByBrokerId.get(brokerId);
+    return answer != null && answer.brokerEpoch() == broker.brokerEpoch()
+        ? answer.position()
+        : null;
   }
 
   private void markChanged(Collection<PartitionId> partitionIds) {
@@ -174,16 +188,11 @@ final class UnverifiedRecovery {
     for (int brokerId : state.replicas()) {
       BrokerRegistration broker = image.getBroker(brokerId);
       registeredMask |= broker == null ? 0 : state.getReplicaBit(brokerId);
-      positions.add(broker == null ? null : findOrRequestPosition(partitionId, recovery, broker));
+      positions.add(broker == null ? null : findOrRequestPosition(partitionId, broker));
     }
     if (!(RecoveryRule.evaluateAnswers(state, positions, registeredMask)
         instanceof Outcome.Electable electable)) {
       recovery.deadlineNanos = 0;
-      if (!positions.contains(null)) {
-        reportLostPartition(partitionId, state, positions);
-      } else {
-        reportWaitingPartition(partitionId, recovery);
-      }
     } else if (!electable.isProvisional()
         || (recovery.deadlineNanos != 0 && loop.getNanos() >= recovery.deadlineNanos)) {
       elections.add(new Election(partitionId, electable.leaderId()));
@@ -193,61 +202,16 @@ final class UnverifiedRecovery {
     }
   }
 
-  /** Warns if the partition still waits for replicas after they have had time to answer. */
-  private void reportWaitingPartition(PartitionId partitionId, Recovery recovery) {
-    if (recovery.isWarningScheduled) {
-      return;
-    }
-    recovery.isWarningScheduled = true;
-    loop.schedule(
-        PROBE_TIMEOUT_NANOS,
-        () -> {
-          recovery.isWarningScheduled = false;
-          PartitionState state = pipeline.getImage().getPartition(partitionId);
-          if (pipeline.isClosed()
-              || state == null
-              || state.leaderEpoch() != recovery.leaderEpoch
-              || loop.getNanos() < nextWarningNanos) {
-            return;
-          }
-          nextWarningNanos = loop.getNanos() + WARNING_INTERVAL_NANOS;
-          LOGGER.warn(
-              "Partition {} has no leader because too few of its candidates {} are active to rule out a rolled-back disk. Answers by broker id: {}. {} partitions have no leader",
-              partitionId,
-              state.selectReplicas(state.elrMask() | state.unverifiedMask()),
-              recovery.answersByBrokerId,
-              tracker.getLeaderlessPartitions().size());
-        });
-  }
-
-  private void reportLostPartition(
-      PartitionId partitionId, PartitionState state, List<@Nullable ReplicaPosition> positions) {
-    runtime.countEvent("controller.partition_without_candidate");
-    if (loop.getNanos() >= nextWarningNanos) {
-      nextWarningNanos = loop.getNanos() + WARNING_INTERVAL_NANOS;
-      LOGGER.error(
-          "Partition {} stays without a leader because every replica that held all committed records is wiped, rolled back or damaged: {}, {}. {} partitions have no leader",
-          partitionId,
-          state,
-          positions,
-          tracker.getLeaderlessPartitions().size());
-    }
-  }
-
   /** Only an active broker's answer counts, because the best replica must be able to lead. */
   private @Nullable ReplicaPosition findOrRequestPosition(
-      PartitionId partitionId, Recovery recovery, BrokerRegistration broker) {
-    if (broker.state() != BrokerRegistration.State.ACTIVE) {
-      return null;
+      PartitionId partitionId, BrokerRegistration broker) {
+    ReplicaPosition position = findPosition(partitionId, broker.brokerId());
+    if (position == null && broker.state() == BrokerRegistration.State.ACTIVE) {
+      unaskedPartitions
+          .computeIfAbsent(broker.brokerId(), _ -> new LinkedHashSet<>())
+          .add(partitionId);
     }
-    Answer answer = recovery.answersByBrokerId.get(broker.brokerId());
-    if (answer != null && answer.brokerEpoch() == broker.brokerEpoch()) {
-      return answer.position();
-    }
-    unaskedPartitions
-        .computeIfAbsent(broker.brokerId(), _ -> new LinkedHashSet<>())
-        .add(partitionId);
-    return null;
+    return position;
   }
 
   private void probeBroker(int brokerId) {

@@ -67,9 +67,8 @@ final class LeaderState {
                   log.getCaughtUpEpoch(),
                   log.getLastEpoch()));
     }
-    // A controller does not know that an ELR member is being rebuilt. A sole replica has no better
-    // copy.
-    if (log.getDamage() == PartitionLog.Damage.LOST_TAIL && isr.getState().replicas().length > 1) {
+    // Without any other candidate no better copy exists, which is what an unclean election states.
+    if (log.getDamage() == PartitionLog.Damage.LOST_TAIL && isr.getSuccessorMask() != 0) {
       LOG.warn(
           "Partition {} does not serve leaderEpoch={}: its log may lack committed records",
           replica.getPartitionId(),

@@ -12,8 +12,10 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -65,6 +67,14 @@ final class Clients {
           });
     }
     return values;
+  }
+
+  /** Returns the leader of partition 0, or -1 if it has none. */
+  static int fetchLeaderId(Admin admin, String topic) throws Exception {
+    TopicDescription description =
+        admin.describeTopics(List.of(topic)).topicNameValues().get(topic).get();
+    Node leader = description.partitions().getFirst().leader();
+    return leader == null ? -1 : leader.id();
   }
 
   static void waitUntil(String description, Callable<Boolean> condition) throws Exception {

@@ -2,7 +2,10 @@ package io.quorumlog.controller.admin;
 
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controller.Decision;
+import io.quorumlog.controller.ReplicaAnswers;
 import io.quorumlog.controller.leadership.OperatorElections;
+import io.quorumlog.controller.leadership.RecoveryRule;
+import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
@@ -10,7 +13,9 @@ import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.protocol.admin.AdminRequest.ElectLeaders;
 import io.quorumlog.protocol.admin.TopicResult;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +27,7 @@ final class ElectionAdministration {
   private ElectionAdministration() {}
 
   static Decision<TopicResult> electLeader(
-      ClusterImage image, ElectLeaders request, PartitionId partitionId) {
+      ClusterImage image, ReplicaAnswers answers, ElectLeaders request, PartitionId partitionId) {
     PartitionState state = image.getPartition(partitionId);
     if (state == null) {
       throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception(
@@ -31,7 +36,7 @@ final class ElectionAdministration {
     return new Decision<>(
         request.isPreferred()
             ? electPreferredReplica(image, partitionId, state)
-            : electBestSurvivor(image, partitionId, state),
+            : electBestSurvivor(image, answers, partitionId, state),
         TopicResult.SUCCESS);
   }
 
@@ -64,34 +69,32 @@ final class ElectionAdministration {
   }
 
   private static List<MetadataRecord> electBestSurvivor(
-      ClusterImage image, PartitionId partitionId, PartitionState state) {
+      ClusterImage image, ReplicaAnswers answers, PartitionId partitionId, PartitionState state) {
     if (state.leaderId() != PartitionState.NO_LEADER) {
       throw Errors.ELECTION_NOT_NEEDED.exception();
     }
-    int registeredMask = 0;
+    Map<Integer, ReplicaPosition> positionsByBrokerId = new LinkedHashMap<>();
     for (int brokerId : state.replicas()) {
-      BrokerRegistration broker = image.getBroker(brokerId);
-      if (broker != null && broker.state() != BrokerRegistration.State.ACTIVE) {
+      ReplicaPosition position = answers.findPosition(partitionId, brokerId);
+      if (position != null) {
+        positionsByBrokerId.put(brokerId, position);
+      } else if (image.getBroker(brokerId) != null) {
         throw Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE.exception(
-            "Broker %d is not active and may hold a better log: start it, or unregister it if its disk is lost."
+            "Broker %d has not reported its log, which may be the best one: start it, or unregister it if its disk is lost."
                 .formatted(brokerId));
       }
-      registeredMask |= broker == null ? 0 : state.getReplicaBit(brokerId);
     }
-    if (registeredMask == 0) {
+    if (positionsByBrokerId.isEmpty()) {
       throw Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE.exception(
           "No replica is registered: start a broker with one of the ids %s."
               .formatted(Arrays.toString(state.replicas())));
     }
-    if ((state.elrMask() | state.unverifiedMask()) != 0) {
-      throw Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE.exception(
-          "Brokers %s are still candidates, so an election is under way or their logs are damaged: see the active controller's log."
-              .formatted(
-                  Arrays.toString(state.selectReplicas(state.elrMask() | state.unverifiedMask()))));
-    }
+    int leaderId = RecoveryRule.selectBestSurvivor(positionsByBrokerId);
     LOGGER.warn(
-        "Partition {} will elect its best surviving log at the operator's request, which may lack acknowledged records",
-        partitionId);
-    return OperatorElections.planLastResortElection(image, partitionId, state, registeredMask);
+        "Electing broker {} for partition {} at the operator's request, although its log may lack acknowledged records. Logs by broker id: {}",
+        leaderId,
+        partitionId,
+        positionsByBrokerId);
+    return OperatorElections.planUncleanElection(image, partitionId, state, leaderId);
   }
 }

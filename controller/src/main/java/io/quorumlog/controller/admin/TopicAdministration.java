@@ -4,6 +4,7 @@ import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.AdminOperations;
 import io.quorumlog.controller.Decision;
+import io.quorumlog.controller.ReplicaAnswers;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataBatches;
 import io.quorumlog.metadata.MetadataRecord;
@@ -68,7 +69,8 @@ public final class TopicAdministration implements AdminOperations {
   }
 
   @Override
-  public Decision<byte[]> decideRequest(ClusterImage image, byte[] request) {
+  public Decision<byte[]> decideRequest(
+      ClusterImage image, ReplicaAnswers answers, byte[] request) {
     Decision<List<TopicResult>> decision =
         switch (AdminRequest.CODEC.decodeFromBytes(request)) {
           case Synchronize _ -> new Decision<>(List.of(), List.of());
@@ -109,7 +111,8 @@ public final class TopicAdministration implements AdminOperations {
               decideEach(
                   election.partitionIds(),
                   partitionId -> partitionId,
-                  partitionId -> ElectionAdministration.electLeader(image, election, partitionId));
+                  partitionId ->
+                      ElectionAdministration.electLeader(image, answers, election, partitionId));
           case AdminRequest.UnregisterBrokers(List<Integer> brokerIds) ->
               decideEach(
                   brokerIds,

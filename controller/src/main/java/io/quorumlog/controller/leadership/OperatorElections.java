@@ -37,21 +37,20 @@ public final class OperatorElections {
   }
 
   /**
-   * Makes every replica of a partition without candidates a former ISR member. {@link RecoveryRule}
-   * elects the best log among those only once all of them have answered.
+   * Makes {@code leaderId} the leader and only candidate, so that it serves even without its tail.
    */
-  public static List<MetadataRecord> planLastResortElection(
-      ClusterImage image, PartitionId partitionId, PartitionState state, int registeredMask) {
+  public static List<MetadataRecord> planUncleanElection(
+      ClusterImage image, PartitionId partitionId, PartitionState state, int leaderId) {
     ChangeBatch batch = new ChangeBatch(image);
     batch.addChange(
         partitionId,
         new MetadataRecord.PartitionChange(
             partitionId.partitionIndex(),
-            state.leaderId(),
-            /* startsLeaderEpoch= */ false,
+            leaderId,
+            /* startsLeaderEpoch= */ true,
+            state.getReplicaBit(leaderId),
             0,
-            0,
-            registeredMask));
+            0));
     return batch.buildRecords();
   }
 }

@@ -5,8 +5,10 @@ import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionState;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -77,17 +79,12 @@ public final class RecoveryRule {
           state.selectReplicas(verifiedMask)[0], /* isProvisional= */ false);
     }
     int candidateMask = state.elrMask() | state.unverifiedMask();
-    if (best == null || (intactMask & candidateMask) == 0) {
-      return new Outcome.Blocked();
-    }
     // An ELR member is complete unless its disk was rolled back unnoticed, which only a second ELR
-    // member covers: a former member may lack the same records. With fewer, every candidate must
-    // answer, and former members alone are accepted only if no damaged log is ahead of them.
+    // member covers: a former member may lack the same records. Without a second one, every
+    // candidate must answer.
     int intactElrCount = Integer.bitCount(intactMask & state.elrMask());
     boolean isSafe =
-        intactElrCount >= 2
-            || ((missingMask & candidateMask) == 0
-                && (intactElrCount == 1 || !isAnyAhead(positions, best)));
+        intactElrCount >= 2 || (intactElrCount == 1 && (missingMask & candidateMask) == 0);
     return isSafe ? new Outcome.Electable(leaderId, missingMask != 0) : new Outcome.Blocked();
   }
 
@@ -108,9 +105,14 @@ public final class RecoveryRule {
     return batch.buildRecords();
   }
 
-  private static boolean isAnyAhead(
-      List<@Nullable ReplicaPosition> positions, ReplicaPosition reference) {
-    return positions.stream()
-        .anyMatch(position -> position != null && COMPLETENESS.compare(position, reference) > 0);
+  /**
+   * Returns the broker with the most complete log, damaged or not. A tie goes to an undamaged log,
+   * and then to the first in {@code positionsByBrokerId}, which must not be empty.
+   */
+  public static int selectBestSurvivor(Map<Integer, ReplicaPosition> positionsByBrokerId) {
+    return Collections.max(
+            positionsByBrokerId.entrySet(),
+            Map.Entry.comparingByValue(COMPLETENESS.thenComparing(position -> !position.damaged())))
+        .getKey();
   }
 }

@@ -84,7 +84,8 @@ final class AdminFixture {
 
   List<TopicResult> sendRequest(AdminRequest request) {
     Decision<byte[]> decision =
-        administration.decideRequest(image, AdminRequest.CODEC.encodeToBytes(request));
+        administration.decideRequest(
+            image, (_, _) -> null, AdminRequest.CODEC.encodeToBytes(request));
     applyRecords(decision.records());
     return AdminResponse.CODEC.decodeFromBytes(decision.response()).results();
   }

@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulation.check.Observation;
+import io.quorumlog.simulation.client.Outcome;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.message.ElectLeadersRequestData;
+import org.apache.kafka.common.message.ElectLeadersResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -197,6 +202,48 @@ class BrokerDiskFaultTest {
     scenario.waitForActiveController();
 
     scenario.assertStaysLeaderless();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WIPE", "OLD_ROLLBACK", "WAL_BIT_FLIP", "WAL_TRUNCATION"})
+  void electsBestIncompleteLogOnRequestOnceEveryReplicaHasAnswered(DiskFault fault) {
+    losePowerOnAllNodes();
+    injectFault(1, DiskFault.WIPE);
+    injectFault(2, fault);
+    injectFault(3, fault);
+    startAllNodesExcept(3);
+    scenario.assertStaysLeaderless();
+    assertThat(electUncleanLeader()).isEqualTo(Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE);
+    scenario.startBrokers(3);
+    scenario.assertStaysLeaderless();
+    int bestCount =
+        REPLICA_IDS.stream().mapToInt(id -> scenario.readLog(id).size()).max().orElseThrow();
+
+    assertThat(electUncleanLeader()).isEqualTo(Errors.NONE);
+
+    scenario.waitUntilConverged();
+    assertThat(REPLICA_IDS)
+        .allMatch(id -> scenario.readLog(id).equals(values.subList(0, bestCount)));
+  }
+
+  private Errors electUncleanLeader() {
+    var request =
+        new ElectLeadersRequestData()
+            .setElectionType(ElectionType.UNCLEAN.value)
+            .setTopicPartitions(null);
+    Outcome<ElectLeadersResponseData> outcome =
+        scenario.callClient(
+            callback ->
+                scenario.client.sendRequest(
+                    4, request, 2, ElectLeadersResponseData.class, callback));
+    return Errors.forCode(
+        outcome
+            .getResult()
+            .replicaElectionResults()
+            .getFirst()
+            .partitionResult()
+            .getFirst()
+            .errorCode());
   }
 
   private void produceValue() {

@@ -1,0 +1,113 @@
+package io.quorumlog.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.launcher.TemporaryCluster;
+import io.quorumlog.launcher.Topology;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Node;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The procedures for partitions without a leader, with Apache Kafka's tools. */
+class OperatorToolsTest {
+  private static final String TOPIC = "orders";
+  private static final Map<String, String> SETTINGS = Map.of("leader.failback.delay.ms", "3600000");
+
+  @Test
+  void recoversRecordsFromOriginalDiskAfterBrokerRanOnEmptyOne(@TempDir Path spareDirectory)
+      throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
+        Admin admin = Clients.createAdmin(cluster)) {
+      createTopicWithRecord(cluster, admin, List.of(2));
+      Path dataDirectory = cluster.getDirectory().getDataDirectory(2);
+      cluster.killNode(2);
+      Files.move(dataDirectory, spareDirectory.resolve("original"));
+      cluster.startStoppedNodes();
+      cluster.killNode(2);
+      waitForLeader(admin, Node.noNode().id());
+      assertThat(runElection(cluster, "unclean").output()).contains("Broker 2 has not reported");
+
+      Files.move(dataDirectory, spareDirectory.resolve("empty"));
+      Files.move(spareDirectory.resolve("original"), dataDirectory);
+      cluster.startStoppedNodes();
+
+      assertThat(runElection(cluster, "unclean").getSuccessfulOutput()).contains("Successfully");
+      assertThat(Clients.readValues(cluster, TOPIC)).containsExactly("acknowledged");
+    }
+  }
+
+  @Test
+  void electsLoneCandidateAfterUnregistrationAndThenPreferredReplica() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
+        Admin admin = Clients.createAdmin(cluster)) {
+      createTopicWithRecord(cluster, admin, List.of(2, 3));
+      assertThat(runUnregistration(cluster, 2).errorOutput()).contains("stop it before");
+      cluster.killNode(2);
+      cluster.killNode(3);
+      Commands.runQuorumlog("cluster", "start-node", "--dir", cluster.getDirectory().path(), 3)
+          .getSuccessfulOutput();
+      Clients.waitUntil(
+          "the controller logs why there is no leader",
+          () ->
+              Files.readString(cluster.getDirectory().getLogFile(Topology.FIRST_CONTROLLER_ID))
+                  .contains("orders-0 has no leader: it waits for brokers [2]"));
+
+      runUnregistration(cluster, 2).getSuccessfulOutput();
+      waitForLeader(admin, 3);
+
+      cluster.startStoppedNodes();
+      Clients.waitUntil(
+          "the preferred election succeeds",
+          () -> runElection(cluster, "preferred").exitStatus() == 0);
+      waitForLeader(admin, 2);
+      assertThat(Clients.readValues(cluster, TOPIC)).containsExactly("acknowledged");
+    }
+  }
+
+  private static void createTopicWithRecord(
+      TemporaryCluster cluster, Admin admin, List<Integer> replicaIds) throws Exception {
+    admin.createTopics(List.of(new NewTopic(TOPIC, Map.of(0, replicaIds)))).all().get();
+    try (var producer = Clients.createProducer(cluster, Map.of())) {
+      producer.send(new ProducerRecord<>(TOPIC, "acknowledged")).get();
+    }
+  }
+
+  private static void waitForLeader(Admin admin, int leaderId) throws Exception {
+    Clients.waitUntil(
+        "the leader is " + leaderId, () -> Clients.fetchLeaderId(admin, TOPIC) == leaderId);
+  }
+
+  private static Commands.Result runElection(TemporaryCluster cluster, String type)
+      throws Exception {
+    return Commands.runKafkaTool(
+        "",
+        "LeaderElectionCommand",
+        "--bootstrap-server",
+        cluster.getBootstrapServers(),
+        "--election-type",
+        type,
+        "--topic",
+        TOPIC,
+        "--partition",
+        0);
+  }
+
+  private static Commands.Result runUnregistration(TemporaryCluster cluster, int brokerId)
+      throws Exception {
+    return Commands.runKafkaTool(
+        "",
+        "ClusterTool",
+        "unregister",
+        "--bootstrap-server",
+        cluster.getBootstrapServers(),
+        "--id",
+        brokerId);
+  }
+}
