@@ -13,13 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.jspecify.annotations.Nullable;
@@ -177,8 +177,10 @@ final class LeanProducer {
             + scheduledNanos.length
                 * (traffic.workload.maxRecordBytes() + ProduceRequests.RECORD_OVERHEAD_BYTES);
     MemoryRecordsBuilder builder =
-        MemoryRecords.builder(ByteBuffer.allocate(capacityBytes), compression, TimestampType.CREATE_TIME, 0);
-builder.setProducerState(identity.producerId(), identity.producerEpoch(), partition.nextSequence, false);
+        MemoryRecords.builder(
+            ByteBuffer.allocate(capacityBytes), compression, TimestampType.CREATE_TIME, 0);
+    builder.setProducerState(
+        identity.producerId(), identity.producerEpoch(), partition.nextSequence, false);
     for (int index = 0; index < scheduledNanos.length; index++) {
       scheduledNanos[index] = partition.scheduledNanos.dequeueLong();
       builder.append(
