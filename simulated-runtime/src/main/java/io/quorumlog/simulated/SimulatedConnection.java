@@ -150,6 +150,10 @@ final class SimulatedConnection implements Connection {
     failWith(CloseReason.CLOSED_BY_PEER);
   }
 
+  @Nullable Service getService() {
+    return service;
+  }
+
   void delayOutput(long durationNanos) {
     if (output != null) {
       output.delayFor(durationNanos);

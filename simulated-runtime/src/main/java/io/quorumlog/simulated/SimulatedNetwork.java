@@ -159,6 +159,14 @@ public final class SimulatedNetwork {
         .forEach(connection -> connection.delayOutput(duration.toNanos()));
   }
 
+  /** Like {@link #delayConnections}, for the connections of {@code service} alone. */
+  public void delayService(
+      SimulatedMachine source, SimulatedMachine target, Service service, Duration duration) {
+    listConnections(source, target).stream()
+        .filter(connection -> connection.getService() == service)
+        .forEach(connection -> connection.delayOutput(duration.toNanos()));
+  }
+
   @Nullable SimulatedMachine findMachine(String host) {
     return machines.get(host);
   }

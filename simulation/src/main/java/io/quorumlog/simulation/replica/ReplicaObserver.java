@@ -10,15 +10,15 @@ import org.jspecify.annotations.Nullable;
  * the WAL's positions alone. It keeps the last state after the process has ended.
  */
 final class ReplicaObserver {
-  /** The end offset after an event whose mutations begin at {@code walPosition}. */
-  private record UnsyncedEnd(long walPosition, long endOffset) {}
+  /** The state of the log after an event whose mutations begin at {@code walPosition}. */
+  private record LogVersion(long walPosition, long endOffset, int caughtUpEpoch) {}
 
   private final Replica replica;
   private final PartitionLog log;
   private final CommittedLog committedLog;
-  private final ArrayDeque<UnsyncedEnd> unsyncedEnds = new ArrayDeque<>();
-  private long endOffset;
-  private long syncedEndOffset;
+  private final ArrayDeque<LogVersion> unsyncedVersions = new ArrayDeque<>();
+  private LogVersion latest;
+  private LogVersion synced;
   private long comparedOffset;
   private int lastLedEpoch = PartitionLog.NO_EPOCH;
 
@@ -26,8 +26,8 @@ final class ReplicaObserver {
     this.replica = replica;
     this.log = log;
     this.committedLog = committedLog;
-    this.endOffset = log.getEndOffset();
-    this.syncedEndOffset = endOffset;
+    this.latest = new LogVersion(0, log.getEndOffset(), log.getCaughtUpEpoch());
+    this.synced = latest;
   }
 
   Replica getReplica() {
@@ -36,19 +36,21 @@ final class ReplicaObserver {
 
   /**
    * Records the effects of one event. A sync that began during an event counts for all of its
-   * mutations, so the synced end offset is an upper bound.
+   * mutations, so the synced version is an upper bound.
    *
    * @param previousPosition the WAL's appended position before the event
    * @return whether the committed log grew or this log shrank
    */
   boolean observeEvent(int brokerId, long previousPosition, long syncedPosition) {
-    boolean truncated = log.getEndOffset() < endOffset;
-    if (log.getEndOffset() != endOffset) {
-      endOffset = log.getEndOffset();
-      unsyncedEnds.add(new UnsyncedEnd(previousPosition, endOffset));
+    boolean truncated = log.getEndOffset() < latest.endOffset();
+    if (log.getEndOffset() != latest.endOffset()
+        || log.getCaughtUpEpoch() != latest.caughtUpEpoch()) {
+      latest = new LogVersion(previousPosition, log.getEndOffset(), log.getCaughtUpEpoch());
+      unsyncedVersions.add(latest);
     }
-    while (!unsyncedEnds.isEmpty() && unsyncedEnds.element().walPosition() < syncedPosition) {
-      syncedEndOffset = unsyncedEnds.remove().endOffset();
+    while (!unsyncedVersions.isEmpty()
+        && unsyncedVersions.element().walPosition() < syncedPosition) {
+      synced = unsyncedVersions.remove();
     }
     if (replica.isLeader()) {
       lastLedEpoch = replica.getLeaderEpoch();
@@ -67,15 +69,15 @@ final class ReplicaObserver {
     if (log.getDamage() != PartitionLog.Damage.NONE) {
       return null;
     }
-    if (endOffset < committedOffset || !committedLog.matchesLastRecord(log)) {
-      return "has endOffset=%d, lastEpoch=%d".formatted(endOffset, log.getLastEpoch());
+    if (log.getEndOffset() < committedOffset || !committedLog.matchesLastRecord(log)) {
+      return "has endOffset=%d, lastEpoch=%d".formatted(log.getEndOffset(), log.getLastEpoch());
     }
-    if (syncedEndOffset < committedOffset) {
-      return "has synced only to offset " + syncedEndOffset;
+    if (synced.endOffset() < committedOffset) {
+      return "has synced only to offset " + synced.endOffset();
     }
     // Otherwise a comparison of logs could prefer one that lacks the records (Raft section 5.4.2).
-    return log.getCaughtUpEpoch() < committedLog.getCommitEpoch()
-        ? "has caughtUpEpoch=" + log.getCaughtUpEpoch()
+    return synced.caughtUpEpoch() < committedLog.getCommitEpoch()
+        ? "has synced only caughtUpEpoch=" + synced.caughtUpEpoch()
         : null;
   }
 }

@@ -1,6 +1,7 @@
 package io.quorumlog.simulation.run;
 
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.runtime.Service;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicationFaults {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicationFaults.class);
-  private static final long MAX_SEQUENCE_MILLIS = 4000;
+  private static final long MAX_SEQUENCE_MILLIS = 5000;
 
   private enum Kind {
     STALE_LEADER,
@@ -39,6 +40,15 @@ final class ReplicationFaults {
     DELAYED_EXPANSION,
     MAJORITY_ROLLBACK,
     POWER_LOSS_AT_DIRECTORY_SYNC
+  }
+
+  /** What happens while a proposal to add a follower to the ISR is delayed. */
+  private enum Interference {
+    FOLLOWER_RESTARTS,
+    /** A retry commits, and the follower leaves the ISR again. */
+    RETRY_OVERTAKES,
+    /** The controller forgets the follower as a former member, which withdraws the proposal. */
+    PARTITION_EPOCH_ADVANCES
   }
 
   /** A disk image, and the WAL position that it holds at most. */
@@ -128,9 +138,8 @@ final class ReplicationFaults {
     ClusterNode leader = getLeader(partition);
     SimulatedMachine machine = leader.getMachine();
     sequence.cutLinks(leader, cluster.getNodes());
-    machine.getClock().setRate(0.05);
-    sequence.addRepair(() -> machine.getClock().setRate(1));
-    writeBatches(leader, partition, 1, 60);
+    slowClock(leader, 0.05);
+    writeBatches(leader, partition, 1, 60, 0);
     Runnable ending =
         random.nextBoolean()
             ? () -> {
@@ -165,7 +174,7 @@ final class ReplicationFaults {
   private void writeAndStopLeader(TopicPartition partition, int remainingCount) {
     ClusterNode leader = getLeader(partition);
     int leaderEpoch = cluster.getState(partition).leaderEpoch();
-    writeBatches(leader, partition, random.nextInt(1, 16), 3);
+    writeBatches(leader, partition, random.nextInt(1, 16), 3, random.nextInt(2000));
     sequence.scheduleStep(
         random.nextInt(20, 120),
         () -> {
@@ -200,39 +209,67 @@ final class ReplicationFaults {
       return;
     }
     ClusterNode follower = drawElement(followers);
-    wipeOrStopBroker(follower);
-    // A wiped broker is in none of the partition's masks, so its next restart does not change the
-    // partition epoch.
+    Interference interference = drawElement(List.of(Interference.values()));
+    switch (interference) {
+      // A wiped broker is in none of the partition's masks, so its next restart does not change the
+      // partition epoch.
+      case FOLLOWER_RESTARTS -> wipeOrStopBroker(follower);
+      case RETRY_OVERTAKES -> stopBroker(follower, 500);
+      // A former member is forgotten 2 to 4 s after its removal.
+      case PARTITION_EPOCH_ADVANCES -> {
+        stopBroker(follower, 0);
+        supervisor.keepDown(follower.getMachine(), Duration.ofMillis(1500));
+      }
+    }
     expansionHandler =
         proposer -> {
           if (proposer.equals(leader)) {
             expansionHandler = null;
-            delayExpansion(partition, leader, follower);
+            delayExpansion(partition, leader, follower, interference);
           }
         };
     sequence.waitUntil(() -> cluster.isFenced(follower.getId()), () -> keepWriting(partition));
   }
 
   /** Runs within the leader's event, before it sends the proposal. */
-  private void delayExpansion(TopicPartition partition, ClusterNode leader, ClusterNode follower) {
-    boolean overtaken = random.nextInt(3) == 0;
+  private void delayExpansion(
+      TopicPartition partition,
+      ClusterNode leader,
+      ClusterNode follower,
+      Interference interference) {
     Duration delay =
-        Duration.ofMillis(overtaken ? random.nextInt(1500, 2800) : random.nextInt(50, 330));
-    LOG.info("Delaying the ISR proposal of {} by {} ms", leader, delay.toMillis());
+        Duration.ofMillis(
+            interference == Interference.FOLLOWER_RESTARTS
+                ? random.nextInt(50, 900)
+                : random.nextInt(2000, 3000));
+    LOG.info(
+        "Delaying the ISR proposal of {} by {} ms: {}", leader, delay.toMillis(), interference);
     for (ClusterNode controller : cluster.getControllers()) {
-      simulator.getNetwork().delayConnections(leader.getMachine(), controller.getMachine(), delay);
+      simulator
+          .getNetwork()
+          .delayService(leader.getMachine(), controller.getMachine(), Service.CONTROLLER, delay);
     }
     sequence.scheduleStep(delay.toMillis() + 100, sequence::finish);
-    if (overtaken) {
-      sequence.waitUntil(
-          () -> cluster.getState(partition).isInSync(follower.getId()),
-          () -> sequence.cutLinks(follower, List.of(leader)));
-      return;
+    Runnable cutFollower = () -> sequence.cutLinks(follower, List.of(leader));
+    switch (interference) {
+      case FOLLOWER_RESTARTS -> {
+        cutFollower.run();
+        sequence.scheduleStep(0, () -> wipeOrStopBroker(follower));
+      }
+      case RETRY_OVERTAKES ->
+          sequence.waitUntil(
+              () -> cluster.getState(partition).isInSync(follower.getId()), cutFollower);
+      case PARTITION_EPOCH_ADVANCES -> {
+        cutFollower.run();
+        // Slow enough to send no retry, and fast enough for the heartbeats.
+        sequence.scheduleStep(0, () -> slowClock(leader, 0.3));
+      }
     }
-    sequence.cutLinks(follower, List.of(leader));
-    if (random.nextInt(3) != 0) {
-      sequence.scheduleStep(0, () -> wipeOrStopBroker(follower));
-    }
+  }
+
+  private void slowClock(ClusterNode node, double rate) {
+    node.getMachine().getClock().setRate(rate);
+    sequence.addRepair(() -> node.getMachine().getClock().setRate(1));
   }
 
   /**
@@ -283,20 +320,20 @@ final class ReplicationFaults {
   /** Keeps writes in flight, so that the high watermark moves at every step of a join. */
   private void keepWriting(TopicPartition partition) {
     if (hasLeader(partition)) {
-      writeBatches(getLeader(partition), partition, 1, 1);
+      writeBatches(getLeader(partition), partition, 1, 1, 0);
     }
     sequence.scheduleStep(random.nextInt(1, 20), () -> keepWriting(partition));
   }
 
   private void writeBatches(
-      ClusterNode broker, TopicPartition partition, int count, int recordCount) {
+      ClusterNode broker, TopicPartition partition, int count, int recordCount, int paddingBytes) {
     for (int index = 0; index < count; index++) {
       String prefix = "burst-" + batchCount++ + "#";
       List<String> values =
           IntStream.range(0, recordCount).mapToObj(number -> prefix + number).toList();
       client.produceBatch(
           broker.getId(),
-          new ProducerBatch(partition, values, random.nextInt(100), Acks.ALL, null),
+          new ProducerBatch(partition, values, paddingBytes, Acks.ALL, null),
           /* retried= */ false,
           _ -> {});
     }
