@@ -2,6 +2,7 @@ package io.quorumlog.simulation.check;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -16,6 +17,11 @@ import java.util.zip.CRC32C;
 public record DurableMetadataLog(long startOffset, List<Integer> epochs) {
   /** The log file, relative to the data directory. */
   public static final String PATH = "metadata/entries.log";
+
+  /** Raft's order of logs, the most recent last (section 5.4.1). */
+  public static final Comparator<DurableMetadataLog> BY_END_POSITION =
+      Comparator.comparing((DurableMetadataLog log) -> log.epochs.getLast())
+          .thenComparingLong(DurableMetadataLog::getEndOffset);
 
   private static final int HEADER_BYTES = 20;
 
@@ -54,15 +60,6 @@ public record DurableMetadataLog(long startOffset, List<Integer> epochs) {
   boolean containsPrefix(int epoch, long endOffset) {
     return endOffset < startOffset
         || (endOffset <= getEndOffset() && epochs.get((int) (endOffset - startOffset)) == epoch);
-  }
-
-  /**
-   * Returns whether a voter with this log may vote for one with {@code candidate} (Raft section
-   * 5.4.1).
-   */
-  boolean permitsVoteFor(DurableMetadataLog candidate) {
-    int order = Integer.compare(candidate.epochs.getLast(), epochs.getLast());
-    return order > 0 || (order == 0 && candidate.getEndOffset() >= getEndOffset());
   }
 
   @Override

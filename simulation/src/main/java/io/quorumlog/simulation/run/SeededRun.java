@@ -46,6 +46,7 @@ final class SeededRun {
     if (profile == FaultProfile.CONTROLLERS) {
       monitor.start();
     }
+    ControllerDataLoss dataLoss = new ControllerDataLoss(cluster, FAULT_PHASE_DURATION);
     faults.start();
     ReplicationFaults sequences = faults.createReplicationFaults(partitions);
     if (profile == FaultProfile.REPLICATION) {
@@ -63,6 +64,11 @@ final class SeededRun {
       monitor.stop();
     }
     workloads.waitForProgress();
+    if (profile.listFaults().contains(Fault.DATA_LOSS_OF_MANY) && random.nextBoolean()) {
+      dataLoss.injectFault();
+      cluster.waitUntilConverged();
+      workloads.waitForProgress();
+    }
     workloads.stop();
     partitions.forEach(cluster::readCommittedValues);
 
@@ -92,6 +98,8 @@ final class SeededRun {
             .setting("max.incremental.fetch.session.cache.partitions", drawValue(2, 250_000))
             .setting("controller.stall.timeout.ms", drawValue(1000, 3000))
             .setting("fetch.session.max.idle.ms", drawValue(200, 120_000))
+            // A request may take half of this limit, and the largest has 120 KB.
+            .setting("connections.max.memory.bytes", drawValue(1 << 18, 256 << 20))
             .setting("connections.max.idle.ms", drawValue(3000, 600_000))
             .setting("produce.inline.decompression.bytes", drawValue(100, 256 << 10))
             // A leader that sheds load refuses writes, which ControllerFaultMonitor does not allow.
