@@ -71,10 +71,16 @@ reached the brokers 170 to 215 ms after that. The cause of this gap is not known
   left 3 failures. Such a voter now takes the id that a majority reports.
 - **Compaction deleted a snapshot that the other worker was writing.** Found by review. The simulator runs a worker's task
   atomically and cannot find it.
+- **A winner whose application thread hung led for ever**, because the controller's watchdog starts only when that thread learns of
+  the victory. Found by a scenario and by the simulator. The Raft loop now resigns if the notice is not taken within an election timeout.
+- **A voter with a full disk and the longest log blocked elections.** It halted at each vote, and its pre-votes after each restart ended
+  the others' candidacies. Found by the simulator. A voter now rewrites its state file before it campaigns or supports anyone.
+- **A test of stalled connections failed on 19 of 100 seeds.** It drew stalls independently, so both connections between two voters
+  could stall at once, and a timeout is then correct. It now stalls one of the two at a time, on 100 seeds.
 
 ## How strong the tests are
 
-`RandomFaultTest` passed seeds 0 to 19,999, with about 95,000 elections and 57,000 snapshot installations. An earlier revision was run with
+Before the witness rules were tightened, `RandomFaultTest` passed seeds 0 to 19,999, with about 95,000 elections and 57,000 snapshot installations. An earlier revision was run with
 deliberate defects, 1,000 seeds each:
 
 | Defect | Failing seeds |

@@ -21,14 +21,16 @@ check-quorum or leadership confirmation.
 |---|---|---|
 | Genesis | All voters, none with a cluster id or an entry | None |
 | Verified majority | m verified voters, or the only voter | None |
-| Supermajority | m + max(1, k) voters in any state, where k of them have lost data | None if all vote, otherwise 300 ms |
-| Witnessed majority | m voters in any state, and a majority of the witnesses | 300 ms from when that holds |
+| Supermajority | m + max(1, k) voters in any state, where k of them have lost data | None if all voters and witnesses answer. Otherwise 300 ms, and also until 2 s after the candidate's start unless all witnesses but one have reported |
+| Witnessed majority | m voters that are not known to have lost data, and all witnesses but one (at least a majority) | 300 ms from when that holds |
+| Witnessed majority, all voters | Every voter in any state, and a majority of the witnesses | As for a supermajority |
 
 The witnesses are the unfenced brokers in the candidate's applied state. Any broker that reports an entry that the candidate lacks
-vetoes the last two rules. All witnesses must report if the majority depends on a voter that has lost data, unless every voter
-votes. With no unfenced broker, it takes one broker's report or every voter.
+vetoes the last three rules. With no unfenced broker, one broker's report takes the place of the witnesses; all voters together
+need none. The 2 s cover a running broker's reconnection, which takes up to 1.6 s, or longer if its connection timeout has doubled.
 
-A winner by one of the last two rules commits with as many voters, in any state, as its rule needed, until m voters are verified.
+A winner by one of the last three rules commits with as many voters, in any state, as its rule needed, until m voters are verified.
+It resigns if only voters beyond a majority hold up its first commit for 300 ms.
 
 **No epoch is won twice.** Each epoch belongs to one voter, so only a candidate that forgot its own victory could repeat it. A voter
 grants only epochs above its own, and under the second and third rules at least one voter of the earlier election remembers it. A
@@ -46,21 +48,24 @@ A disk fault is a wipe, a rollback, or damage to synced data. It lasts until tha
 | Any disk faults while m voters stay up and verified | Nothing is lost. |
 | One disk fault at a time, election without witnesses | Nothing is lost. |
 | Two disk faults of five, and all five vote | Nothing is lost (by argument, not tested without witnesses). |
-| More disk faults than those, or any with a witnessed election | An entry survives if a broker that holds it reports before the election ends. The quorum then has no leader until a voter with that entry returns. An entry that no reporting broker holds can be lost. |
-| A witnessed election after a disk fault, while the old leader still runs behind a partition | Brokers that reported refuse the old leader's further entries. An entry that only a broker behind the same partition holds can be lost, and its holders then halt. |
+| One wipe or damage, with any election | Nothing is lost. A bare majority that includes that voter elects nobody. |
+| One rollback, with a witnessed election | An entry survives if two witnesses hold it, or any broker that reports. Another can be lost, and its holders then halt. |
+| More disk faults than those | An entry survives if a broker that holds it reports before the election ends. The quorum then has no leader until a voter with that entry returns. |
+| A witnessed election after a rollback, while the old leader still runs behind a partition | Brokers that reported refuse the old leader's further entries, so at most one witness can receive them. |
 | The only voter's disk is damaged | It refuses to start and leaves the damaged files as they are. |
 | Every voter is wiped | They form a new cluster, and the brokers halt with both cluster ids. |
 
-A broker acknowledges an admin request only after it has synced and applied the result, so an acknowledged change is always on at
-least one broker. A broker whose metadata was wiped or damaged can only veto until it has registered again. One that was rolled back
-still counts, and can hide an entry in that way.
+The active controller answers an admin request only when the heartbeats of two unfenced brokers show the result (`WitnessBarrier`).
+The three lowest unfenced brokers send a heartbeat on every change, so the answer does not wait for a periodic one. A broker whose
+metadata was wiped or damaged can only veto until it has registered again. One that was rolled back still counts, and can hide an
+entry in that way. `docs/guarantees.md` states the remaining loss exactly.
 
 A node that holds a lost entry halts: when it meets the new leader's entry at that offset, a snapshot whose epoch history lacks the
 entry, or (a broker) a shorter log of a later epoch. If only brokers hold committed metadata, the operator copies the `metadata`
 directory of the most current stopped broker into each emptied controller. Deleting a broker's `metadata` directory is no remedy:
-the broker then deletes the logs of every topic that the controllers do not know.
+the broker keeps its cluster id in a separate file, and in the same cluster it deletes the logs of every topic that the controllers do not know.
 
-`RandomFaultTest` checks the first and third rows. `VerificationTest` checks the fifth with faults on all disks but one.
+`RandomFaultTest` checks the first and third rows. `VerificationTest` checks the seventh with faults on all disks but one.
 
 ## Bugs found
 
@@ -70,14 +75,27 @@ A review found the first three, and `WitnessTest` failed on each before its fix.
 - A witness accepted entries from the old leader after it had reported. It now fetches only from a controller that has committed in
   the epoch that it stored, and it tells all voters that epoch, so that a failed candidate cannot block it for ever.
 - A snapshot, or a quorum log that was still shorter, hid a lost entry from its holder.
-- Open: a supermajority waits 300 ms at most, and a broker needs up to 500 ms to notice a dead connection after a power cut. So four
-  rolled-back voters of five can win before any broker vetoes. Found by `ControllerDiskFaultTest`.
+
+Others:
+
+- A supermajority waited 300 ms at most, and none if all voted, while a broker needs up to 1.6 s to reconnect after a power cut. So
+  rolled-back voters won before any broker could veto. Found by `ControllerDiskFaultTest`. The fix costs 2 s when controllers restart
+  without brokers.
+- A majority of witnesses does not intersect the one broker that had acknowledged a change. Seeds 5996 and 6432 of the simulator
+  at cfc5b68 drew attention to the rule. The fix leaves entries that fewer than two witnesses hold exposed, so such runs can still occur.
+- A witness's promised epoch was ignored if it arrived during the vote, and that broker never received metadata again. Found by the simulator.
+- A voter with a stalled disk granted pre-votes, so the candidate counted on a supermajority that never voted or never committed. Found
+  by the simulator. A voter now refuses while a write is older than 150 ms.
+- Voters with longer logs that reached no majority ended the healthy candidacy again and again, inside its 300 ms wait. Found by the
+  simulator. A candidate with a majority now yields to each of them once.
+- A broker without its `metadata` directory could join another cluster and delete its logs. Found by review.
 
 ## Why one case remains
 
 Take three voters. In one history the leader and one broker are dead, and the other two voters restart with intact disks: they must
 elect a leader. In another, the leader and that broker run behind a partition and hold one more entry, which a rolled-back voter
 has forgotten. The two voters and the other brokers see the same in both. Only waiting for every broker would tell them apart.
+If no broker holds the entry, not even that would.
 
 ## Options rejected
 
@@ -90,5 +108,8 @@ These were rejected by counterexample, not built.
   larger quorum too.
 - **A random epoch after a witnessed election.** It makes a repetition unlikely, but the epoch can fall below the forgotten one, whose
   entries would then overwrite committed ones.
+- **Apply an entry only when most brokers have synced it.** A majority of witnesses would then suffice, and no broker could act on an
+  entry that can be lost. But every failover would wait for a second round, and the entry that fences most brokers could never apply.
+  The price of the chosen rule is that a bare, restarted majority tolerates one missing broker only.
 - **Elect as soon as a majority of witnesses has answered.** The one broker with the last entry may be a moment behind the others.
   The wait makes this failover take about 0.3 s after a crash and 0.6 to 0.8 s after silence (simulated).

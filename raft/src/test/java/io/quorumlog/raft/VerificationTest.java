@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.simulated.SimulatedDisk;
+import io.quorumlog.simulated.SimulatedNetwork;
 import io.quorumlog.simulated.Simulator;
 import java.io.IOException;
 import java.time.Duration;
@@ -108,6 +109,37 @@ class VerificationTest {
     followers.getLast().restartProcess();
     assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
     assertThat(quorum.getEventCount("elected_by_witnessed_majority")).isEqualTo(1);
+  }
+
+  /** The winner of a supermajority needs the third voter for its first commit. */
+  @ParameterizedTest
+  @ValueSource(strings = {"election_started", "elected_by_supermajority"})
+  void recoversWhenDiskOfThirdVoterStallsDuringElection(String eventName) {
+    var quorum = startQuorum(16, 3, 3);
+    long eventCount = quorum.getEventCount(eventName);
+    quorum.voters.forEach(SimulatedNode::restartProcess);
+    quorum.simulator.waitUntil(eventName, () -> quorum.getEventCount(eventName) > eventCount);
+    quorum.voters.getLast().machine.getDisk().setStalled(true);
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
+    assertThat(quorum.getEventCount("elected_by_witnessed_majority")).isEqualTo(1);
+  }
+
+  /** Each of their pre-votes arrives within the wait of the candidate that has a majority. */
+  @Test
+  void electsLeaderWhileVotersWithLongerLogsReachOnlyTheCandidate() {
+    var quorum = startQuorum(17, 5, 3);
+    SimulatedNode leader = quorum.waitForLeader();
+    List<SimulatedNode> followers = quorum.getFollowers(leader);
+    List<SimulatedNode> majority = followers.subList(1, 4);
+    List<SimulatedNode> minority = List.of(leader, followers.getFirst());
+    majority.forEach(node -> node.machine.crash());
+    leader.appendEntry(quorum.createPayload());
+    quorum.runForMillis(1000);
+    SimulatedNetwork network = quorum.simulator.getNetwork();
+    network.partition(getMachines(minority), getMachines(minority));
+    network.partition(getMachines(minority), getMachines(majority.subList(1, 3)));
+    majority.forEach(SimulatedNode::startProcess);
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(1500));
   }
 
   /** Plain Raft would elect one of the two voters that lack the entry. */

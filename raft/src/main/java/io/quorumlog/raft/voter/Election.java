@@ -11,6 +11,7 @@ import io.quorumlog.raft.voter.VoterMessage.PreVoteRequest;
 import io.quorumlog.raft.voter.VoterMessage.VoteRequest;
 import io.quorumlog.raft.voter.VoterMessage.VoteResponse;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,9 @@ final class Election implements Candidacy.Listener {
   private final MetadataLog log;
   private final FetchServer fetchServer;
   private final Listener listener;
+
+  /** The voters to which a candidacy with a majority has yielded since the last leader. */
+  private final Set<Integer> preferredVoterIds = new TreeSet<>();
 
   private int leaderId = Voter.NO_LEADER;
   private Set<Integer> witnessIds = Set.of();
@@ -104,6 +108,7 @@ final class Election implements Candidacy.Listener {
   @Override
   public void handleVictory(int recoveryQuorumSize) {
     endCandidacy();
+    preferredVoterIds.clear();
     leaderId = context.nodeId();
     stickyUntilNanos = NEVER;
     candidacyStartNanos = NEVER;
@@ -162,6 +167,7 @@ final class Election implements Candidacy.Listener {
     awaitLeader(senderId);
     if (leaderId != senderId) {
       LOG.info("Following leaderId={} in epoch={}", senderId, context.getEpoch());
+      preferredVoterIds.clear();
       leaderId = senderId;
       listener.handleLeaderChange();
     }
@@ -206,7 +212,8 @@ final class Election implements Candidacy.Listener {
     }
     if (context.clock().getNanos() < stickyUntilNanos
         || (candidacy != null && candidacy.isVoting())
-        || isGenesisRefused(isGenesis)) {
+        || isGenesisRefused(isGenesis)
+        || !canStoreVote()) {
       return createResponse(request.roundId(), false);
     }
     int logOrder = request.endPosition().compareTo(log.getEntries().getEndPosition());
@@ -214,7 +221,7 @@ final class Election implements Candidacy.Listener {
       scheduleCandidacy(0);
       startCandidacyIfDue(false);
     } else if (candidacy == null
-        || logOrder > 0
+        || (logOrder > 0 && decideToYield(senderId, candidacy))
         || request.isSuccessor()
         || (senderId < context.nodeId() && !candidacy.hasMajority())) {
       // Of two simultaneous candidates, one yields.
@@ -235,6 +242,7 @@ final class Election implements Candidacy.Listener {
       responder.accept(createResponse(request.roundId(), false));
       return;
     }
+    context.runtime().countEvent("raft.vote_granted");
     VoteResponse grant = createResponse(request.roundId(), true);
     awaitLeader(senderId);
     log.runAfterSync(
@@ -265,6 +273,26 @@ final class Election implements Candidacy.Listener {
     if (candidacy != null) {
       candidacy.requestPreVote(peerId);
     }
+  }
+
+  /**
+   * Returns whether {@code ownCandidacy} ends in favor of a voter with a longer log. One that has a
+   * majority yields to each voter only once, since that voter may be unable to reach a majority.
+   */
+  private boolean decideToYield(int senderId, Candidacy ownCandidacy) {
+    if (!ownCandidacy.hasMajority()) {
+      return true;
+    }
+    boolean isFirstRequest = preferredVoterIds.add(senderId);
+    if (isFirstRequest) {
+      context.runtime().countEvent("raft.majority_yielded");
+    }
+    return isFirstRequest;
+  }
+
+  /** A candidate that counted on a vote which is never stored would not ask the witnesses. */
+  private boolean canStoreVote() {
+    return hasWrittenState && log.getWriteAgeNanos() < context.timing().electionTimeoutNanos() / 2;
   }
 
   private boolean isGenesisRefused(boolean isGenesis) {
@@ -331,7 +359,7 @@ final class Election implements Candidacy.Listener {
     QuorumState state = log.getState();
     boolean hasLostClusterId = state.clusterId() == null && log.getEntries().getEndOffset() > 0;
     return isStateMachineLoaded
-        && hasWrittenState
+        && canStoreVote()
         && context.clock().getNanos() >= ineligibleUntilNanos
         && state.epoch() == log.getSyncedState().epoch()
         && !hasLostClusterId

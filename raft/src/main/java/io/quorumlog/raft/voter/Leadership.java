@@ -53,6 +53,9 @@ final class Leadership {
   /** Since when the application has not taken the notice that this node leads, or 0. */
   private long activationStartNanos;
 
+  /** Since when only voters beyond a majority have kept the first entry from committing, or 0. */
+  private long majoritySyncNanos;
+
   private long sequence;
   private long lastQuorumContactNanos;
   private boolean isSendScheduled;
@@ -132,6 +135,9 @@ final class Leadership {
       log.advanceCommitOffset(quorumEndOffset);
       onCommit.run();
     }
+    if (!isEstablished() && majoritySyncNanos == 0 && hasMajoritySyncedFirstEntry()) {
+      majoritySyncNanos = context.clock().getNanos();
+    }
     verifyVoters();
     scheduleSend();
   }
@@ -157,6 +163,13 @@ final class Leadership {
         && activationNanos > context.timing().electionTimeoutNanos()) {
       return "the application has not taken over within %d ms"
           .formatted(TimeUnit.NANOSECONDS.toMillis(activationNanos));
+    }
+    // A voter with a stalled disk still responds. A witnessed election can do without it.
+    if (!isEstablished()
+        && majoritySyncNanos != 0
+        && context.clock().getNanos() - majoritySyncNanos
+            > context.timing().electionTimeoutNanos()) {
+      return "a voter that the first commit needs has not synced it";
     }
     // Only if the others commit without this node is a successor any better.
     if (context.isDiskStalled() && log.getCommitOffset() > log.getSyncedEndOffset()) {
@@ -209,6 +222,14 @@ final class Leadership {
         replicator.getLastResponseNanos() == 0 ? -1 : replicator.getMatchedEndOffset(),
         lastContactMillis.getOrDefault(peerId, -1L),
         lastCaughtUpMillis.getOrDefault(peerId, -1L));
+  }
+
+  private boolean hasMajoritySyncedFirstEntry() {
+    int syncedCount = log.getSyncedEndOffset() > epochStartOffset ? 1 : 0;
+    for (Replicator replicator : replicators.values()) {
+      syncedCount += replicator.getMatchedEndOffset() > epochStartOffset ? 1 : 0;
+    }
+    return syncedCount >= context.voters().getMajoritySize();
   }
 
   private void verifyVoters() {

@@ -53,13 +53,26 @@ public record DurableMetadataLog(long startOffset, List<Integer> epochs) {
     return startOffset + epochs.size() - 1;
   }
 
+  /** Returns the epoch of the entry that ends at {@code endOffset}. */
+  public int getEpoch(long endOffset) {
+    return epochs.get(Math.toIntExact(endOffset - startOffset));
+  }
+
   /**
    * Returns whether the log has the prefix that ends at {@code endOffset} in {@code epoch}. A later
    * snapshot has every prefix.
    */
-  boolean containsPrefix(int epoch, long endOffset) {
-    return endOffset < startOffset
-        || (endOffset <= getEndOffset() && epochs.get((int) (endOffset - startOffset)) == epoch);
+  public boolean containsPrefix(int epoch, long endOffset) {
+    return endOffset < startOffset || (endOffset <= getEndOffset() && getEpoch(endOffset) == epoch);
+  }
+
+  /**
+   * Returns whether a voter with this log may vote for one with {@code candidate} (Raft section
+   * 5.4.1).
+   */
+  public boolean permitsVoteFor(DurableMetadataLog candidate) {
+    int order = Integer.compare(candidate.epochs.getLast(), epochs.getLast());
+    return order > 0 || (order == 0 && candidate.getEndOffset() >= getEndOffset());
   }
 
   @Override

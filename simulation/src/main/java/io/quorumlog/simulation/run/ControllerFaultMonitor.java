@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.run;
 
+import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
@@ -9,16 +10,18 @@ import io.quorumlog.simulation.client.ProducerBatch;
 import io.quorumlog.simulation.client.SimulatedClient;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 
 /**
  * Checks the promises of a run whose faults hit controllers alone: no partition leader moves, every
  * leader keeps serving, and a majority that is free of faults is never without an active controller
- * for more than a second.
+ * for more than a second, or two if a faulty controller takes part in the election.
  */
 final class ControllerFaultMonitor {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(10);
@@ -31,6 +34,13 @@ final class ControllerFaultMonitor {
   private final Predicate<ClusterNode> isUnderFault;
   private final Map<TopicPartition, Integer> leaderEpochs = new LinkedHashMap<>();
   private final Map<ClusterNode, Long> lastUnhealthyNanos = new HashMap<>();
+
+  /** The disk replacement count of each controller when it was last verified. */
+  private final Map<ClusterNode, Integer> verifiedReplacementCounts = new HashMap<>();
+
+  private final Set<ClusterNode> damagedControllers = new HashSet<>();
+  private final Set<ClusterNode> electionParticipants = new HashSet<>();
+  private boolean isElectionDisrupted;
   private long lastServedNanos;
   private boolean stopped;
 
@@ -48,6 +58,7 @@ final class ControllerFaultMonitor {
 
   void start() {
     lastServedNanos = simulator.getNanos();
+    simulator.addEventListener(this::handleEvent);
     leaderEpochs
         .keySet()
         .forEach(partition -> probeLeader(partition, cluster.getLeaderId(partition)));
@@ -107,18 +118,60 @@ final class ControllerFaultMonitor {
     }
   }
 
+  private void handleEvent(String eventName) {
+    if (!eventName.startsWith("raft.")) {
+      return;
+    }
+    for (ClusterNode controller : cluster.getControllers()) {
+      if (controller.getMachine().equals(simulator.getCurrentMachine())) {
+        handleControllerEvent(controller, eventName);
+      }
+    }
+  }
+
+  private void handleControllerEvent(ClusterNode controller, String eventName) {
+    if (eventName.equals("raft.log_damaged")) {
+      damagedControllers.add(controller);
+    } else if (eventName.equals("raft.election_started") || eventName.equals("raft.vote_granted")) {
+      electionParticipants.add(controller);
+    } else if (eventName.equals("raft.majority_yielded")) {
+      isElectionDisrupted = true;
+    } else if (eventName.equals("raft.voter_verified")) {
+      damagedControllers.remove(controller);
+      verifiedReplacementCounts.put(
+          controller, controller.getMachine().getDisk().getReplacementCount());
+    }
+  }
+
+  /** A loss of data lasts until the controller has caught up. */
+  private boolean hasDiskFault(ClusterNode controller) {
+    return damagedControllers.contains(controller)
+        || controller.getMachine().getDisk().getReplacementCount()
+            != verifiedReplacementCounts.getOrDefault(controller, 0);
+  }
+
   private void checkQuorum() {
     long nowNanos = simulator.getNanos();
     List<ClusterNode> controllers = cluster.getControllers();
     for (ClusterNode controller : controllers) {
-      if (!controller.getMachine().isRunning() || isUnderFault.test(controller)) {
-        lastUnhealthyNanos.put(controller, nowNanos);
-      }
-      if (controller.isActiveController() && !controller.getMachine().isPaused()) {
-        lastServedNanos = nowNanos;
+      SimulatedMachine machine = controller.getMachine();
+      if (!machine.isRunning() || isUnderFault.test(controller) || hasDiskFault(controller)) {
+        // What was sent to a machine without power reaches it only with a retransmission.
+        long tailNanos =
+            machine.isPowered() ? 0 : simulator.getNetwork().getMaxRetransmissionDelay().toNanos();
+        lastUnhealthyNanos.merge(controller, nowNanos + tailNanos, Math::max);
+        isElectionDisrupted |= electionParticipants.contains(controller);
       }
     }
-    long windowStartNanos = nowNanos - MAX_TAKEOVER_TIME.toNanos();
+    if (controllers.stream()
+        .anyMatch(
+            controller -> controller.isActiveController() && !controller.getMachine().isPaused())) {
+      lastServedNanos = nowNanos;
+      electionParticipants.clear();
+      isElectionDisrupted = false;
+    }
+    Duration limit = MAX_TAKEOVER_TIME.multipliedBy(isElectionDisrupted ? 2 : 1);
+    long windowStartNanos = nowNanos - limit.toNanos();
     if (lastServedNanos < windowStartNanos) {
       List<ClusterNode> healthy =
           controllers.stream()
@@ -127,7 +180,9 @@ final class ControllerFaultMonitor {
               .toList();
       if (healthy.size() > controllers.size() / 2) {
         throw simulator.createFailure(
-            "no active controller for 1 s, although %s were connected".formatted(healthy), null);
+            "no active controller for %d s, although %s were connected"
+                .formatted(limit.toSeconds(), healthy),
+            null);
       }
     }
     if (!stopped) {

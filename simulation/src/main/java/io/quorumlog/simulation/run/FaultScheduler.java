@@ -44,6 +44,7 @@ final class FaultScheduler {
 
   private final List<Fault> faults = new ArrayList<>();
   private final DiskFaultBudget budget;
+  private final ControllerRollbackLimit rollbackLimit;
   private final ControlPlaneFaults controlPlaneFaults;
   private final Map<ClusterNode, Long> faultEndNanos = new HashMap<>();
   private final Map<ClusterNode, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
@@ -60,6 +61,7 @@ final class FaultScheduler {
         profile == FaultProfile.CONTROLLERS ? cluster.getControllers() : cluster.getNodes();
     this.budget = new DiskFaultBudget(cluster, plan, random);
     this.controlPlaneFaults = new ControlPlaneFaults(cluster, this::markFault);
+    this.rollbackLimit = new ControllerRollbackLimit(cluster);
     this.maxGapMillis = random.nextInt(200, 2000);
     while (faults.isEmpty() && !profile.listFaults().isEmpty()) {
       faults.addAll(drawSubset(profile.listFaults()));
@@ -279,6 +281,7 @@ final class FaultScheduler {
           if (wipes) {
             disk.wipe();
           } else {
+            rollbackLimit.recordRollback(node);
             disk.restoreSnapshot(Objects.requireNonNull(snapshots.put(node, disk.takeSnapshot())));
           }
         });
