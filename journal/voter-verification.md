@@ -23,7 +23,7 @@ check-quorum or leadership confirmation.
 | Verified majority | m verified voters, or the only voter | None |
 | Supermajority | m + max(1, k) voters in any state, where k of them have lost data | None if all voters and witnesses answer. Otherwise 300 ms, and also until 2 s after the candidate's start unless all witnesses but one have reported |
 | Witnessed majority | m voters that are not known to have lost data, and all witnesses but one (at least a majority) | 300 ms from when that holds |
-| Witnessed majority, all voters | Every voter in any state, and a majority of the witnesses | As for a supermajority |
+| Witnessed majority, all voters | Every voter in any state, and a majority of the witnesses, or all of them in any state | As for a supermajority |
 
 The witnesses are the unfenced brokers in the candidate's applied state. Any broker that reports an entry that the candidate lacks
 vetoes the last three rules. With no unfenced broker, one broker's report takes the place of the witnesses; all voters together
@@ -88,6 +88,8 @@ Others:
   by the simulator. A voter now refuses while a write is older than 150 ms.
 - Voters with longer logs that reached no majority ended the healthy candidacy again and again, inside its 300 ms wait. Found by the
   simulator. A candidate with a majority now yields to each of them once.
+- With every node up, two of three voters and most brokers without data, no leader was ever elected. Found by seed 2152 of
+  `RandomFaultTest`.
 - A broker without its `metadata` directory could join another cluster and delete its logs. Found by review.
 
 ## Why one case remains

@@ -39,6 +39,21 @@ class WitnessTest {
     quorum.waitForConvergence();
   }
 
+  /** Every node has answered, so no further copy of an entry can appear. */
+  @Test
+  void electsOnlyIntactVoterWhenAllOtherNodesHaveLostData() {
+    quorum.getNodes().forEach(node -> node.machine.crash());
+    quorum.observers.forEach(node -> node.machine.getDisk().wipe());
+    for (SimulatedNode follower : quorum.getFollowers(leader)) {
+      follower.machine.getDisk().truncateFile("metadata/entries.log", 0);
+    }
+    quorum.getNodes().forEach(SimulatedNode::startProcess);
+
+    assertThat(quorum.waitForLeader()).isSameAs(leader);
+    quorum.commitEntries(1);
+    quorum.waitForConvergence();
+  }
+
   @Test
   void refusesEntriesOfOldLeaderAfterWitnessingAnElection() {
     long endOffset = leader.state.endOffset;

@@ -155,10 +155,11 @@ final class Candidacy {
     if (!log.getEntries().containsPosition(report.committedPosition())) {
       context.runtime().countEvent("raft.witness_veto");
       tally.addVeto();
-    } else if (report.hasLostData()) {
-      context.runtime().countEvent("raft.witness_with_lost_data");
     } else if (phase == Phase.PRE_VOTE || report.previousEpoch() < context.getEpoch()) {
-      tally.addWitness(report.observerId());
+      if (report.hasLostData()) {
+        context.runtime().countEvent("raft.witness_with_lost_data");
+      }
+      tally.addWitness(report.observerId(), report.hasLostData());
       evaluateTally();
     }
   }
@@ -167,7 +168,8 @@ final class Candidacy {
     if (phase == Phase.PRE_VOTE) {
       long nowNanos = context.clock().getNanos();
       long waitNanos = context.timing().recoveryWaitNanos();
-      if (waitStartNanos == 0 && tally.findSatisfiedRule(listener.getWitnessIds(), Wait.FOR_CONNECTIONS) != null) {
+      if (waitStartNanos == 0
+          && tally.findSatisfiedRule(listener.getWitnessIds(), Wait.FOR_CONNECTIONS) != null) {
         waitStartNanos = nowNanos;
         restartTimeout(waitNanos);
       }

@@ -42,6 +42,7 @@ final class VoteTally {
   private final boolean isGenesis;
   private final Map<Integer, DiskTrust> grants = new TreeMap<>();
   private final Set<Integer> supportingObserverIds = new TreeSet<>();
+  private final Set<Integer> reportingObserverIds = new TreeSet<>();
   private boolean isVetoed;
 
   VoteTally(VoterSet voters, boolean isGenesis) {
@@ -53,8 +54,11 @@ final class VoteTally {
     grants.put(voterId, trust);
   }
 
-  void addWitness(int observerId) {
-    supportingObserverIds.add(observerId);
+  void addWitness(int observerId, boolean hasLostData) {
+    reportingObserverIds.add(observerId);
+    if (!hasLostData) {
+      supportingObserverIds.add(observerId);
+    }
   }
 
   /** Records that an observer holds a committed entry that the candidate lacks. */
@@ -102,7 +106,8 @@ final class VoteTally {
     if (isUnanimous) {
       // No further voter can arrive, so waiting for every broker could last for ever.
       boolean hasMostWitnesses =
-          witnessIds.isEmpty() || countWitnesses(witnessIds) > witnessIds.size() / 2;
+          reportingObserverIds.containsAll(witnessIds)
+              || countWitnesses(witnessIds) > witnessIds.size() / 2;
       return hasAllWitnessesButOne(witnessIds) || (hasWaitedForConnections && hasMostWitnesses)
           ? Rule.WITNESSED_MAJORITY
           : null;

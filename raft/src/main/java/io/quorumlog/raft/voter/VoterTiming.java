@@ -4,12 +4,16 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.raft.RaftSettings;
 
 /** The timeouts of a voter, most of them derived from the election timeout. */
-record VoterTiming(long electionTimeoutNanos, long recoveryWaitNanos, long witnessConnectWaitNanos, long diskStallTimeoutNanos) {
+record VoterTiming(
+    long electionTimeoutNanos,
+    long recoveryWaitNanos,
+    long witnessConnectWaitNanos,
+    long diskStallTimeoutNanos) {
   static VoterTiming fromSettings(Settings settings) {
     return new VoterTiming(
         settings.get(RaftSettings.ELECTION_TIMEOUT).toNanos(),
         settings.get(RaftSettings.RECOVERY_WAIT).toNanos(),
- settings.get(RaftSettings.WITNESS_CONNECT_WAIT).toNanos(),
+        settings.get(RaftSettings.WITNESS_CONNECT_WAIT).toNanos(),
         settings.get(RaftSettings.DISK_STALL_TIMEOUT).toNanos());
   }
 
