@@ -92,6 +92,9 @@ final class SimulatedConnection implements Connection {
       simulator.addToTrace(Arrays.hashCode(frame));
       unconsumedBytes += frame.length;
       writable &= unconsumedBytes <= simulator.getNetwork().getWriteBufferBytes();
+      if (service != null) {
+        simulator.getNetwork().reportSend(service, frame);
+      }
       sendSegment(new Segment.Frame(frame));
     }
   }

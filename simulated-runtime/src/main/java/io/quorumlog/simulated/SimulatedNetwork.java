@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -34,6 +35,7 @@ public final class SimulatedNetwork {
   private long maxRetransmissionDelayNanos = 20_000_000;
   private int writeBufferBytes = 1 << 20;
   private BiFunction<Service, byte[], byte[]> frameFilter = (_, frame) -> frame;
+  private BiConsumer<Service, byte[]> sendListener = (_, _) -> {};
 
   /** The buffer into which frames are encoded, or null while an encoder uses it. */
   private @Nullable ByteBuf idleEncodingBuffer;
@@ -86,6 +88,14 @@ public final class SimulatedNetwork {
    */
   public void setFrameFilter(BiFunction<Service, byte[], byte[]> filter) {
     frameFilter = filter;
+  }
+
+  /**
+   * Passes each node-to-node frame to {@code listener} as it is sent, in the format of {@link
+   * #setFrameFilter}.
+   */
+  public void addSendListener(BiConsumer<Service, byte[]> listener) {
+    sendListener = sendListener.andThen(listener);
   }
 
   /** Blocks one direction. */
@@ -173,6 +183,10 @@ public final class SimulatedNetwork {
 
   boolean isReachable(SimulatedMachine source, SimulatedMachine target) {
     return target.isPowered() && !blockedLinks.get(getLinkIndex(source, target));
+  }
+
+  void reportSend(Service service, byte[] frame) {
+    sendListener.accept(service, frame);
   }
 
   byte[] filterFrame(Service service, byte[] frame) {

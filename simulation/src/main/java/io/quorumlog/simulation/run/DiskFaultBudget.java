@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.run;
 
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.simulated.SimulatedMachine;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class DiskFaultBudget {
   private final SimulatedCluster cluster;
   private final List<ClusterNode> corruptibleNodes = new ArrayList<>();
+  private final SentProposals sentProposals;
   private final boolean corruptsBroker;
   private final boolean corruptsController;
 
@@ -40,6 +42,7 @@ final class DiskFaultBudget {
 
   DiskFaultBudget(SimulatedCluster cluster, RunPlan plan, RandomGenerator random) {
     this.cluster = cluster;
+    this.sentProposals = new SentProposals(cluster);
     this.corruptsBroker = plan.corruptsBroker();
     this.corruptsController = random.nextBoolean();
     if (corruptsBroker) {
@@ -75,10 +78,10 @@ final class DiskFaultBudget {
     damagedBrokerEpochs
         .entrySet()
         .removeIf(entry -> isRepaired(image, entry.getKey(), entry.getValue()));
-    return listPartitions(image, node.getId())
+    return image.listPartitionsOfBroker(node.getId()).stream()
         .allMatch(
-            state ->
-                Arrays.stream(state.selectReplicas(getCompleteMask(state)))
+            partitionId ->
+                Arrays.stream(listCompleteReplicas(image, partitionId))
                     .anyMatch(
                         brokerId ->
                             brokerId != node.getId()
@@ -109,9 +112,15 @@ final class DiskFaultBudget {
         .orElseThrow();
   }
 
-  /** The ELR of a partition with a leader does not count, because its release may be under way. */
-  private static int getCompleteMask(PartitionState state) {
-    return state.leaderId() == PartitionState.NO_LEADER ? state.elrMask() : state.isrMask();
+  /**
+   * A replica whose removal from the ISR or release from the ELR may be under way does not count.
+   */
+  private int[] listCompleteReplicas(ClusterImage image, PartitionId partitionId) {
+    PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
+    return state.selectReplicas(
+        state.leaderId() == PartitionState.NO_LEADER
+            ? state.elrMask()
+            : sentProposals.getRetainedMask(partitionId, state));
   }
 
   private static boolean isRepaired(ClusterImage image, int brokerId, long damagedBrokerEpoch) {

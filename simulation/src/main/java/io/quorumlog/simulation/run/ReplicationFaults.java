@@ -101,7 +101,7 @@ final class ReplicationFaults {
 
   private void scheduleSequence() {
     expansionHandler = null;
-    simulator.schedule(Duration.ofMillis(random.nextInt(100, 700)), this::startSequence);
+    simulator.schedule(Duration.ofMillis(random.nextInt(100, 500)), this::startSequence);
   }
 
   private void startSequence() {
@@ -111,7 +111,8 @@ final class ReplicationFaults {
     sequence = new FaultSequence(simulator, this::scheduleSequence);
     sequence.scheduleStep(MAX_SEQUENCE_MILLIS, sequence::finish);
     TopicPartition partition = drawElement(partitions);
-    Kind kind = drawElement(List.of(Kind.values()));
+    // A cascade is the shortest sequence, and has the most variants.
+    Kind kind = random.nextBoolean() ? Kind.LEADER_CASCADE : drawElement(List.of(Kind.values()));
     Runnable firstStep =
         switch (kind) {
           case STALE_LEADER -> () -> isolateLeader(partition);
@@ -163,12 +164,18 @@ final class ReplicationFaults {
   /** Cuts some links between brokers, so that successive leaders write different suffixes. */
   private void startCascade(TopicPartition partition) {
     ClusterNode leader = getLeader(partition);
-    List<ClusterNode> followers = listOtherBrokers(leader);
-    sequence.cutLinks(leader, followers.stream().filter(_ -> random.nextBoolean()).toList());
-    if (random.nextInt(3) != 0) {
-      followers.forEach(follower -> sequence.cutLinks(follower, followers));
+    List<ClusterNode> followers = listFollowers(partition);
+    if (followers.size() < 2) {
+      sequence.finish();
+      return;
     }
-    writeAndStopLeader(partition, random.nextInt(1, 4));
+    sequence.cutLinks(leader, List.of(drawElement(followers)));
+    if (random.nextBoolean()) {
+      followers.forEach(follower -> sequence.cutLinks(follower, followers));
+      writeAndStopLeader(partition, random.nextInt(2, 4));
+    } else {
+      writeAndStopLeader(partition, 1);
+    }
   }
 
   private void writeAndStopLeader(TopicPartition partition, int remainingCount) {
@@ -200,10 +207,7 @@ final class ReplicationFaults {
   /** Makes a follower leave the ISR, and interferes when it is about to join again. */
   private void provokeExpansion(TopicPartition partition) {
     ClusterNode leader = getLeader(partition);
-    List<ClusterNode> followers =
-        listOtherBrokers(leader).stream()
-            .filter(broker -> cluster.getState(partition).getReplicaBit(broker.getId()) != 0)
-            .toList();
+    List<ClusterNode> followers = listFollowers(partition);
     if (followers.isEmpty()) {
       sequence.finish();
       return;
@@ -362,6 +366,12 @@ final class ReplicationFaults {
 
   private ClusterNode getLeader(TopicPartition partition) {
     return cluster.getBroker(cluster.getLeaderId(partition));
+  }
+
+  private List<ClusterNode> listFollowers(TopicPartition partition) {
+    return listOtherBrokers(getLeader(partition)).stream()
+        .filter(broker -> cluster.getState(partition).isInSync(broker.getId()))
+        .toList();
   }
 
   private List<ClusterNode> listOtherBrokers(ClusterNode broker) {

@@ -64,7 +64,8 @@ final class SeededRun {
     if (profile == FaultProfile.REPLICATION) {
       sequences.start();
     }
-    simulator.runFor(FAULT_PHASE_DURATION);
+    simulator.runFor(
+        FAULT_PHASE_DURATION.multipliedBy(profile == FaultProfile.REPLICATION ? 2 : 1));
     sequences.stop();
     faults.stop();
     workloads.settleGroups();

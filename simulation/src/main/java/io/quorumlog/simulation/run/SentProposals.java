@@ -1,0 +1,60 @@
+package io.quorumlog.simulation.run;
+
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.controllerclient.IsrProposal;
+import io.quorumlog.controllerclient.message.ControllerRequest;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.runtime.Service;
+import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulated.Simulator;
+import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The ISR proposals that brokers have sent, which can commit after their sender has failed. */
+final class SentProposals {
+  private final List<IsrProposal> proposals = new ArrayList<>();
+
+  SentProposals(SimulatedCluster cluster) {
+    Simulator simulator = cluster.getSimulator();
+    List<SimulatedMachine> brokerMachines =
+        cluster.getBrokers().stream().map(ClusterNode::getMachine).toList();
+    simulator
+        .getNetwork()
+        .addSendListener(
+            (service, frame) -> {
+              SimulatedMachine sender = simulator.getCurrentMachine();
+              if (service == Service.CONTROLLER
+                  && sender != null
+                  && brokerMachines.contains(sender)) {
+                recordRequest(frame);
+              }
+            });
+  }
+
+  /** Returns the ISR members of {@code state} that no proposal which can still commit removes. */
+  int getRetainedMask(PartitionId partitionId, PartitionState state) {
+    int retainedMask = state.isrMask();
+    for (IsrProposal proposal : proposals) {
+      if (proposal.partitionId().equals(partitionId)
+          && proposal.partitionEpoch() == state.partitionEpoch()) {
+        retainedMask &=
+            proposal.isr().stream()
+                .mapToInt(member -> state.getReplicaBit(member.brokerId()))
+                .sum();
+      }
+    }
+    return retainedMask;
+  }
+
+  private void recordRequest(byte[] frame) {
+    if (ControllerRequest.Envelope.CODEC
+            .decodeFully(Unpooled.wrappedBuffer(frame).skipBytes(Integer.BYTES))
+            .request()
+        instanceof ControllerRequest.ChangeIsrs request) {
+      proposals.addAll(request.proposals());
+    }
+  }
+}
