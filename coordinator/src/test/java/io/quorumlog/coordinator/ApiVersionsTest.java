@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.KafkaUuids;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -12,11 +13,14 @@ import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Encodes successes and errors at every advertised version. Each API uses its version that is
@@ -122,6 +126,37 @@ class ApiVersionsTest {
         .extracting(partition -> partition.committedOffset())
         .containsExactly(10L, 40L);
     assertThat(topic.partitions()).allMatch(partition -> partition.committedLeaderEpoch() == 7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 10})
+  void fetchesRepeatedGroupsTopicsAndPartitionsOnce(int version) {
+    client.commitOffset(1, 10);
+    client.commitOffset(4, 40);
+    var topic =
+        new OffsetFetchRequestTopics()
+            .setName(CoordinatorFixture.TOPIC)
+            .setTopicId(KafkaUuids.convertToKafka(fixture.topicId))
+            .setPartitionIndexes(List.of(1, 2, 1));
+    var request = new OffsetFetchRequestData();
+    for (int index = 0; index < 3; index++) {
+      request.groups().add(new OffsetFetchRequestGroup().setGroupId("group").setTopics(null));
+      request
+          .groups()
+          .add(new OffsetFetchRequestGroup().setGroupId("group").setTopics(List.of(topic, topic)));
+    }
+
+    var groups =
+        fixture
+            .sendRequest(request, version, new OffsetFetchResponseData())
+            .waitForResponse()
+            .groups();
+
+    assertThat(groups).hasSize(1);
+    assertThat(groups.getFirst().topics()).hasSize(1);
+    assertThat(groups.getFirst().topics().getFirst().partitions())
+        .extracting(partition -> partition.committedOffset())
+        .containsExactly(10L, 40L, -1L);
   }
 
   private List<String> listGroups(ListGroupsRequestData request) {

@@ -8,7 +8,11 @@ import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.admin.TopicNames;
 import io.quorumlog.protocol.admin.TopicResult;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -53,11 +57,31 @@ final class DescribeConfigsHandler {
               () ->
                   new DescribeConfigsResponseData()
                       .setResults(
-                          request.resources().stream()
-                              .distinct()
+                          mergeResources(request.resources()).stream()
                               .map(resource -> describeResource(request, resource, image, current))
                               .toList()));
         });
+  }
+
+  /** Returns each resource once, with the union of its keys. An empty list selects all keys. */
+  private static Collection<DescribeConfigsResource> mergeResources(
+      List<DescribeConfigsResource> resources) {
+    record ResourceKey(byte type, String name) {}
+    Map<ResourceKey, DescribeConfigsResource> resourcesByKey = new LinkedHashMap<>();
+    for (DescribeConfigsResource resource : resources) {
+      List<String> keys =
+          resource.configurationKeys() == null ? List.of() : resource.configurationKeys();
+      DescribeConfigsResource previous =
+          resourcesByKey.putIfAbsent(
+              new ResourceKey(resource.resourceType(), resource.resourceName()),
+              resource.duplicate().setConfigurationKeys(new ArrayList<>(keys)));
+      if (previous != null && keys.isEmpty()) {
+        previous.configurationKeys().clear();
+      } else if (previous != null && !previous.configurationKeys().isEmpty()) {
+        previous.configurationKeys().addAll(keys);
+      }
+    }
+    return resourcesByKey.values();
   }
 
   private DescribeConfigsResult describeResource(
@@ -78,9 +102,7 @@ final class DescribeConfigsHandler {
               resource.resourceName(),
               image,
               current)) {
-        if (requestedKeys == null
-            || requestedKeys.isEmpty()
-            || requestedKeys.contains(entry.getName())) {
+        if (requestedKeys.isEmpty() || requestedKeys.contains(entry.getName())) {
           result.configs().add(describeEntry(request, entry));
         }
       }

@@ -257,6 +257,27 @@ class AdminApisTest {
   }
 
   @Test
+  void describesRepeatedResourceOnceWithUnionOfItsKeys() {
+    var request = new DescribeConfigsRequestData();
+    for (String key : List.of("retention.ms", "min.insync.replicas", "absent")) {
+      request
+          .resources()
+          .add(
+              new DescribeConfigsResource()
+                  .setResourceType(TOPIC)
+                  .setResourceName("orders")
+                  .setConfigurationKeys(List.of(key)));
+    }
+
+    var results = broker.sendRequest(request, 4, DescribeConfigsResponseData.class).results();
+
+    assertThat(results).hasSize(1);
+    assertThat(results.getFirst().configs())
+        .extracting(config -> config.name())
+        .containsExactlyInAnyOrder("retention.ms", "min.insync.replicas");
+  }
+
+  @Test
   void altersTopicConfigurationAndAcceptsOnlyDeletionsOnBrokers() {
     var request = new IncrementalAlterConfigsRequestData();
     request.resources().add(createResource(BROKER, "1", OpType.DELETE));

@@ -9,9 +9,13 @@ import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.KafkaUuids;
 import io.quorumlog.protocol.RequestContext;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
@@ -27,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * OffsetFetch. The followers confirm each read, so a deposed leader never returns an offset that
- * has been overwritten.
+ * has been overwritten. Repeated groups, topics and partitions are answered once, so a response
+ * holds at most one copy of each committed offset's metadata.
  */
 public final class OffsetFetchApi {
   private static final int FIRST_VERSION_WITH_GROUP_ERROR = 2;
@@ -44,37 +49,80 @@ public final class OffsetFetchApi {
   public void fetchOffsets(OffsetFetchRequestData request, RequestContext context) {
     short version = context.getApiVersion();
     if (version >= FIRST_BATCHED_VERSION) {
-      ResultCollector.<OffsetFetchRequestGroup, OffsetFetchResponseGroup>collectResults(
-          request.groups(),
-          (group, callback) -> fetchGroup(group, version, callback),
+      ResultCollector.<List<OffsetFetchRequestGroup>, OffsetFetchResponseGroup>collectResults(
+          groupByKey(request.groups(), OffsetFetchRequestGroup::groupId),
+          (entries, callback) -> fetchGroup(entries, version, callback),
           groups -> context.sendResponse(new OffsetFetchResponseData().setGroups(groups)));
     } else {
       OffsetFetchRequestGroup group = convertToBatchedRequest(request);
       fetchGroup(
-          group,
+          List.of(group),
           version,
           result -> context.sendResponse(convertFromBatchedResponse(group, result, version)));
     }
   }
 
+  /** All {@code entries} have the same group id. */
   private void fetchGroup(
-      OffsetFetchRequestGroup request, short version, Consumer<OffsetFetchResponseGroup> callback) {
-    var response = new OffsetFetchResponseGroup().setGroupId(request.groupId());
-    CoordinatorShard shard = router.findShard(request.groupId());
+      List<OffsetFetchRequestGroup> entries,
+      short version,
+      Consumer<OffsetFetchResponseGroup> callback) {
+    String groupId = entries.getFirst().groupId();
+    var response = new OffsetFetchResponseGroup().setGroupId(groupId);
+    CoordinatorShard shard = router.findShard(groupId);
     if (shard == null) {
-      callback.accept(response.setErrorCode(router.getRoutingError(request.groupId()).code()));
+      callback.accept(response.setErrorCode(router.getRoutingError(groupId).code()));
       return;
     }
     shard.confirmLeadership(
         error -> {
           if (error == Errors.NONE) {
-            StoredGroup group = shard.getStore().getGroup(request.groupId());
-            List<OffsetFetchRequestTopics> topics =
-                request.topics() == null ? listCommittedTopics(group) : request.topics();
-            topics.forEach(topic -> response.topics().add(readTopic(group, topic, version)));
+            StoredGroup group = shard.getStore().getGroup(groupId);
+            response.setTopics(readTopics(group, listRequestedTopics(group, entries), version));
           }
           callback.accept(response.setErrorCode(error.code()));
         });
+  }
+
+  private List<OffsetFetchRequestTopics> listRequestedTopics(
+      @Nullable StoredGroup group, List<OffsetFetchRequestGroup> entries) {
+    List<OffsetFetchRequestTopics> topics = new ArrayList<>();
+    if (entries.stream().anyMatch(entry -> entry.topics() == null)) {
+      topics.addAll(listCommittedTopics(group));
+    }
+    entries.stream()
+        .filter(entry -> entry.topics() != null)
+        .forEach(entry -> topics.addAll(entry.topics()));
+    return topics;
+  }
+
+  private List<OffsetFetchResponseTopics> readTopics(
+      @Nullable StoredGroup group, List<OffsetFetchRequestTopics> topics, short version) {
+    return groupByKey(
+            topics, topic -> TopicReferences.usesTopicIds(version) ? topic.topicId() : topic.name())
+        .stream()
+        .map(entries -> readTopic(group, mergeTopicEntries(entries), version))
+        .toList();
+  }
+
+  private static OffsetFetchRequestTopics mergeTopicEntries(
+      List<OffsetFetchRequestTopics> entries) {
+    return new OffsetFetchRequestTopics()
+        .setName(entries.getFirst().name())
+        .setTopicId(entries.getFirst().topicId())
+        .setPartitionIndexes(
+            entries.stream()
+                .flatMap(entry -> entry.partitionIndexes().stream())
+                .distinct()
+                .toList());
+  }
+
+  /** Returns one list per key, in order of first occurrence. */
+  private static <T> List<List<T>> groupByKey(List<T> entries, Function<T, Object> keyFunction) {
+    Map<Object, List<T>> entriesByKey =
+        entries.stream()
+            .collect(Collectors.groupingBy(keyFunction, LinkedHashMap::new, Collectors.toList()));
+    return List.copyOf(entriesByKey.values());
   }
 
   private List<OffsetFetchRequestTopics> listCommittedTopics(@Nullable StoredGroup group) {
@@ -144,7 +192,7 @@ public final class OffsetFetchApi {
       OffsetFetchRequestGroup request, OffsetFetchResponseGroup result, short version) {
     List<OffsetFetchResponseTopics> topics = result.topics();
     if (version < FIRST_VERSION_WITH_GROUP_ERROR && result.errorCode() != Errors.NONE.code()) {
-      topics = request.topics().stream().map(topic -> readTopic(null, topic, version)).toList();
+      topics = readTopics(null, request.topics(), version);
       topics.forEach(
           topic ->
               topic.partitions().forEach(partition -> partition.setErrorCode(result.errorCode())));
