@@ -38,6 +38,25 @@ class ConsumerProtocolTest {
     assertThat(describeGroup(version).groupState()).isEqualTo("Stable");
   }
 
+  /** The refusal is reported after an earlier write, and a later change must not be stored without it. */
+  @Test
+  void storesNoChangeAfterRefusedOne() {
+    convergeGroup(List.of(first));
+    fixture.partition.setStalled(true);
+    second.startHeartbeat();
+    fixture.runForMillis(10);
+    fixture.partition.belowMinIsr = true;
+    new ConsumerClient(fixture, "refused").startHeartbeat();
+    fixture.runForMillis(10);
+    fixture.partition.belowMinIsr = false;
+    new ConsumerClient(fixture, "later").startHeartbeat();
+    fixture.runForMillis(10);
+    fixture.partition.setStalled(false);
+    fixture.runForMillis(100);
+
+    assertThat(describeGroup(1).members()).extracting(member -> member.memberId()).containsExactly("first", "second");
+  }
+
   @Test
   void failoverChangesNoEpoch() {
     convergeGroup(List.of(first, second));

@@ -27,6 +27,7 @@ public final class OffsetsLogWriter {
 
   private boolean timerScheduled;
   private boolean appending;
+  private boolean changeRefused;
   private boolean closed;
 
   public OffsetsLogWriter(
@@ -56,6 +57,19 @@ public final class OffsetsLogWriter {
     appending = true;
     replica.appendBatch(batch, write);
     appending = false;
+  }
+
+  /**
+   * Appends a change that builds on the earlier ones. Once one is refused, so are all later ones: its callback runs later, and the log must not get a gap in the meantime.
+   */
+  public void writeChange(OffsetsLogRecord record, Consumer<Errors> callback) {
+    if (changeRefused) {
+      loop.execute(() -> callback.accept(closed ? Errors.NOT_COORDINATOR : Errors.COORDINATOR_NOT_AVAILABLE));
+      return;
+    }
+    long endOffset = replica.getLog().getEndOffset();
+    writeRecord(record, callback);
+    changeRefused = replica.getLog().getEndOffset() == endOffset;
   }
 
   /** Reports the writes at the head of the queue that have failed or have been applied. */

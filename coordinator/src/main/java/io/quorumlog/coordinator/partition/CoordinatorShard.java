@@ -175,7 +175,7 @@ public final class CoordinatorShard implements GroupHost {
 
   @Override
   public void writeMembership(GroupRecord record, Consumer<Errors> callback) {
-    writer.writeRecord(
+    writer.writeChange(
         record,
         error -> {
           if (error != Errors.NONE && !closed) {
