@@ -38,7 +38,10 @@ class ConsumerProtocolTest {
     assertThat(describeGroup(version).groupState()).isEqualTo("Stable");
   }
 
-  /** The refusal is reported after an earlier write, and a later change must not be stored without it. */
+  /**
+   * The refusal is reported after an earlier write, and a later change must not be stored without
+   * it.
+   */
   @Test
   void storesNoChangeAfterRefusedOne() {
     convergeGroup(List.of(first));
@@ -54,7 +57,9 @@ class ConsumerProtocolTest {
     fixture.partition.setStalled(false);
     fixture.runForMillis(100);
 
-    assertThat(describeGroup(1).members()).extracting(member -> member.memberId()).containsExactly("first", "second");
+    assertThat(describeGroup(1).members())
+        .extracting(member -> member.memberId())
+        .containsExactly("first", "second");
   }
 
   @Test

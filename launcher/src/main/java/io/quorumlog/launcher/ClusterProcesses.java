@@ -153,8 +153,13 @@ public final class ClusterProcesses {
       throw new StartupException(
           "cannot resolve the configuration file of node %d: %s".formatted(node.id(), e), e);
     }
-    // A child counts regardless: it has no arguments for an instant while the script replaces itself with the JVM.
-    return ProcessHandle.of(node.pid()).filter(process -> process.parent().equals(Optional.of(ProcessHandle.current())) || process.info().commandLine().orElse("").endsWith(configPath));
+    // A child counts regardless: it has no arguments for an instant while the script replaces
+    // itself with the JVM.
+    return ProcessHandle.of(node.pid())
+        .filter(
+            process ->
+                process.parent().equals(Optional.of(ProcessHandle.current()))
+                    || process.info().commandLine().orElse("").endsWith(configPath));
   }
 
   private void signalAndWait(List<NodeEntry> nodes, Consumer<ProcessHandle> signal)

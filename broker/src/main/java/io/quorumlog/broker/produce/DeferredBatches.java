@@ -184,7 +184,9 @@ final class DeferredBatches {
       }
       queue.removeFirst();
       queuedBytes -= oldest.batch.limit() + OVERHEAD_BYTES;
-      if (!timedOut) {
+      if (timedOut) {
+        oldest.append.request.refusals.translateError(oldest.append, Errors.REQUEST_TIMED_OUT);
+      } else {
         sink.finishBatch(oldest.append, oldest.batch, validation, oldest.metadataCurrent);
       }
     }

@@ -3,6 +3,7 @@ package io.quorumlog.broker.produce;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.broker.request.LeaderHint;
 import io.quorumlog.replication.Replica;
+import io.quorumlog.storage.BatchHeader;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +22,23 @@ final class PartitionAppend implements Replica.AppendCallback {
   long logStartOffset = -1;
   @Nullable LeaderHint leaderHint;
 
+  // From the batch header, once it is known to be valid.
+  long producerId = -1;
+  short producerEpoch;
+  int baseSequence;
+
   private boolean usesLogAppendTime;
 
   PartitionAppend(PendingProduce request, String topicName, int partitionIndex) {
     this.request = request;
     this.topicName = topicName;
     this.partitionIndex = partitionIndex;
+  }
+
+  void readProducerFields(ByteBuffer batch) {
+    producerId = batch.getLong(BatchHeader.PRODUCER_ID);
+    producerEpoch = batch.getShort(BatchHeader.PRODUCER_EPOCH);
+    baseSequence = batch.getInt(BatchHeader.BASE_SEQUENCE);
   }
 
   /** Passes a fully validated batch to {@code leader}. */
@@ -43,7 +55,7 @@ final class PartitionAppend implements Replica.AppendCallback {
 
   @Override
   public void completeAppend(Errors error, long baseOffset, long maxTimestampMillis) {
-    this.error = error;
+    this.error = error == Errors.NONE ? error : request.refusals.translateError(this, error);
     if (error == Errors.NONE) {
       this.baseOffset = baseOffset;
       logAppendTimeMillis = usesLogAppendTime ? maxTimestampMillis : -1;

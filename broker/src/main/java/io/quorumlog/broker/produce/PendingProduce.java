@@ -18,6 +18,7 @@ final class PendingProduce extends Deadlines.Entry {
   private static final int FIRST_LEADER_HINT_VERSION = 10;
   private static final int CURRENT_LEADER_TAG = 0;
 
+  final RecentRefusals refusals;
   private final RequestContext context;
   private final LeaderLookup leaders;
   private final int brokerId;
@@ -30,7 +31,12 @@ final class PendingProduce extends Deadlines.Entry {
   private boolean finished;
 
   PendingProduce(
-      RequestContext context, LeaderLookup leaders, int brokerId, boolean expectsResponse) {
+      RequestContext context,
+      LeaderLookup leaders,
+      RecentRefusals refusals,
+      int brokerId,
+      boolean expectsResponse) {
+    this.refusals = refusals;
     this.context = context;
     this.leaders = leaders;
     this.brokerId = brokerId;

@@ -47,6 +47,7 @@ public final class ProduceHandler {
   private final LogStore store;
   private final LeaderLookup leaders;
   private final Deadlines deadlines;
+  private final RecentRefusals refusals;
   private final DeferredBatches deferredBatches;
   private final BatchValidator validator = new BatchValidator();
   private final int brokerId;
@@ -66,6 +67,7 @@ public final class ProduceHandler {
     store = services.store();
     leaders = new LeaderLookup(services);
     deadlines = new Deadlines(loop);
+    refusals = new RecentRefusals(loop);
     brokerId = services.settings().get(NodeSettings.NODE_ID);
     inlineDecompressionBytes =
         Math.min(
@@ -79,7 +81,8 @@ public final class ProduceHandler {
   }
 
   private void handleProduce(ProduceRequestData request, RequestContext context) {
-    PendingProduce pending = new PendingProduce(context, leaders, brokerId, request.acks() != 0);
+    PendingProduce pending =
+        new PendingProduce(context, leaders, refusals, brokerId, request.acks() != 0);
     remainingInlineBytes = inlineDecompressionBytes;
     for (TopicProduceData topicData : request.topicData()) {
       TopicImage topic = leaders.getImage().getTopic(topicData.name());
@@ -131,6 +134,7 @@ public final class ProduceHandler {
       append.refuseBatch(error, message);
       return;
     }
+    append.readProducerFields(batch);
     Replica leader = leaders.findLeader(topic, append.partitionIndex, LeaderLookup.NO_EPOCH);
     if (topic != null
         && leader != null

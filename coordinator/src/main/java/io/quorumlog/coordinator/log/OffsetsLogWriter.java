@@ -60,11 +60,14 @@ public final class OffsetsLogWriter {
   }
 
   /**
-   * Appends a change that builds on the earlier ones. Once one is refused, so are all later ones: its callback runs later, and the log must not get a gap in the meantime.
+   * Appends a change that builds on the earlier ones. Once one is refused, so are all later ones:
+   * its callback runs later, and the log must not get a gap in the meantime.
    */
   public void writeChange(OffsetsLogRecord record, Consumer<Errors> callback) {
     if (changeRefused) {
-      loop.execute(() -> callback.accept(closed ? Errors.NOT_COORDINATOR : Errors.COORDINATOR_NOT_AVAILABLE));
+      loop.execute(
+          () ->
+              callback.accept(closed ? Errors.NOT_COORDINATOR : Errors.COORDINATOR_NOT_AVAILABLE));
       return;
     }
     long endOffset = replica.getLog().getEndOffset();

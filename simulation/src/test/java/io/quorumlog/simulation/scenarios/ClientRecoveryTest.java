@@ -96,6 +96,36 @@ class ClientRecoveryTest {
     scenario.assertReplicasHold(values);
   }
 
+  /**
+   * A sequence error would make librdkafka raise its epoch and duplicate its other batches
+   * (librdkafka issue 4953).
+   */
+  @Test
+  void answersRetriablyWhenItsOwnRefusalCausedSequenceGap() {
+    var scenario = new Scenario();
+    List<String> values = List.of("stored", "refused", "pipelined");
+    List<ProducerBatch> batches = createIdempotentBatches(scenario, values);
+    assertThat(scenario.startProduce(1, batches.get(0), false).waitForResult().isSuccess())
+        .isTrue();
+    scenario.crashAndFence(3);
+    scenario.crashAndFence(2);
+    scenario.runForMillis(100);
+    assertThat(scenario.startProduce(1, batches.get(1), false).waitForResult().error())
+        .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    scenario.startBrokers(2, 3);
+    scenario.waitUntilConverged();
+
+    assertThat(scenario.startProduce(1, batches.get(2), false).waitForResult().error())
+        .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    scenario.runForMillis(11_000);
+    assertThat(scenario.startProduce(1, batches.get(2), true).waitForResult().error())
+        .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+
+    assertThat(batches)
+        .allMatch(batch -> scenario.startProduce(1, batch, true).waitForResult().isSuccess());
+    scenario.assertReplicasHold(values);
+  }
+
   /** A producer's first batch is refused, and its second reaches the leader first (KAFKA-15591). */
   @Test
   void refusesSecondBatchOfNewProducerUntilFirstIsStored() {
@@ -110,7 +140,7 @@ class ClientRecoveryTest {
     assertThat(scenario.waitForLeader()).isEqualTo(2);
 
     assertThat(scenario.startProduce(2, batches.getLast(), false).waitForResult().error())
-        .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
 
     assertThat(batches)
         .allMatch(batch -> scenario.startProduce(2, batch, true).waitForResult().isSuccess());
