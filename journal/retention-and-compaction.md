@@ -52,6 +52,11 @@ topic. Writes succeeded again at the sample at 18 s, and 314 MB were free at 21 
 **A bug that a scenario found.** Once nearly full, the monitor polled only once per second and no longer by WAL growth.
 A follower, which keeps appending into the reserve, ran out of space within that second and halted.
 
+**A bug that a review found.** A compaction request carries an offset from the event loop, whose state differs from
+the worker's. If the start offset moved inside a batch during a checkpoint, or the log was copied again while the request
+waited, that offset was no batch end. The compaction then read nothing and marked an intact replica as unreadable. It
+now continues to the next batch end.
+
 ## Not done
 
 - The segment count is bounded by the larger of 1,024 and about twice the data divided by 256 MiB, so it still grows

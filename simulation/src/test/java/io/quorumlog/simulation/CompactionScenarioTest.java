@@ -34,10 +34,11 @@ class CompactionScenarioTest {
           .setting("log.checkpoint.interval.ms", 500)
           .setting("replica.chunk.bytes", 100)
           .build();
-  private final TopicPartition partition = createPartition();
+  private TopicPartition partition;
 
   @Test
   void rebuildsWipedFollowerFromCompactedLeader() {
+    createPartition("compact", 1, 0);
     for (int round = 0; round < 3; round++) {
       produceRecord("a", "a" + round);
       produceRecord("b", "b" + round);
@@ -61,6 +62,7 @@ class CompactionScenarioTest {
 
   @Test
   void keepsTombstoneWhileFollowerIsOutOfSync() {
+    createPartition("compact", 1, 0);
     produceRecord("a", "old");
     cluster.getBroker(3).getMachine().crash();
     produceRecord("a", null);
@@ -77,6 +79,7 @@ class CompactionScenarioTest {
 
   @Test
   void doesNotResurrectKeyFromRestoredDisk() {
+    createPartition("compact", 1, 0);
     produceRecord("a", "old");
     SimulatedDisk disk = cluster.getBroker(3).getMachine().getDisk();
     SimulatedDisk.Snapshot snapshot = disk.takeSnapshot();
@@ -93,17 +96,83 @@ class CompactionScenarioTest {
     assertThat(cluster.getSimulator().getEventCount("replication.missed_tombstones")).isOne();
   }
 
-  private TopicPartition createPartition() {
+  @Test
+  void compactsAndExpiresWithBothPolicies() {
+    createPartition("compact,delete", 60_000, 0);
+    produceRecord("a", "a0");
+    produceRecord("b", "b0");
+    produceRecord("a", "a1");
+    cluster.getSimulator().runFor(Duration.ofSeconds(30));
+    produceRecord("c", "c0");
+    produceRecord("c", "c1");
+    waitForCompaction();
+    assertRecordsOnAllReplicas("1:b=b0", "2:a=a1", "4:c=c1");
+
+    cluster.getSimulator().runFor(Duration.ofSeconds(20));
+    assertRecordsOnAllReplicas("4:c=c1");
+
+    cluster.getBroker(3).getMachine().losePower();
+    cluster.getBroker(3).getMachine().getDisk().wipe();
+    restartBroker(3);
+    assertRecordsOnAllReplicas("4:c=c1");
+
+    cluster.getSimulator().runFor(Duration.ofSeconds(30));
+    produceRecord("a", "a2");
+    waitForCompaction();
+    assertRecordsOnAllReplicas("5:a=a2");
+  }
+
+  @Test
+  void compactsOnlyRecordsOlderThanMinCompactionLag() {
+    createPartition("compact", 1, 60_000);
+    produceRecord("a", "a0");
+    produceRecord("a", "a1");
+    produceRecord("b", "b0");
+    cluster.getSimulator().runFor(Duration.ofSeconds(40));
+    produceRecord("a", "a2");
+    produceRecord("b", null);
+    waitForCompaction();
+    assertRecordsOnAllReplicas("0:a=a0", "1:a=a1", "2:b=b0", "3:a=a2", "4:b=null");
+
+    waitForCompaction();
+    assertRecordsOnAllReplicas("1:a=a1", "2:b=b0", "3:a=a2", "4:b=null");
+
+    cluster.getSimulator().runFor(Duration.ofSeconds(45));
+    assertRecordsOnAllReplicas("3:a=a2");
+  }
+
+  private void assertRecordsOnAllReplicas(String... expectedRecords) {
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      assertThat(readRecords(brokerId))
+          .as("brokerId=%d", brokerId)
+          .containsExactly(expectedRecords);
+    }
+  }
+
+  private void createPartition(String cleanupPolicy, long retentionMillis, long minLagMillis) {
     CreatableTopic topic =
         new CreatableTopic().setName("table").setNumPartitions(-1).setReplicationFactor((short) -1);
     topic.assignments().add(new CreatableReplicaAssignment().setBrokerIds(List.of(1, 2, 3)));
-    topic.configs().add(new CreatableTopicConfig().setName("cleanup.policy").setValue("compact"));
-    topic.configs().add(new CreatableTopicConfig().setName("retention.ms").setValue("1"));
+    topic
+        .configs()
+        .add(new CreatableTopicConfig().setName("cleanup.policy").setValue(cleanupPolicy));
+    topic
+        .configs()
+        .add(
+            new CreatableTopicConfig()
+                .setName("min.compaction.lag.ms")
+                .setValue(Long.toString(minLagMillis)));
+    topic
+        .configs()
+        .add(
+            new CreatableTopicConfig()
+                .setName("retention.ms")
+                .setValue(Long.toString(retentionMillis)));
     topic.configs().add(new CreatableTopicConfig().setName("delete.retention.ms").setValue("2000"));
     topic
         .configs()
         .add(new CreatableTopicConfig().setName("min.cleanable.dirty.ratio").setValue("0"));
-    return cluster.createTopic(topic).getFirst();
+    partition = cluster.createTopic(topic).getFirst();
   }
 
   private void restartBroker(int brokerId) {
@@ -121,7 +190,7 @@ class CompactionScenarioTest {
   private void produceRecord(String key, @Nullable String value) {
     SimpleRecord record =
         new SimpleRecord(
-            1,
+            cluster.getBroker(1).getMachine().getClock().getWallClockMillis(),
             key.getBytes(StandardCharsets.UTF_8),
             value == null ? null : value.getBytes(StandardCharsets.UTF_8));
     ProduceRequestData request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(3_000);

@@ -1,4 +1,4 @@
 package io.quorumlog.storage;
 
-/** Asks to compact the batches of a log that end at or below {@code maxOffset}. */
+/** Asks to compact the batches of a log up to the first batch end at or above {@code maxOffset}. */
 record CompactionRequest(CompactionPolicy policy, long maxOffset) {}

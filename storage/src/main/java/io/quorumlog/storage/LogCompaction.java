@@ -66,7 +66,10 @@ final class LogCompaction {
     boolean isMapping = mappedOffset < targetOffset;
     ByteBuf batches = Unpooled.buffer();
     try {
-      readBatches(Math.max(log.startOffset, isMapping ? mappedOffset : copiedOffset), maxBytes)
+      readBatches(
+              Math.max(log.startOffset, isMapping ? mappedOffset : copiedOffset),
+              isMapping ? log.getCheckpointedOffset() : targetOffset,
+              maxBytes)
           .writeTo(batches);
       while (batches.isReadable() && (!isMapping || mappedOffset < targetOffset)) {
         ByteBuf batch =
@@ -121,7 +124,7 @@ final class LogCompaction {
         && log.damage != PartitionLog.Damage.UNREADABLE_RANGE;
   }
 
-  private LogSlice readBatches(long fromOffset, int maxBytes) throws IOException {
+  private LogSlice readBatches(long fromOffset, long toOffset, int maxBytes) throws IOException {
     LogSlice slice =
         context
             .reader()
@@ -130,12 +133,11 @@ final class LogCompaction {
                 log.extents,
                 context.segmentSet().getSegments(),
                 fromOffset,
-                targetOffset,
+                toOffset,
                 maxBytes);
     if (slice.getSizeBytes() == 0) {
       throw new DamagedDataException(
-          "no batch lies between fromOffset=%d and targetOffset=%d"
-              .formatted(fromOffset, targetOffset));
+          "no batch lies between fromOffset=%d and toOffset=%d".formatted(fromOffset, toOffset));
     }
     return slice;
   }
@@ -149,7 +151,10 @@ final class LogCompaction {
               }
             });
     mappedOffset = BatchHeader.getEndOffset(batch, 0);
-    if (keys.getKeyCount() >= context.settings().get(StorageSettings.CLEANER_MAX_KEYS)) {
+    // The requested targetOffset may lie inside a batch or an offset gap. Copying needs a batch
+    // end.
+    if (mappedOffset > targetOffset
+        || keys.getKeyCount() >= context.settings().get(StorageSettings.CLEANER_MAX_KEYS)) {
       targetOffset = mappedOffset;
     }
   }

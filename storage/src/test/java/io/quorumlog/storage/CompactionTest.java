@@ -39,6 +39,54 @@ class CompactionTest {
     }
   }
 
+  /** The worker's copy of the state has a new extent, but not yet the new start offset. */
+  @Test
+  void reportsNoDamageWhenStartOffsetMovesInsideBatchDuringCheckpoint() {
+    StoreHarness harness = new StoreHarness(1);
+    harness.startStore();
+    harness.appendCheckpointed(0, 3, 10);
+    PartitionLog log = harness.openLog(0);
+    log.requestCompaction(REMOVE_TOMBSTONES);
+    harness.waitForCheckpoint();
+    TestBatch batch = new TestBatch(3, 0, -1, (short) -1, -1, List.of(3L, 4L, 5L), 10);
+    log.appendBatches(batch.encode());
+    log.advanceHighWatermark(6);
+    harness.syncStore();
+    List<String> segmentPaths = harness.listPaths(FileNames.SEGMENT_PREFIX);
+    harness.simulator.waitUntil(
+        "the checkpoint writes a segment",
+        () -> !segmentPaths.containsAll(harness.listPaths(FileNames.SEGMENT_PREFIX)));
+
+    log.advanceStartOffset(4);
+    log.requestCompaction(REMOVE_TOMBSTONES);
+    harness.waitForCheckpoint();
+    harness.waitForCheckpoint();
+
+    assertThat(harness.damageReports).isEmpty();
+    harness.assertContents(0, List.of(batch));
+  }
+
+  /** A request can wait while its log is reset and copied again from a compacted leader. */
+  @Test
+  void reportsNoDamageWhenRequestedOffsetIsInsideGap() {
+    StoreHarness harness = new StoreHarness(1);
+    harness.startStore();
+    List<TestBatch> batches =
+        List.of(TestBatch.createPlain(0, 0, 10), TestBatch.createPlain(5, 0, 10));
+    harness.openLog(0).appendBatches(TestBatch.encodeAll(batches));
+    harness.openLog(0).advanceHighWatermark(6);
+    harness.waitForCheckpoint();
+
+    ((WalLogStore) harness.store)
+        .requestCompaction(
+            StoreHarness.getPartitionId(0), new CompactionRequest(REMOVE_TOMBSTONES, 3));
+    harness.waitForCheckpoint();
+
+    assertThat(harness.damageReports).isEmpty();
+    assertThat(harness.simulator.getEventCount("storage.log_compacted")).isOne();
+    harness.assertContents(0, batches);
+  }
+
   private static void runSeed(int seed) {
     StoreHarness harness = new StoreHarness(seed);
     RandomGenerator random = harness.simulator.createRandom();
