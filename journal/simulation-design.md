@@ -17,20 +17,28 @@ All numbers here are from simulated runs.
   marks dirty sectors clean, as Linux does.
 - **Each run draws a subset of the faults** (swarm testing), and its own latencies, buffer sizes and cluster size.
 - **`DiskFaultBudget` limits the faults that destroy synced data.** Any number of brokers may be wiped or rolled back at once while each
-  partition keeps an intact ISR member. Controllers lose their data one at a time. A run that corrupts files does so on one broker or one
+  partition keeps an intact ISR member. Controllers lose their data one at a time while other faults are active; `ControllerDataLoss` destroys that of several at once in a later
+  phase, because the guarantees for that case need the other nodes to run or return. A run that corrupts files does so on one broker or one
   controller, because that damage can stay unnoticed. All other faults hit any number of nodes.
 - **Some faults are aimed.** `FaultTriggers` injects one within 67 ms of an election, a fencing, an ISR proposal, a truncation, a checkpoint or
   a snapshot. Another fault cuts the power during start-up, and another holds old connections while new ones work.
+  `ControlPlaneFaults` isolates successive leaders at the instant of their election, holds the brokers' requests to the active controller,
+  stalls single event loops, and injects faults between two chunks of a snapshot.
+- **Raft's commit rule is checked on the disks.** After every event, `MetadataDurabilityMonitor` parses the synced bytes of each metadata log
+  with a parser of its own. No voter that lacks applied metadata may be electable by log comparison, and a broker must have synced what it
+  applied. The alternative, waiting for an actual loss, needs a power cut within a sync's duration and then a particular election: the three
+  sync mutants had survived 120 seeds each, and now each fails seeds 1, 2 and 3. The current-epoch rule also needs the leader isolation
+  and messages of a single entry (3 of 143 seeds); those two were not measured separately.
 - **Availability is checked in a profile of its own,** whose faults hit only controllers: no partition leader moves, every write and read of a
   probe succeeds, and a majority that has been free of faults for 1 s has had an active controller in that second.
 - **Group ownership is judged by commits.** An expelled member cannot know it, so two members may both believe that they own a partition.
   The violation is that the commits of both are accepted.
 
-The workloads cover both group protocols, fetch sessions, DeleteRecords, topic growth, changes of the min ISR, 1 to 5 replicas, `acks=1`, all
+The workloads cover both group protocols with dynamic and static members, fetch sessions, DeleteRecords, topic growth, changes of the min ISR, 1 to 5 replicas, `acks=1`, all
 compression codecs, and batches larger than a WAL file.
 
-Not modeled: data races between the threads of a process, a crash in the middle of a loop iteration, retention and compaction, static group
-members, and data loss on several controllers at once (scenario tests cover that). DeleteRecords spares an idempotent producer's last batch.
+Not modeled: data races between the threads of a process, a crash in the middle of a loop iteration, retention and compaction, two
+live processes with one group instance id, and data loss on several controllers during other faults. DeleteRecords spares an idempotent producer's last batch.
 
 ## Bugs found
 
@@ -40,7 +48,10 @@ members, and data loss on several controllers at once (scenario tests cover that
 | A deleted topic comes back | 5 of 1,500 seeds | A broker resent CreateTopics on a new connection, and the copy held on the old connection arrived after the deletion |
 | A partition has no candidate after a single disk wipe | 1 of 1,500 seeds | Its only candidate was the wiped broker; it was created with one active replica and an empty ELR |
 | A follower still never rejoins (seeds 42 and 1150) | 2 of 1,200 seeds | The catch-up window was fixed at a quarter of the live one. Both seeds fail at the parent of d4a6126, which lets it grow, and pass at it |
-| No active controller for over 1 s with a healthy majority | 1 of 2,500 seeds | A voter with a full disk and the longest log halted at each vote and restarted, and each of its pre-votes ended the others' candidacies during their 300 ms wait. Not fixed yet |
+| No active controller for over 1 s with a healthy majority | 1 of 2,500 seeds | A voter with a full disk and the longest log halted at each vote and restarted, and each of its pre-votes ended the others' candidacies during their 300 ms wait |
+| A node applies or acknowledges metadata that is not on its disk | 5 of 100 seeds, once the disks were checked | A sync failed and the node restarted without a reboot. Linux had marked the pages clean, so recovery read them from the cache and its own sync skipped them. Recovery now writes the bytes above the sync marker again |
+| A broker stays fenced for ever | 1 of 300 seeds | It had promised a high epoch to a failed candidate, and the next leader heard of that during its own vote and ignored it |
+| No active controller while a third voter's disk stalls | 1 of 250 seeds with controller faults | The winner of a supermajority needed that voter for its first commit, and did not resign while it answered heartbeats |
 
 **Wrong guess.** The first failure looked like an unfair setting, because all 12 failing seeds that were examined had 512-byte chunks. With
 4 KiB chunks 2 of 1,500 seeds still failed. The limit was in the protocol, so the protocol changed and the setting stayed at 512 bytes.
@@ -48,10 +59,18 @@ members, and data loss on several controllers at once (scenario tests cover that
 **Failures that were the test's.** One seed wiped all replicas of a topic whose creation had not committed, so the budget could not see it. Runs
 that wipe several brokers now create topics on all brokers, and do not grow topics. Two seeds failed the availability probe with
 `produce.max.deferred.bytes=1024`, at which a leader sheds load by design. That profile keeps the default. No checker was changed.
+An independent check ran that profile at 1,024 bytes: the probe's write was refused in 2 of 250 seeds with controller faults and in 3 of 250
+without any fault, so the faults are not the cause. What the profile no longer shows is that batches which wait for metadata share this
+limit with those of healthy partitions.
 
-## Open failures
+Seed 117438 at 4eebcb0 wiped a broker in the first event after `MetadataDurabilityMonitor` was installed, which took the broker's earlier
+metadata as newly applied. The monitor now starts from each node's current offset. A client memory limit of 128 KiB failed 39 of 300 seeds,
+because a request may take only half of it and the largest has 120 KB; runs draw 256 KiB instead.
 
-At cfc5b68, 3 of the seeds 5001 to 7500 fail. The causes below are read from the logs, and not confirmed by a fix.
+## Failures at cfc5b68
+
+At cfc5b68, 3 of the seeds 5001 to 7500 failed. The causes below were read from the logs. The election rules have changed since:
+see `voter-verification.md`, and `docs/guarantees.md` for the limits that remain.
 
 | Seeds | Symptom | Apparent cause |
 |---|---|---|
@@ -64,15 +83,29 @@ the change and for 16 with it, probably because its random delays can stall two 
 
 ## Rare paths
 
-The first 2,500 seeds with all workloads reached every counted event except these:
+Seeds 1001 to 1800 at f44fe01 reached these formerly unreached paths:
+
+| Event | Seeds of 800 | What it took |
+|---|---|---|
+| `fault.inside_snapshot_transfer` | 205 | A trigger on each buffered chunk, and 32-byte chunks |
+| `workload.replaced_member_refused` | 293 | Static members that restart, and then commit with their previous member id |
+| `fault.controller_minority_without_data`, `fault.controller_majority_without_data` | 86, 65 | `ControllerDataLoss`. Forced in every run, 700 of 700 seeds passed |
+| `broker.fetch_session_evicted` | 114 | Sessions that grow, and a cache of two partitions |
+| `protocol.memory_pressure` | 168 | A client memory limit of 256 KiB |
+| `controller.loop_stalled` | 7 | Stalls of a single event loop, and a stall timeout of 1 s |
+
+They reached every other event that is counted under a literal name, except these. The reasons come from reading the code.
 
 | Events | Why |
 |---|---|
 | `network.*`, `raft.foreign_message_dropped`, `coordinator.record_undecodable`, `broker.transactional_producer_refused` | They need malformed or foreign input, or real sockets |
-| `admin.response_queue_overflow`, `session.request_queue_full`, `protocol.memory_pressure`, `protocol.request_waited_for_memory` | They need far more clients |
-| `controller.loop_stalled`, `coordinator.group_expired` | They need a longer stall or a longer run |
-| `broker.produce_deferral_overflow`, `controller.request_refused` | Their limits were too high. With lower ones, 432 and 511 of the next 2,500 seeds reached them |
-| `broker.fetch_session_evicted`, `coordinator.checkpoint_missing`, `replication.incomplete_leader`, `replication.leader_refused`, `replication.proposal_refused` | Not analyzed |
+| `admin.response_queue_overflow`, `session.request_queue_full`, `protocol.request_waited_for_memory` | They need far more clients; the first two limits are constants |
+| `coordinator.group_expired` | The shortest retention is a minute, and `CommittedOffsetChecker` does not model expiry |
+| `replication.missed_tombstones`, `replication.records_expired`, `storage.log_compacted` | No workload has retention or compaction |
+| `coordinator.checkpoint_missing`, `replication.leader_refused` | They guard against a peer or a log that has broken an invariant |
+| `replication.proposal_refused` | A stale proposal is answered as superseded. A refusal needs a changed broker epoch under an unchanged partition epoch |
+| `replication.incomplete_leader` | A replica that has lost its tail must be elected before the controller hears of the damage |
+| `storage.checkpoint_lost` | Not analyzed |
 
 ## Does it find bugs?
 

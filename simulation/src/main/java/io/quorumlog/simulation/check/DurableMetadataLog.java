@@ -71,8 +71,7 @@ public record DurableMetadataLog(long startOffset, List<Integer> epochs) {
    * 5.4.1).
    */
   public boolean permitsVoteFor(DurableMetadataLog candidate) {
-    int order = Integer.compare(candidate.epochs.getLast(), epochs.getLast());
-    return order > 0 || (order == 0 && candidate.getEndOffset() >= getEndOffset());
+    return BY_END_POSITION.compare(this, candidate) <= 0;
   }
 
   @Override

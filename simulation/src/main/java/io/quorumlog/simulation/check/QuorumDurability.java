@@ -36,8 +36,6 @@ public final class QuorumDurability {
    */
   private static long countVotes(
       DurableMetadataLog candidate, Collection<DurableMetadataLog> logs) {
-    return logs.stream()
-        .filter(log -> DurableMetadataLog.BY_END_POSITION.compare(log, candidate) <= 0)
-        .count();
+    return logs.stream().filter(log -> log.permitsVoteFor(candidate)).count();
   }
 }

@@ -101,6 +101,7 @@ final class MetadataDurabilityMonitor {
     NodeState(ClusterNode node) {
       this.node = node;
       this.disk = node.getMachine().getDisk();
+      this.appliedEndOffset = node.getImage().getEndOffset();
     }
 
     boolean isIntact() {
