@@ -19,7 +19,10 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** Random keyed writes in every codec, with compactions that power losses interrupt. */
+/**
+ * Random keyed writes in every codec, with retention and with compactions that power losses
+ * interrupt.
+ */
 class CompactionTest {
   private static final int PARTITION_COUNT = 2;
   private static final CompactionPolicy REMOVE_TOMBSTONES =
@@ -105,6 +108,9 @@ class CompactionTest {
         log.requestCompaction(REMOVE_TOMBSTONES);
         harness.simulator.runFor(Duration.ofMillis(random.nextInt(15_000)));
       }
+      if (partitionIndex == 1 && random.nextInt(6) == 0) {
+        expireRecords(harness, log, written.get(partitionIndex), random);
+      }
       if (random.nextInt(15) == 0) {
         harness.disk.interruptOperation(random.nextInt(30), harness.machine::losePower);
         log.requestCompaction(REMOVE_TOMBSTONES);
@@ -168,6 +174,21 @@ class CompactionTest {
     log.advanceHighWatermark(log.getEndOffset());
   }
 
+  /** Applies retention by time, possibly while a compaction runs. */
+  private static void expireRecords(
+      StoreHarness harness, PartitionLog log, List<KeyedRecord> written, RandomGenerator random) {
+    long cutoffMillis = random.nextLong(9_500);
+    long expiredOffset =
+        harness.<Long>waitForResult(
+            callback -> log.findExpiredOffset(cutoffMillis, callback::accept));
+    assertThat(computeTable(written).values())
+        .filteredOn(
+            record -> record.offset() >= log.getStartOffset() && record.offset() < expiredOffset)
+        .allMatch(record -> record.timestampMillis() < cutoffMillis);
+    log.advanceStartOffset(expiredOffset);
+    harness.syncStore();
+  }
+
   /** Returns the stored records. */
   private static List<KeyedRecord> checkLog(
       StoreHarness harness, int partitionIndex, List<KeyedRecord> written, RandomGenerator random) {
@@ -188,8 +209,11 @@ class CompactionTest {
                           ? StandardCharsets.UTF_8.decode(record.value()).toString()
                           : null)));
     }
+    stored.removeIf(record -> record.offset() < log.getStartOffset());
+    assertThat(harness.damageReports).isEmpty();
     assertThat(stored).allMatch(record -> record.equals(written.get((int) record.offset())));
-    assertThat(computeTable(stored)).isEqualTo(computeTable(written));
+    assertThat(computeTable(stored))
+        .isEqualTo(computeTable(written.subList((int) log.getStartOffset(), written.size())));
     long timestampMillis = random.nextLong(10_000);
     assertThat(getOffset(harness.findOffsetByTimestamp(log, timestampMillis)))
         .isEqualTo(findFirstOffset(stored, timestampMillis));
