@@ -41,15 +41,15 @@ class CleanupPolicyTest {
         try (var producer =
             Clients.createProducer(
                 cluster, Map.of("compression.type", codec, "linger.ms", 1_000))) {
-          producer.send(new ProducerRecord<>("table", codec, "superseded"));
-          producer.send(new ProducerRecord<>("table", "deleted", codec));
-          producer.send(new ProducerRecord<>("table", codec, codec));
+          var _ = producer.send(new ProducerRecord<>("table", codec, "superseded"));
+          var _ = producer.send(new ProducerRecord<>("table", "deleted", codec));
+          var _ = producer.send(new ProducerRecord<>("table", codec, codec));
         }
       }
       try (var producer = Clients.createProducer(cluster, Map.of())) {
-        producer.send(new ProducerRecord<>("table", "deleted", null));
-        producer.send(new ProducerRecord<>("events", 0, 1L, "key", "expired"));
-        producer.send(new ProducerRecord<>("events", "key", "recent"));
+        var _ = producer.send(new ProducerRecord<>("table", "deleted", null));
+        var _ = producer.send(new ProducerRecord<>("events", 0, 1L, "key", "expired"));
+        var _ = producer.send(new ProducerRecord<>("events", "key", "recent"));
       }
 
       TopicPartition events = new TopicPartition("events", 0);
