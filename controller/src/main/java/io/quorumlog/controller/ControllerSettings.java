@@ -37,7 +37,7 @@ public final class ControllerSettings {
           250,
           1,
           100_000,
-          "The most leaderships that return to preferred replicas in each 100 ms.");
+          "The most leaderships that return to preferred replicas in each 100 ms. Each broker gains at most 4 plus a quarter of those that it holds.");
   public static final Setting<Duration> POSITION_CHECKPOINT_INTERVAL =
       Setting.ofMillis(
           "broker.position.checkpoint.interval.ms",

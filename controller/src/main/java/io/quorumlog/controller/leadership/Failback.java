@@ -3,17 +3,26 @@ package io.quorumlog.controller.leadership;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionState;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 
 /**
- * Returns leadership to preferred replicas.
+ * Returns leadership to preferred replicas, with a slow start for each broker. A restarted broker
+ * runs interpreted code and has no client connections, so all its leaderships at once would stall
+ * its event loop.
  *
  * @param delayNanos how long a partition must have been unchanged, with its preferred replica in
  *     sync
  * @param maxChangeCount the most leaderships that one batch moves
  */
 public record Failback(long delayNanos, int maxChangeCount) {
+  private static final int MIN_GAIN_COUNT = 4;
+
+  /** One batch adds at most this fraction, as a divisor, to the leaderships that a broker holds. */
+  private static final int GROWTH_DIVISOR = 4;
+
   /** Returns whether any partition has been stable for long enough. */
   public boolean isDue(PartitionTracker tracker, long nowNanos) {
     var candidates = tracker.getFailbackCandidates().values();
@@ -27,6 +36,7 @@ public record Failback(long delayNanos, int maxChangeCount) {
   public List<MetadataRecord> planBatch(
       ClusterImage image, PartitionTracker tracker, IntPredicate isHealthy, long nowNanos) {
     ChangeBatch batch = new ChangeBatch(image);
+    Map<Integer, Integer> gainCounts = new HashMap<>();
     int changeCount = 0;
     for (var candidate : tracker.getFailbackCandidates().entrySet()) {
       if (changeCount == maxChangeCount
@@ -36,7 +46,9 @@ public record Failback(long delayNanos, int maxChangeCount) {
       PartitionState state = image.getPartition(candidate.getKey());
       if (state != null
           && state.partitionEpoch() == candidate.getValue().partitionEpoch()
-          && isHealthy.test(state.replicas()[0])) {
+          && isHealthy.test(state.replicas()[0])
+          && gainCounts.merge(state.replicas()[0], 1, Integer::sum)
+              <= MIN_GAIN_COUNT + tracker.getLeaderCount(state.replicas()[0]) / GROWTH_DIVISOR) {
         batch.addIsrChange(candidate.getKey(), state, state.replicas()[0], state.isrMask());
         changeCount++;
       }
