@@ -1,6 +1,5 @@
 package io.quorumlog.cli;
 
-import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterDirectory;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.ClusterProcesses;
@@ -38,16 +37,7 @@ final class ClusterCommand {
       @Parameters(paramLabel = "NODE_ID", description = "An id that 'cluster status' lists.")
           int nodeId)
       throws IOException {
-    ClusterDirectory directory = option.getDirectory();
-    List<NodeEntry> spawned =
-        new ClusterProcesses(directory)
-            .spawnNodes(List.of(directory.readManifest().getNode(nodeId)));
-    if (spawned.isEmpty()) {
-      throw new StartupException("node %d is already running".formatted(nodeId));
-    }
-    System.out.printf(
-        "Started %s %d with pid %d.%n",
-        spawned.getFirst().role(), nodeId, spawned.getFirst().pid());
+    NodeProcess.spawnNode(option.getDirectory(), nodeId);
   }
 
   @Command(name = "stop-node", description = "Stops one node with a controlled shutdown.")

@@ -1,40 +1,58 @@
 package io.quorumlog.cli;
 
-import io.quorumlog.bench.BenchCommand;
-import io.quorumlog.cli.demo.DemoCommand;
 import io.quorumlog.common.StartupException;
-import io.quorumlog.verify.VerifyCommand;
+import io.quorumlog.launcher.ClusterDirectory;
+import io.quorumlog.launcher.NodeRole;
+import io.quorumlog.launcher.PropertiesFiles;
 import java.io.IOException;
-import picocli.CommandLine;
-import picocli.CommandLine.Command;
+import java.nio.file.Path;
+import java.util.List;
 
 /** The entry point of every Quorumlog process. */
-@Command(
-    name = "quorumlog",
-    description = "A partitioned, replicated log cluster for Kafka clients.",
-    mixinStandardHelpOptions = true,
-    version = "Quorumlog 0.1.0-SNAPSHOT",
-    scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      VerifyCommand.class,
-      BenchCommand.class,
-      NodeCommand.Broker.class,
-      NodeCommand.Controller.class,
-      ConfigReferenceCommand.class
-    })
 public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    CommandLine commandLine =
-        new CommandLine(new Main())
-            .setExpandAtFiles(false)
-            .setExecutionExceptionHandler((exception, _, _) -> reportFailure(exception));
-    int exitStatus = commandLine.execute(arguments);
+    int exitStatus;
+    try {
+      exitStatus = runCommand(arguments);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      exitStatus = reportFailure(e);
+    }
     LoggingConfigurator.flushLogs();
     System.exit(exitStatus);
+  }
+
+  /**
+   * The commands that restart a node skip picocli in their plain form. It builds its model by
+   * reflection, from class files that are too old for the AOT cache, and a restart would pay for
+   * that twice (journal/restart-time.md).
+   */
+  private static int runCommand(String[] arguments) throws IOException, InterruptedException {
+    List<String> words = List.of(arguments);
+    for (NodeRole role : NodeRole.values()) {
+      if (matchesForm(words, List.of(role.toString(), "--config"), 1)) {
+        NodeProcess.runNode(role, PropertiesFiles.readValues(Path.of(words.getLast())));
+        return 0;
+      }
+    }
+    if (matchesForm(words, List.of("cluster", "start-node", "--dir"), 2)
+        && words.getLast().matches("[0-9]{1,9}")) {
+      NodeProcess.spawnNode(
+          new ClusterDirectory(Path.of(words.get(3))), Integer.parseInt(words.getLast()));
+      return 0;
+    }
+    return RootCommand.runCommand(arguments);
+  }
+
+  /**
+   * Returns whether {@code words} are {@code prefix} and then {@code valueCount} words that are not
+   * options.
+   */
+  private static boolean matchesForm(List<String> words, List<String> prefix, int valueCount) {
+    return words.size() == prefix.size() + valueCount
+        && words.subList(0, prefix.size()).equals(prefix)
+        && words.stream().skip(prefix.size()).noneMatch(word -> word.startsWith("-"));
   }
 
   /**

@@ -1,0 +1,36 @@
+package io.quorumlog.cli;
+
+import io.quorumlog.bench.BenchCommand;
+import io.quorumlog.cli.demo.DemoCommand;
+import io.quorumlog.verify.VerifyCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The tree of all commands, with their options and help. */
+@Command(
+    name = "quorumlog",
+    description = "A partitioned, replicated log cluster for Kafka clients.",
+    mixinStandardHelpOptions = true,
+    version = "Quorumlog 0.1.0-SNAPSHOT",
+    scope = CommandLine.ScopeType.INHERIT,
+    subcommands = {
+      DemoCommand.class,
+      ClusterCommand.class,
+      VerifyCommand.class,
+      BenchCommand.class,
+      NodeCommand.Broker.class,
+      NodeCommand.Controller.class,
+      ConfigReferenceCommand.class,
+      TrainCommand.class
+    })
+final class RootCommand {
+  private RootCommand() {}
+
+  /** Parses {@code arguments}, runs the command that they name, and returns the exit status. */
+  static int runCommand(String[] arguments) {
+    return new CommandLine(new RootCommand())
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler((exception, _, _) -> Main.reportFailure(exception))
+        .execute(arguments);
+  }
+}

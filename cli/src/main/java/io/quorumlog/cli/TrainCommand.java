@@ -1,0 +1,142 @@
+package io.quorumlog.cli;
+
+import io.quorumlog.cli.demo.GroupReader;
+import io.quorumlog.cli.demo.RecordStream;
+import io.quorumlog.common.StartupException;
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.launcher.ClusterDirectory;
+import io.quorumlog.launcher.ClusterManifest;
+import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import io.quorumlog.launcher.ClusterProcesses;
+import io.quorumlog.launcher.FreePorts;
+import io.quorumlog.launcher.NodeProbe;
+import io.quorumlog.launcher.NodeRole;
+import io.quorumlog.launcher.PropertiesFiles;
+import io.quorumlog.launcher.Topology;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/**
+ * The training run for the JVM's ahead-of-time cache (JEP 483 and JEP 515). A cache holds the
+ * classes and method profiles of one process, so this command runs a whole cluster in one, and
+ * takes it through the events that must be fast in a cold JVM: start-up, failover, recovery,
+ * catch-up and failback.
+ */
+@Command(
+    name = "train",
+    hidden = true,
+    description = "Runs a short workload for bin/aot-cache create.")
+final class TrainCommand implements Callable<Integer> {
+  private static final int NODE_COUNT = 3;
+  private static final int PARTITION_COUNT = 120;
+  private static final int RECORDS_PER_SECOND = 5000;
+  private static final String TOPIC = "training";
+  private static final Duration PHASE_DURATION = Duration.ofMillis(500);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** Small sizes make checkpoints and disk reads happen in a short run. */
+  private static final Map<String, String> OVERRIDES =
+      Map.of(
+          "log.checkpoint.interval.ms", "700",
+          "log.cache.retention.ms", "100",
+          "log.wal.file.bytes", "1048576",
+          "leader.failback.delay.ms", "0",
+          "offsets.topic.num.partitions", "6");
+
+  @Mixin private DirectoryOption directoryOption = new DirectoryOption();
+
+  private final Map<Integer, RunningNode> runningNodes = new TreeMap<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    ClusterDirectory directory = directoryOption.getDirectory();
+    if (directory.containsCluster()) {
+      throw new StartupException("%s already holds a cluster".formatted(directory.path()));
+    }
+    directory.createCluster(
+        Topology.createLocal(NODE_COUNT, NODE_COUNT)
+            .planNodes(FreePorts.findBasePort(3 * NODE_COUNT), NODE_COUNT),
+        _ -> true,
+        OVERRIDES);
+    ClusterManifest manifest = directory.readManifest();
+    // Runs the code of 'cluster start-node', with a program that exits in place of the node.
+    new ClusterProcesses(directory, _ -> List.of("true"))
+        .spawnNodes(manifest.nodes().subList(0, 1));
+    manifest.nodes().forEach(this::startNode);
+    for (NodeEntry broker : manifest.listNodes(NodeRole.BROKER)) {
+      waitUntilAnswering(broker);
+    }
+    runWorkload(manifest);
+    runningNodes.values().forEach(node -> node.runtime().close());
+    return 0;
+  }
+
+  private void runWorkload(ClusterManifest manifest)
+      throws IOException, InterruptedException, ExecutionException {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", manifest.bootstrapServers()))) {
+      admin
+          .createTopics(List.of(new NewTopic(TOPIC, PARTITION_COUNT, (short) NODE_COUNT)))
+          .all()
+          .get();
+      GroupReader reader = new GroupReader(manifest.bootstrapServers(), TOPIC, TOPIC);
+      RecordStream stream =
+          new RecordStream(manifest.bootstrapServers(), TOPIC, RECORDS_PER_SECOND);
+      runPhase(stream);
+
+      NodeEntry broker = manifest.listNodes(NodeRole.BROKER).getFirst();
+      crashNode(broker);
+      runPhase(stream);
+      startNode(broker);
+      waitUntilAnswering(broker);
+      runPhase(stream);
+
+      NodeEntry controller =
+          manifest.getNode(admin.describeMetadataQuorum().quorumInfo().get().leaderId());
+      crashNode(controller);
+      startNode(controller);
+      runPhase(stream);
+
+      CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+      Objects.requireNonNull(runningNodes.get(broker.id()))
+          .node()
+          .shutDown(() -> stopped.complete(true));
+      stopped.get();
+      reader.finishReading(stream.finishStream());
+    }
+  }
+
+  private void startNode(NodeEntry entry) {
+    Map<String, String> values =
+        PropertiesFiles.readValues(directoryOption.getDirectory().getConfigFile(entry.id()));
+    values.put(NodeSettings.LOG_DIRS.key(), entry.dataDir());
+    runningNodes.put(
+        entry.id(), RunningNode.start(entry.role(), entry.role().validateSettings(values)));
+  }
+
+  private void crashNode(NodeEntry entry) {
+    Objects.requireNonNull(runningNodes.remove(entry.id())).runtime().close();
+  }
+
+  private static void runPhase(RecordStream stream) throws InterruptedException {
+    Thread.sleep(PHASE_DURATION);
+    stream.flush();
+  }
+
+  /** The calling script limits the time of the whole run. */
+  private static void waitUntilAnswering(NodeEntry broker) throws InterruptedException {
+    while (!NodeProbe.isAnswering(broker)) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+}

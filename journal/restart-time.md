@@ -1,0 +1,61 @@
+# Restart time
+
+## The problem
+
+A killed broker was back in every ISR 6.4 to 7.5 s after the restart command; the target is 3 s. When its leaderships
+returned, writes stalled for about 1 s.
+
+All figures here come from an external checker with 3 controllers, 3 brokers, 1,500 partitions x 3, 15,000 records/s and
+a 10 s outage. Nodes and clients shared 8 cores of a machine whose other cores were busy too. The time follows the
+contention closely, so each row states how busy those 8 cores were. The runs were not alternated three times, and the
+first two had 30 consumer groups where the others had 6.
+
+| Seconds after the command | Busy | Node's first log line | WAL replayed | Registered | Serves clients | In every ISR |
+|---|---|---|---|---|---|---|
+| Before | 91% | 4.05 | 5.69 | 7.45 | 7.90 | 11.3 |
+| AOT cache, no picocli | 95% | 1.39 | 2.59 | 3.26 | 3.34 | 6.1 |
+| The same, with a profiler attached | 64% | 0.68 | 0.96 | 1.12 | 1.17 | 1.9 |
+| With slow-start failback, five sets of JVM options | 78-91% | 0.79-1.53 | 1.20-2.67 | 1.57-3.17 | 1.73-3.40 | 3.0-4.7 |
+| Final options | 91% | 1.19 | 1.77 | 2.18 | 2.32 | 3.3 |
+| Final options, SIGTERM and a 2 s outage | 91% | 1.08 | 1.78 | 2.23 | 2.38 | 2.9 |
+
+Seven of the first 11 s were two cold JVMs, the launcher's and the node's, loading classes and interpreting. In the
+profile of the 1.9 s run, the node's first 5 s cost 0.34 s of CPU on the main thread (0.13 s of it recovery), 1.4 s on the
+broker loop and more than 4 s in the compilers. The replication protocol was never the largest cost.
+
+## What changed
+
+**An AOT cache** (JEP 483, with the method profiles of JEP 515). `quorumlog train` runs 3 controllers and 3 brokers in one
+JVM through a broker crash, a restart, a failback, a controller crash and a controlled shutdown. One cache therefore
+serves brokers, controllers and the launcher. For a lone broker with 126 logs, from exec to the end of recovery, three
+pairs of runs without and with the cache took 1.52 and 0.62 s, 0.98 and 0.75 s, and 0.91 and 0.78 s.
+
+- It costs 17 s per build: 4 s of training and two dumps of 5.6 s. The dumps are the JVM's and cover 7,400 classes. Running
+  it in the background was rejected, because whether a node has a cache would then depend on timing.
+- It adds about 30 MB of RSS. `-XX:ArchiveRelocationMode=0` keeps those pages clean and shared between nodes: private
+  dirty memory was 101 MB without a cache, 140 MB with a relocated one and 99 MB with this option. The price is that the
+  cache's address is not randomized.
+- **JDK 25.0.3 accepts a cache after a jar's modification time has changed**, even with `-XX:AOTMode=on`. The first check,
+  "the cache is newer than every jar", would have let a restored older jar through. `bin/aot-cache` now compares names,
+  sizes and times. A truncated cache, ZGC and a heap above 32 GB make the JVM print an error and go on without the cache.
+
+**No picocli on the restart path.** Its class files are too old for the cache, and it inspects every subcommand by
+reflection: about 0.29 s in a class-loading trace, paid by the launcher and again by the node. With the cache alone,
+`cluster status` took 0.68-0.89 s against 0.81-0.83 s without. `Main` now recognizes the plain forms of `broker`,
+`controller` and `cluster start-node`; every other form goes to picocli.
+
+**Cheaper compilation:** see [garbage-collector.md](garbage-collector.md).
+
+**Slow-start failback.** A batch used to give a broker up to 250 leaderships at once. Now it gives 4 plus a quarter of
+those that the broker holds, so 500 return in under 20 batches, in about 2.2 s instead of 1. The rule needs no state, so a
+new active controller continues it. The longest canary write after the restart was 195 and 280 ms before, and 120, 128,
+130, 199 and 359 ms after, the last with the C1 compiler alone. That is suggestive and no more: the sets of options differed.
+With the final options it was 206 ms after SIGKILL and 70 ms after SIGTERM.
+
+## Not done
+
+- A synthetic warm-up inside the node. The compilers already take most of a restarted node's CPU, so it would compete
+  with catch-up; the cached profiles and the slow start use real traffic instead.
+- Checkpoint decoding goes through `WireCodec`'s reflection (60 of recovery's 130 ms), and generates about 140 lambda forms
+  per start that the cache does not hold.
+- A restart after 10 million metadata records, and a restart at 400 brokers, were not measured.
