@@ -29,8 +29,9 @@ The witnesses are the unfenced brokers in the candidate's applied state. Any bro
 vetoes the last three rules. With no unfenced broker, one broker's report takes the place of the witnesses; all voters together
 need none. The 2 s cover a running broker's reconnection, which takes up to 1.6 s, or longer if its connection timeout has doubled.
 
-A winner by one of the last three rules commits with as many voters, in any state, as its rule needed, until m voters are verified.
-It resigns if only voters beyond a majority hold up its first commit for 300 ms.
+A winner by one of the last three rules commits with as many voters, in any state, as its rule needed, until m verified voters have synced its first entry.
+Any leader resigns if a majority in any state has synced an entry and nothing commits for 300 ms: a voter that the commit needs
+may have a stalled disk, and a witnessed election can do without it.
 
 **No epoch is won twice.** Each epoch belongs to one voter, so only a candidate that forgot its own victory could repeat it. A voter
 grants only epochs above its own, and under the second and third rules at least one voter of the earlier election remembers it. A
@@ -90,6 +91,7 @@ Others:
   simulator. A candidate with a majority now yields to each of them once.
 - With every node up, two of three voters and most brokers without data, no leader was ever elected. Found by seed 2152 of
   `RandomFaultTest`.
+- With one follower restarted and the other's disk stalled, the leader neither committed nor resigned. Found by the simulator.
 - A broker without its `metadata` directory could join another cluster and delete its logs. Found by review.
 
 ## Why one case remains

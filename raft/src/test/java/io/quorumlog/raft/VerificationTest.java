@@ -124,6 +124,16 @@ class VerificationTest {
     assertThat(quorum.getEventCount("elected_by_witnessed_majority")).isEqualTo(1);
   }
 
+  /** The stalled voter answers heartbeats, and the restarted one counts toward no commit. */
+  @Test
+  void commitsWhenOneFollowerRestartsWhileDiskOfOtherStalls() {
+    var quorum = startQuorum(18, 3, 3);
+    List<SimulatedNode> followers = quorum.getFollowers(quorum.waitForLeader());
+    followers.getFirst().machine.getDisk().setStalled(true);
+    followers.getLast().restartProcess();
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
+  }
+
   /** Each of their pre-votes arrives within the wait of the candidate that has a majority. */
   @Test
   void electsLeaderWhileVotersWithLongerLogsReachOnlyTheCandidate() {

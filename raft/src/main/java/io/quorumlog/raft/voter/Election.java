@@ -242,7 +242,6 @@ final class Election implements Candidacy.Listener {
       responder.accept(createResponse(request.roundId(), false));
       return;
     }
-    context.runtime().countEvent("raft.vote_granted");
     VoteResponse grant = createResponse(request.roundId(), true);
     awaitLeader(senderId);
     log.runAfterSync(
@@ -300,6 +299,9 @@ final class Election implements Candidacy.Listener {
   }
 
   private VoteResponse createResponse(long roundId, boolean isGranted) {
+    if (isGranted) {
+      context.runtime().countEvent("raft.vote_granted");
+    }
     return new VoteResponse(
         roundId, context.getEpoch(), isGranted, context.verification().getTrust());
   }

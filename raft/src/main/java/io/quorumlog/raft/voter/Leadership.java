@@ -53,7 +53,7 @@ final class Leadership {
   /** Since when the application has not taken the notice that this node leads, or 0. */
   private long activationStartNanos;
 
-  /** Since when only voters beyond a majority have kept the first entry from committing, or 0. */
+  /** Since when a majority in any state has synced an entry and nothing has committed, or 0. */
   private long majoritySyncNanos;
 
   private long sequence;
@@ -133,9 +133,12 @@ final class Leadership {
     // Counting replicas commits only entries of the current epoch (Raft section 5.4.2).
     if (quorumEndOffset > epochStartOffset && quorumEndOffset > log.getCommitOffset()) {
       log.advanceCommitOffset(quorumEndOffset);
+      majoritySyncNanos = 0;
       onCommit.run();
     }
-    if (!isEstablished() && majoritySyncNanos == 0 && hasMajoritySyncedFirstEntry()) {
+    if (!hasMajoritySyncedUncommittedEntry()) {
+      majoritySyncNanos = 0;
+    } else if (majoritySyncNanos == 0) {
       majoritySyncNanos = context.clock().getNanos();
     }
     verifyVoters();
@@ -165,11 +168,10 @@ final class Leadership {
           .formatted(TimeUnit.NANOSECONDS.toMillis(activationNanos));
     }
     // A voter with a stalled disk still responds. A witnessed election can do without it.
-    if (!isEstablished()
-        && majoritySyncNanos != 0
+    if (majoritySyncNanos != 0
         && context.clock().getNanos() - majoritySyncNanos
             > context.timing().electionTimeoutNanos()) {
-      return "a voter that the first commit needs has not synced it";
+      return "a majority has synced an entry, but a voter that its commit needs has not";
     }
     // Only if the others commit without this node is a successor any better.
     if (context.isDiskStalled() && log.getCommitOffset() > log.getSyncedEndOffset()) {
@@ -224,10 +226,11 @@ final class Leadership {
         lastCaughtUpMillis.getOrDefault(peerId, -1L));
   }
 
-  private boolean hasMajoritySyncedFirstEntry() {
-    int syncedCount = log.getSyncedEndOffset() > epochStartOffset ? 1 : 0;
+  private boolean hasMajoritySyncedUncommittedEntry() {
+    long offset = Math.max(epochStartOffset, log.getCommitOffset());
+    int syncedCount = log.getSyncedEndOffset() > offset ? 1 : 0;
     for (Replicator replicator : replicators.values()) {
-      syncedCount += replicator.getMatchedEndOffset() > epochStartOffset ? 1 : 0;
+      syncedCount += replicator.getMatchedEndOffset() > offset ? 1 : 0;
     }
     return syncedCount >= context.voters().getMajoritySize();
   }
@@ -237,10 +240,13 @@ final class Leadership {
         epochStartOffset, log.getSyncedEndOffset(), log.getCommitOffset())) {
       context.verification().markVerified();
     }
-    int verifiedCount = context.verification().isVerified() ? 1 : 0;
+    int verifiedCount =
+        context.verification().isVerified() && log.getSyncedEndOffset() > epochStartOffset ? 1 : 0;
     for (Replicator replicator : replicators.values()) {
       replicator.verifyIfBarrierPassed();
-      verifiedCount += replicator.isVerified() ? 1 : 0;
+      // A voter that was verified earlier may be unable to store this epoch's entries.
+      verifiedCount +=
+          replicator.isVerified() && replicator.getMatchedEndOffset() > epochStartOffset ? 1 : 0;
     }
     if (verifiedCount >= context.voters().getMajoritySize()) {
       recoveryQuorumSize = NO_RECOVERY_QUORUM;

@@ -40,6 +40,7 @@ final class ControllerFaultMonitor {
 
   private final Set<ClusterNode> damagedControllers = new HashSet<>();
   private final Set<ClusterNode> electionParticipants = new HashSet<>();
+  private boolean hasMajorityYielded;
   private boolean isElectionDisrupted;
   private long lastServedNanos;
   private boolean stopped;
@@ -119,6 +120,10 @@ final class ControllerFaultMonitor {
   }
 
   private void handleEvent(String eventName) {
+    if (eventName.equals("fault.elected_leader_isolated")) {
+      // The failure of a winner starts another failover.
+      lastServedNanos = simulator.getNanos();
+    }
     if (!eventName.startsWith("raft.")) {
       return;
     }
@@ -135,7 +140,7 @@ final class ControllerFaultMonitor {
     } else if (eventName.equals("raft.election_started") || eventName.equals("raft.vote_granted")) {
       electionParticipants.add(controller);
     } else if (eventName.equals("raft.majority_yielded")) {
-      isElectionDisrupted = true;
+      hasMajorityYielded = true;
     } else if (eventName.equals("raft.voter_verified")) {
       damagedControllers.remove(controller);
       verifiedReplacementCounts.put(
@@ -160,7 +165,9 @@ final class ControllerFaultMonitor {
         long tailNanos =
             machine.isPowered() ? 0 : simulator.getNetwork().getMaxRetransmissionDelay().toNanos();
         lastUnhealthyNanos.merge(controller, nowNanos + tailNanos, Math::max);
-        isElectionDisrupted |= electionParticipants.contains(controller);
+        isElectionDisrupted |=
+            electionParticipants.contains(controller)
+                || (hasMajorityYielded && machine.isRunning());
       }
     }
     if (controllers.stream()
@@ -168,6 +175,7 @@ final class ControllerFaultMonitor {
             controller -> controller.isActiveController() && !controller.getMachine().isPaused())) {
       lastServedNanos = nowNanos;
       electionParticipants.clear();
+      hasMajorityYielded = false;
       isElectionDisrupted = false;
     }
     Duration limit = MAX_TAKEOVER_TIME.multipliedBy(isElectionDisrupted ? 2 : 1);
