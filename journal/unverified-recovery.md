@@ -60,7 +60,8 @@ replica refuses to truncate below its stored high watermark when it returns.
 `ElectionSafetyTest` checks all five rows on random histories with one to five replicas, and expects a loss in the last.
 Its first two event distributions found none in 2,000 histories, so the passing rows meant little. Events are now
 compound, rollbacks are shorter, and recovery is tried after each event. In the seeded simulator, `RECENT_ROLLBACK` stages
-the third row.
+the third row. Its first version let the old rule (the mutant `second-eligible-answer`) pass 150 seeds, and the present one has not
+been shown to catch it. The model and `BrokerDiskFaultTest` cover that case.
 
 ## When no election is possible
 

@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.launcher.Topology;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,12 +54,11 @@ class OperatorToolsTest {
       assertThat(runUnregistration(cluster, 2).errorOutput()).contains("stop it before");
       cluster.killNode(2);
       cluster.killNode(3);
-      Commands.runQuorumlog("cluster", "start-node", "--dir", cluster.getDirectory().path(), 3)
-          .getSuccessfulOutput();
+      startBroker(cluster, 3);
       Clients.waitUntil(
           "the controller logs why there is no leader",
           () ->
-              Files.readString(cluster.getDirectory().getLogFile(Topology.FIRST_CONTROLLER_ID))
+              readControllerLog(cluster)
                   .contains("orders-0 has no leader: it waits for brokers [2]"));
 
       runUnregistration(cluster, 2).getSuccessfulOutput();
@@ -69,6 +71,56 @@ class OperatorToolsTest {
       waitForLeader(admin, 2);
       assertThat(Clients.readValues(cluster, TOPIC)).containsExactly("acknowledged");
     }
+  }
+
+  @Test
+  void restoresGroupCoordinationAfterEveryBrokerIsWiped(@TempDir Path spareDirectory)
+      throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
+        Admin admin = Clients.createAdmin(cluster)) {
+      createTopicWithRecord(cluster, admin, List.of(1, 2, 3));
+      var partition = new TopicPartition(TOPIC, 0);
+      admin
+          .alterConsumerGroupOffsets("readers", Map.of(partition, new OffsetAndMetadata(1)))
+          .all()
+          .get();
+      for (int brokerId = 1; brokerId <= 3; brokerId++) {
+        cluster.killNode(brokerId);
+        Files.move(
+            cluster.getDirectory().getDataDirectory(brokerId),
+            spareDirectory.resolve("broker-" + brokerId));
+      }
+      for (int brokerId = 1; brokerId <= 3; brokerId++) {
+        startBroker(cluster, brokerId);
+      }
+      Clients.waitUntil(
+          "the controller logs why there is no leader",
+          () -> readControllerLog(cluster).contains("it needs an unclean election"));
+
+      Commands.runKafkaTool(
+              "",
+              "LeaderElectionCommand",
+              "--bootstrap-server",
+              cluster.getBootstrapServers(),
+              "--election-type",
+              "unclean",
+              "--all-topic-partitions")
+          .getSuccessfulOutput();
+
+      var offsets = Map.of(partition, new OffsetAndMetadata(0));
+      admin.alterConsumerGroupOffsets("readers", offsets).all().get();
+      assertThat(admin.listConsumerGroupOffsets("readers").partitionsToOffsetAndMetadata().get())
+          .isEqualTo(offsets);
+    }
+  }
+
+  private static void startBroker(TemporaryCluster cluster, int brokerId) throws Exception {
+    Commands.runQuorumlog("cluster", "start-node", "--dir", cluster.getDirectory().path(), brokerId)
+        .getSuccessfulOutput();
+  }
+
+  private static String readControllerLog(TemporaryCluster cluster) throws IOException {
+    return Files.readString(cluster.getDirectory().getLogFile(Topology.FIRST_CONTROLLER_ID));
   }
 
   private static void createTopicWithRecord(

@@ -299,7 +299,9 @@ final class FaultScheduler {
     Duration imageAge = Duration.ofMillis(1 + random.nextInt(300));
     List<ClusterNode> others =
         cluster.getBrokers().stream().filter(broker -> !broker.equals(victim)).toList();
-    SimulatedMachine formerMember = drawElement(others).getMachine();
+    int formerMemberIndex = random.nextInt(others.size());
+    SimulatedMachine formerMember = others.get(formerMemberIndex).getMachine();
+    ClusterNode lateBroker = others.get((formerMemberIndex + 1) % others.size());
     stopMachine(formerMember, imageAge, formerMember::crash);
     simulator.schedule(
         imageAge,
@@ -310,7 +312,8 @@ final class FaultScheduler {
           LOG.info("Rolling back the disk of {} by {} ms", victim, imageAge.toMillis());
           simulator.countEvent("fault.recent_image_restored");
           budget.recordDataLoss(victim);
-          ClusterNode lateBroker = drawElement(others);
+          // A crash is detected at once, so the controller's wait starts early enough to expire.
+          lateBroker.getMachine().crash();
           for (ClusterNode broker : cluster.getBrokers()) {
             stopMachine(
                 broker.getMachine(),
