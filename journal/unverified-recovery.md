@@ -104,3 +104,5 @@ been shown to catch it. The model and `BrokerDiskFaultTest` cover that case.
   while the intact replica was down. Found by review. `DiskFailureTest` had a case that required exactly that election, with an intact
   disk; the controller cannot tell the two apart, so the case now requires the partition to wait.
 - A partition whose candidates were all damaged had no way to a leader, not even an unclean election. Found by review.
+- `OperatorToolsTest` failed once because the launcher did not restart a killed node. By its code, a child that was not reaped yet
+  counted as exited while it waited, and as running when it chose the nodes to start. It now waits until the child is reaped.

@@ -158,8 +158,7 @@ public final class ClusterProcesses {
     return ProcessHandle.of(node.pid())
         .filter(
             process ->
-                process.parent().equals(Optional.of(ProcessHandle.current()))
-                    || process.info().commandLine().orElse("").endsWith(configPath));
+                isChild(process) || process.info().commandLine().orElse("").endsWith(configPath));
   }
 
   private void signalAndWait(List<NodeEntry> nodes, Consumer<ProcessHandle> signal)
@@ -176,11 +175,18 @@ public final class ClusterProcesses {
 
   /**
    * In a container without an init process, nothing reaps an exited node. It remains as a single
-   * thread without arguments.
+   * thread without arguments. A child of this process is reaped, and counts as running until then.
    */
   private static boolean hasExited(ProcessHandle process) {
     String[] threadIds = new File("/proc/" + process.pid() + "/task").list();
     return !process.isAlive()
-        || (threadIds != null && threadIds.length == 1 && process.info().commandLine().isEmpty());
+        || (!isChild(process)
+            && threadIds != null
+            && threadIds.length == 1
+            && process.info().commandLine().isEmpty());
+  }
+
+  private static boolean isChild(ProcessHandle process) {
+    return process.parent().equals(Optional.of(ProcessHandle.current()));
   }
 }
