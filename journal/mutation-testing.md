@@ -7,65 +7,99 @@ All numbers here are from simulated runs.
 **Method.** Each rule has a search-and-replace definition in `simulation/mutants`, so the product needs no switch. `bin/mutate`
 compiles only the edited files and runs seeds in order. `MutantTest` fails when a definition no longer applies.
 
-## Results at commit 54aa46f
+## First attempt: client histories and random faults
 
-`bin/mutate --seed-count 120 --failure-count 2` caught **16 of 39** mutants. Without a mutant, seeds 1 to 100 had passed at that commit
-or one shortly before it; seeds 101 to 120 were not run without one, which concerns only seed 106 of `raft-witness`.
+At 54aa46f, 120 seeds caught 16 of 39 mutants. Wipes of several brokers, more replication factors and faults within 67 ms of an
+event raised that to 20 (c29e5e4). The survivors included the follower's sync before its acknowledgement and the maximal ISR: a
+client notices either only if two or three further faults follow within milliseconds.
+
+## What changed
+
+1. **Invariants over all nodes, after every event.** `ReplicaInvariants` requires that each replica which a controller may elect
+   without a comparison has synced every committed record and the epoch that committed it, and that replicas agree below their high
+   watermarks. `MetadataDurabilityMonitor` does the like for the metadata log. Both flag a state in which a further fault would lose
+   data, not an observed loss. With no new fault, the first caught four of the six survivors that were tried, within 10 seeds.
+2. **Scripted fault sequences** (`ReplicationFaults`, one seed in six), whose steps wait for the cluster's reaction: a cut-off leader
+   with a slow clock, a cascade of leaders with unreplicated suffixes, a delayed ISR proposal, a rollback of all replicas but one, and
+   a power loss just before a directory sync.
+3. **`DeposedLeaderWorkload`** reads from the previous leader or coordinator after each acknowledgement by the current one.
+4. **A broker that reports lost synced data without injected corruption fails the run.** Replication had been repairing, and so
+   hiding, the damage from a missing directory sync.
+
+## Results
+
+Each row gives the first failing seed with the default profiles, so it is one sample and not a rate. A seed's schedule changes with
+the code. Bold mutants had survived before. Without a mutant, the listed seeds pass at the same commit.
+
+| Mutant | First seed | Commit | Caught by |
+|---|---|---|---|
+| **`follower-sync`** | 1 | 4eebcb0 | `ReplicaInvariants` |
+| `leader-sync` | 1 | 4eebcb0 | `ReplicaInvariants` |
+| **`maximal-isr`** | 10 | 4eebcb0 | `ReplicaInvariants` |
+| `proposed-shrink` | 3 | 4eebcb0 | `ReplicaInvariants` |
+| `min-isr-high-watermark` | 1 | 4eebcb0 | `ReplicaInvariants` |
+| **`join-at-high-watermark`** | 4 | 4eebcb0 | `ReplicaInvariants` |
+| **`join-at-epoch-start`** | 62 | 6936e40 | `ReplicaInvariants` (caught-up epoch) |
+| **`proposal-broker-epoch`** | 2 | 6936e40 | `ReplicaInvariants` |
+| **`proposal-fenced-broker`** | 25 | 4eebcb0 | `ReplicaInvariants` (a fenced ISR member) |
+| **`partition-epoch`** | 4 | 6936e40 | `ReplicaInvariants` |
+| **`older-epoch-open`** | 188 | 6936e40 | `ReplicaInvariants` (caught-up epoch) |
+| `older-epoch-session` | 25 | 4eebcb0 | `FreshnessChecker` |
+| `refused-frame-ack` | 10 | 6936e40 | `ReplicaInvariants` |
+| `epoch-truncation` | 20 | 4eebcb0 | `ReplicaInvariants` |
+| **`epoch-probe`** | 8 | 6936e40 | `ReplicaInvariants` (divergence) |
+| **`caught-up-epoch`** | 2 | 4eebcb0 | `ReplicaInvariants` |
+| `unclean-election` | 1 | 4eebcb0 | `ReplicaInvariants` |
+| `unverified-replica` | 7 | 4eebcb0 | `ReplicaInvariants` |
+| `second-eligible-answer` | 204 | 6936e40 | `ReplicaInvariants` |
+| **`wal-position-rollback`** | 44 | 6936e40 | `ReplicaInvariants` |
+| **`list-offsets-confirmation`** | 2 | 4eebcb0 | `FreshnessChecker` |
+| **`offset-fetch-confirmation`** | 20 | 4eebcb0 | `CommittedOffsetChecker` |
+| `current-high-watermark` | 2 | 4eebcb0 | `FreshnessChecker` |
+| `fetch-below-high-watermark` | 1 | 4eebcb0 | `FreshnessChecker` |
+| `producer-state-failover` | 2 | 4eebcb0 | `LogAgreementChecker` |
+| `producer-state-truncation` | 26 | 6936e40 | `LogAgreementChecker` |
+| `wal-sync` | 2 | 6936e40 | Lost synced data |
+| `wal-directory-sync` | 2 | 4eebcb0 | Lost synced data |
+| `wal-generation` | 1 | 4eebcb0 | Lost synced data |
+| **`checkpoint-directory-sync`** | 8 | 6936e40 | Lost synced data |
+| `versioned-file-directory-sync` | 2 | 4eebcb0 | Only no convergence |
+| `raft-log-directory-sync` | 1 | 6936e40 | `MetadataDurabilityMonitor` |
+| `raft-vote-log-comparison` | 3 | 6936e40 | `MetadataDurabilityMonitor` |
+| `raft-unverified-voter` | 6 | 6936e40 | `MetadataAgreementChecker` |
+| `raft-witness` | None | 6936e40 | **Not caught** in 100 s of default seeds, or in 69 of `CONTROLLERS`. At 54aa46f, 2 of 106 seeds caught it |
+
+The following ran at f44fe01 until three seeds had failed. Shortly before that commit, only seeds 399 and 486 of the first 600
+failed without a mutant.
 
 | Mutant | Failed seeds | Caught by |
 |---|---|---|
-| `fetch-below-high-watermark` | 2 of 2 | `FreshnessChecker` |
-| `current-high-watermark` (KIP-207) | 2 of 21 | `FreshnessChecker` |
-| `proposed-shrink` | 2 of 42 | `FreshnessChecker` |
-| `epoch-truncation` | 2 of 14 | `LogAgreementChecker` |
-| `refused-frame-ack` | 1 of 120 | `LogAgreementChecker` |
-| `producer-state-failover` | 2 of 4 | `LogAgreementChecker` |
-| `producer-state-truncation` | 1 of 120 | `LogAgreementChecker` |
-| `unclean-election` | 2 of 7 | `CommittedOffsetChecker`, `LogAgreementChecker` |
-| `raft-witness` | 2 of 106 | `MetadataAgreementChecker` |
-| `raft-unverified-voter` | 2 of 36 | `MetadataAgreementChecker`, and the invariant check in `MetadataLog` |
-| `raft-vote-log-comparison` | 2 of 15 | Only the invariant check in `MetadataLog` |
-| `wal-sync` | 2 of 5 | `LogAgreementChecker`, and no convergence |
-| `wal-directory-sync` | 2 of 5 | Only no convergence: a partition stays without a leader |
-| `wal-generation` | 2 of 32 | Only no convergence: a partition stays without a leader |
-| `versioned-file-directory-sync` | 2 of 37 | Only no convergence: a partition stays without a leader |
-| `raft-log-directory-sync` | 1 of 120 | Only no convergence: there is not exactly one active controller |
+| **`raft-follower-sync`**, **`raft-leader-sync`**, **`observer-sync`** | 3 of 3 each | `MetadataDurabilityMonitor` |
+| **`raft-current-epoch-commit`** | 3 of 143 | `MetadataDurabilityMonitor`, with `LEADER_CHURN` and 32-byte messages |
+| `raft-recovery-rewrite` | 3 of 52 | `MetadataDurabilityMonitor` |
+| **`origin-filter`** | 3 of 124 | `LeaderEpochChecker` and `TopicDurabilityChecker`, with `CONTROLLER_REQUEST_DELAYS` |
 
-The other 23 failed 0 of 120 seeds. **For these rules those runs are no evidence.** None has been shown to be redundant, and
-no workload or fault has been written for them. 120 seeds are few: the real bug behind `origin-filter` failed 5 of 1,500. The second
-column comes from reading the code and is untested.
+No rule proved redundant. The mutants have not all been run at one commit, and the faults were written with these mutants in view, so
+the tables say little about rules that have no mutant.
 
-| Survivors | What a failing run probably needs |
-|---|---|
-| `follower-sync`, `leader-sync` | A power loss right after an acknowledgement, and the loss of the other replicas' disks |
-| `raft-follower-sync`, `raft-leader-sync`, `observer-sync` | A power loss right after a commit, with the nodes that did sync kept down |
-| `list-offsets-confirmation`, `offset-fetch-confirmation` | A client that reads from the deposed leader as soon as the new one has acknowledged a write |
-| `older-epoch-open`, `older-epoch-session` | A leader that is cut off from the controllers only, and keeps receiving writes |
-| `maximal-isr`, `join-at-high-watermark`, `join-at-epoch-start` | The election of a follower that has just joined. `FollowerProgress.joining` also holds the high watermark, and covers in part |
-| `proposal-broker-epoch`, `proposal-fenced-broker`, `partition-epoch` | A proposal that is delayed across a restart, a fencing or another ISR change |
-| `min-isr-high-watermark` | Appends in flight as the ISR shrinks, a consumer that reads them, and then an election from the ELR |
-| `unverified-replica`, `wal-position-rollback` | A rollback of an ELR member while the ISR is empty. Each rule covers for the other in most runs |
-| `caught-up-epoch` | A comparison of logs in which a deposed leader has the longest |
-| `epoch-probe`, `raft-current-epoch-commit` | Three leader changes in a row, each before the last leader's entries are replicated |
-| `checkpoint-directory-sync` | A power loss during a checkpoint. The checkpoint file's own directory sync follows at once |
-| `origin-filter` | More seeds, or an admin request that is held on a connection across a deletion |
+## Wrong guesses
 
-Most need a fault within milliseconds of a particular event, which faults at random times rarely give. The next step is to trigger
-faults on observations, such as an acknowledgement or an ISR expansion.
+- **`partition-epoch` survived a proposal delayed on every connection.** The leader's heartbeats were delayed too, so presumably it
+  was fenced and the leader epoch refused the proposal. Delaying the request connection alone did not help either (0 of 60 seeds):
+  `OriginFilter` refuses a copy that a retry has overtaken. With both disabled, 2 of 18 seeds failed. The rule is needed alone when the
+  partition epoch advances while the only copy is delayed.
+- **Cutting random links rarely gave divergent epochs.** With exactly one follower cut off, and more cascades in a run twice as long,
+  `epoch-probe` went from 2 of 21 scripted seeds to 4 of 7, and `join-at-epoch-start` from 2 of 60 to 4 of 21.
+- **Three mutants seemed caught by a seed that failed without them too.** `bin/mutate` does not run that control.
 
-## Results at commit c29e5e4
+## Failures without a mutant
 
-By this commit the simulator had gained wipes of several brokers, aimed faults and other replication factors and minimum ISR sizes.
-Some survivors were run again, until the first failure. Without a mutant, seeds 1 to 40 pass. The mutants that were caught above
-were not repeated, except `fetch-below-high-watermark` (1 of 1).
+- **The test's:** seed 142 and 11 of 19,200 other seeds at 4eebcb0 left a partition with only a former ISR member. `DiskFaultBudget`
+  had counted that replica as intact while a proposal to remove it was in flight. It now reads the sent proposals, and with that
+  change alone the 11 seeds pass.
+- **The product's:** `ReplicaInvariants` failed 8 of the same 19,200 seeds. A replica's answer in an election described unsynced
+  state, so it could win with records that it held only in memory.
 
-| Mutant | Failed seeds | Caught by |
-|---|---|---|
-| `leader-sync` | 1 of 5 | `LogAgreementChecker` |
-| `min-isr-high-watermark` | 1 of 14 | `CommittedOffsetChecker` |
-| `older-epoch-session` | 1 of 25 | `FreshnessChecker` |
-| `unverified-replica` | 1 of 10 | `CommittedOffsetChecker` |
-| `follower-sync`, `raft-follower-sync`, `caught-up-epoch`, `list-offsets-confirmation`, `offset-fetch-confirmation` | 0 of 40 each | Not caught |
-| `older-epoch-open`, `wal-position-rollback`, `join-at-high-watermark` | 0 of 25 each | Not caught |
+## Cost
 
-Across both commits, 20 of the 39 mutants have been caught. Of the other 19, 11 were not run at the second commit.
+Seeds 1 to 200 took 40 s on 4 threads of an overloaded machine at 6936e40, including the JVM's warm-up: 0.8 thread-seconds per seed.

@@ -120,7 +120,7 @@ Five safety rules were disabled in turn, in a scratch copy, and seeds 1 to 40 we
 | A leader confirms its leadership before it reports the end offset | 0 | Not caught, nor by 120 seeds of the network profile |
 
 The last row is a gap: it needs a client that writes to the new leader while another reads from the old one, before the old one notices that
-it is isolated. `StaleLeaderWorkload` was added for that, but this row has not been measured again.
+it is isolated. `DeposedLeaderWorkload` closed it; [mutation-testing.md](mutation-testing.md) has the later results.
 
 ## Cost
 
