@@ -1,0 +1,37 @@
+# Retries of idempotent producers
+
+Kafka's rule is that a broker remembers a producer's last five batches and answers anything else with
+`OUT_OF_ORDER_SEQUENCE_NUMBER`. Fast failovers exposed two ways in which stock clients do badly with it.
+
+## Sends that never completed
+
+At commit 54aa46f, two of three fault runs at 60,000 records/s ended with 6,587 and 1,376 sends still pending after 103 s and 80 s.
+Counting back from the end of each run, both began when leaderships returned to a restarted broker. The counts fit one partition of
+one producer. The clients' logs were off.
+
+**Explanation.** The Java producer does not wait for the old leader before it writes to the new one. If batch N was replicated but its
+answer is late, N+1 and its successors succeed at the new leader. When N is finally retried it is no longer among the last five. Java
+takes the sequence error as the effect of some earlier failure and retries N until it expires, sending nothing else to that partition.
+
+**This cause is inferred, not observed.** The client's bytecode has that retry rule, and its debug log shows it writing to the new
+leader while a batch is pending at the old one. But the stall did not recur in three more runs of 54aa46f with logs on, nor in
+scripted pauses and kills of a leader. The scripts show why it is rare: if any partition's pending batch was *not* stored, the
+producer stops draining to the new leader altogether, so nothing overtakes. Three runs after the change had no pending send, which
+proves little at that rate. A failed send in any later run should reopen this.
+
+| Option | Verdict |
+|---|---|
+| Remember more batches | No number is enough, and memory is per producer and partition. |
+| Search the log for the batch | Exact, but needs disk reads on the produce path. Not built. |
+| `DUPLICATE_SEQUENCE_NUMBER` for any sequence below the remembered ones | Always right if the producer's history is complete, but the client gets no offset. Built as the fallback. |
+| Keep the last five batches of earlier leader epochs too | A late batch is always among the last five that its leader took. Built, for three epochs and five minutes. |
+
+## Duplicates from librdkafka
+
+The independent check found 120 records stored twice. Each copy had the same producer id, the next epoch and sequence 0, so the client
+had raised its epoch and sent its unacknowledged batches of all partitions again. librdkafka does that after a sequence error.
+
+The likely trigger: a broker refuses batch N retriably, becomes able to append a moment later, and finds the pipelined N+1 out of
+order. A broker now remembers its own refusals for 10 s and answers such a gap with a retriable error (`RecentRefusals`). A gap that it
+did not cause is still reported. Answering every gap retriably was rejected, because a real gap would then be hidden until the
+client's delivery timeout.
