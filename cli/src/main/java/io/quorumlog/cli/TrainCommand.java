@@ -38,7 +38,7 @@ import picocli.CommandLine.Mixin;
     hidden = true,
     description = "Runs a short workload for bin/aot-cache create.")
 final class TrainCommand implements Callable<Integer> {
-  private static final int NODE_COUNT = 3;
+  private static final int NODES_PER_ROLE = 3;
   private static final int PARTITION_COUNT = 120;
   private static final int RECORDS_PER_SECOND = 5000;
   private static final String TOPIC = "training";
@@ -65,8 +65,8 @@ final class TrainCommand implements Callable<Integer> {
       throw new StartupException("%s already holds a cluster".formatted(directory.path()));
     }
     directory.createCluster(
-        Topology.createLocal(NODE_COUNT, NODE_COUNT)
-            .planNodes(FreePorts.findBasePort(3 * NODE_COUNT), NODE_COUNT),
+        Topology.createLocal(NODES_PER_ROLE, NODES_PER_ROLE)
+            .planNodes(FreePorts.findBasePort(3 * NODES_PER_ROLE), NODES_PER_ROLE),
         _ -> true,
         OVERRIDES);
     ClusterManifest manifest = directory.readManifest();
@@ -86,7 +86,7 @@ final class TrainCommand implements Callable<Integer> {
       throws IOException, InterruptedException, ExecutionException {
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", manifest.bootstrapServers()))) {
       admin
-          .createTopics(List.of(new NewTopic(TOPIC, PARTITION_COUNT, (short) NODE_COUNT)))
+          .createTopics(List.of(new NewTopic(TOPIC, PARTITION_COUNT, (short) NODES_PER_ROLE)))
           .all()
           .get();
       GroupReader reader = new GroupReader(manifest.bootstrapServers(), TOPIC, TOPIC);

@@ -128,7 +128,7 @@ final class SegmentReader {
             segment.indexFileOffset() + (long) blocks.size() * SegmentBlock.ENCODED_BYTES,
             entries);
         for (int index = 0; index < entries.capacity(); index += SegmentBlock.ENCODED_BYTES) {
-          blocks.add(SegmentBlock.decode(entries.slice(index, SegmentBlock.ENCODED_BYTES)));
+          blocks.add(decodeEntry(segment, entries.slice(index, SegmentBlock.ENCODED_BYTES)));
         }
       }
     } catch (DamagedDataException e) {
@@ -216,7 +216,12 @@ final class SegmentReader {
         segment.getFileName(),
         segment.indexFileOffset() + (long) index * SegmentBlock.ENCODED_BYTES,
         entryBuffer.clear());
-    SegmentBlock block = SegmentBlock.decode(entryBuffer.flip());
+    return decodeEntry(segment, entryBuffer.flip());
+  }
+
+  /** Returns null if the entry is damaged or points outside the segment's data. */
+  private static @Nullable SegmentBlock decodeEntry(Segment segment, ByteBuffer entry) {
+    SegmentBlock block = SegmentBlock.decode(entry);
     // The size is allocated before the block's checksum can be verified.
     return block != null
             && block.fileOffset() >= 0
