@@ -7,7 +7,7 @@ returned, writes stalled for about 1 s.
 
 All figures here come from an external checker with 3 controllers, 3 brokers, 1,500 partitions x 3, 15,000 records/s and
 a 10 s outage. Nodes and clients shared 8 cores of a machine whose other cores were busy too. The time follows the
-contention closely, so each row states how busy those 8 cores were. The runs were not alternated three times, and the
+contention closely, so each row states how busy those 8 cores were. The runs of this first table were not alternated, and the
 first two had 30 consumer groups where the others had 6.
 
 | Seconds after the command | Busy | Node's first log line | WAL replayed | Registered | Serves clients | In every ISR |
@@ -51,6 +51,23 @@ those that the broker holds, so 500 return in under 20 batches, in about 2.2 s i
 new active controller continues it. The longest canary write after the restart was 195 and 280 ms before, and 120, 128,
 130, 199 and 359 ms after, the last with the C1 compiler alone. That is suggestive and no more: the sets of options differed.
 With the final options it was 206 ms after SIGKILL and 70 ms after SIGTERM.
+
+## Result
+
+Commits ca86099 and b44a42f, alternated three times with the same workload. Other changes landed between the two as well.
+
+| Measure | Before | After |
+|---|---|---|
+| In every ISR, after the command | 5.50, 4.62, 3.94 s | 2.17, 2.04, 1.99 s |
+| Serves clients, after the command | 3.91, 3.16, 2.63 s | 1.44, 1.39, 1.34 s |
+| Longest canary write after the restart | 312, 320, 192 ms | 84, 77, 66 ms |
+| `cluster start` | 6.1, 4.2, 4.1 s | 2.9, 2.3, 2.4 s |
+| Brokers' CPU in the 21 s around the restart | 45.5, 49.0, 43.6 s | 31.2, 32.2, 31.1 s |
+| Of that, the broker loops | 11.3, 13.3, 12.9 s | 14.5, 15.1, 14.9 s |
+
+The loops cost more. The restarted broker works for 2 s longer in that window, which may not explain all of it; G1's
+barriers and the limited inlining are the other candidates. The launcher and the node's JVM still take 0.7 s, and so does
+catch-up.
 
 ## Not done
 
