@@ -1,0 +1,71 @@
+# Bugs found, and what found them
+
+All are fixed unless the last section lists them.
+
+## Lost or wrong data
+
+| Bug | Found by |
+|---|---|
+| A delayed copy of CreateTopics recreated a topic that had been deleted since. | Simulator |
+| One replica rolled back by under 2 s was elected together with a former ISR member while the intact replica was down. | Review |
+| The controller elected among former ISR members by itself, which was an unclean election. | Review |
+| A replica described unsynced state to the controller, and could be elected for records that it held only in memory. | Simulator, 8 of 19,200 seeds |
+| Four rolled-back voters of five won an election before any running broker could veto. | A staged scenario |
+| A witnessed election dropped an entry that a minority of brokers held. | Simulator, 2 of 2,500 seeds |
+| A wiped broker counted as a witness. | Review |
+| A witness accepted the old leader's entries after it had reported. | Review |
+| A snapshot hid a lost entry from the node that held it. | Review |
+| Controllers restored from a broker's log could win an epoch twice. | A test of the operator procedure |
+| After a failed sync and a restart, metadata that existed only in the page cache counted as durable. | Simulator, 5 of 100 seeds, once it checked the synced bytes |
+| A broker whose `metadata` directory was deleted could join another cluster and delete its logs. | Review |
+| An exception inside an offset commit or DeleteRecords left a half-updated log in service. | Review against a publicly reported failure |
+| librdkafka stored records twice after a sequence error that the broker's own refusal had caused. | Independent check |
+| A refused membership change followed by an accepted one gave a partition two owners, and halted the next coordinator. | Simulator, 3 of 19,200 seeds |
+| An overloaded store closed `acks=0` connections, and 8,125 of 300,000 records were dropped. | A load test with a 1 MiB cache |
+| A liveness tick released the Metadata barrier before the crash verdict, so the reply named a dead leader. | A scenario whose schedule had shifted |
+| Compaction marked an intact replica as unreadable when its limit fell inside a batch. | Review |
+
+## Stalls and dead ends
+
+| Bug | Found by |
+|---|---|
+| Catch-up sent one chunk per round trip and never reached a busy partition's end. | Simulator, 51 of 400 seeds |
+| A partition created below its minimum ISR had no candidate after one wipe. | Simulator |
+| A partition whose candidates were all wiped or damaged could never get a leader. | Running the operator procedures |
+| The Java producer retried an overtaken batch until it expired. The cause is inferred: see [producer-retries.md](producer-retries.md). | External checker at full load |
+| An idempotent librdkafka producer died when its topic was recreated. | Review, then kcat |
+| Entries of 8 MB on a slow network caused endless elections. | A Raft scenario |
+| An active controller whose decision loop hung kept its leadership; so did one that was elected while hung. | A staged scenario; simulator |
+| A voter with a full disk restarted in a loop and ended the healthy majority's candidacies. | Simulator |
+| A voter with a stalled disk granted votes and then blocked the winner's first commit. | Simulator |
+| A partly connected voter with a longer log ended every candidacy. | Simulator |
+| With one follower restarted and the other's disk stalled, the quorum's leader neither committed nor resigned. | Simulator |
+| A broker that had promised an epoch to a failed candidate never received metadata again. | Simulator |
+| With all nodes up and most controller disks empty, no leader was ever elected. | Raft's random fault test |
+| When all disks stalled together, the first broker to say so was fenced. | Writing the scenario |
+| With two better connected standbys, the controller resigned twice. | A scenario |
+
+## Bad input and tools
+
+[fuzzing.md](fuzzing.md) lists the fuzzers' own findings, among them a 20 KB request that stalled the event loop for seconds.
+
+| Bug | Found by |
+|---|---|
+| Client buffers were bounded per connection only, so many connections exhausted a broker's memory. | Review, then a test on a capped broker |
+| A Raft entry with a negative epoch halted its receiver. | Fuzzing |
+| OffsetFetch and DescribeConfigs answered repeated entries each time. | Fuzzing; review |
+| The segment cleaner allocated an index entry's size without the range check of ordinary reads. | The seeded fuzz run |
+| The launcher never synced `node.properties`, so a power cut left it empty on every node. | Real power loss |
+| The launcher took a starting child for dead, and a killed one for alive. | System tests |
+
+## Still open
+
+| Defect | State |
+|---|---|
+| One controller's rollback, with two others down and only one broker holding the entry, loses that entry and any records acknowledged under it. | Stated in `docs/guarantees.md`. The simulator ends such a run and counts it. Having a second ISR member apply an ISR change before the leader acts on it would close the case for records; not built. |
+| A second faulty controller that takes part in an election can make a failover take 2 s. | The simulator's monitor was loosened to allow it, which its reviewer judged not as strict. The system should be fixed and the 1 s bound restored. |
+| An idempotent librdkafka producer can still die if its topic is recreated. | One fix was tried and failed. |
+| An offset commit that timed out can arrive late on its old connection and replace a later one. | Seen twice by the independent check. |
+| Followers cannot catch up across an unreadable range of the leader's log, and logs that are damaged in different ranges are not merged. | Needs two damaged disks. |
+| On a saturated machine, creating thousands of partitions fenced a live broker and made ISRs flap. | Seen at load averages of 70 to 99 on 32 cores. |
+| A fuzz input exhausted memory while a checkpoint was encoded. | Seen once, not diagnosed, and the input was not kept. |
