@@ -76,7 +76,7 @@ reached the brokers 170 to 215 ms after that. The cause of this gap is not known
 - **A voter with a full disk and the longest log blocked elections.** It halted at each vote, and its pre-votes after each restart ended
   the others' candidacies. Found by the simulator. A voter now rewrites its state file before it campaigns or supports anyone.
 - **A test of stalled connections failed on 19 of 100 seeds.** It drew stalls independently, so both connections between two voters
-  could stall at once, and a timeout is then correct. It now stalls one of the two at a time, on 100 seeds.
+  could stall at once, and a timeout is then correct. The expected rate of that, about 0.2 per run, matches; the failures were not traced. It now stalls one of the two at a time, on 100 seeds.
 
 ## How strong the tests are
 

@@ -79,7 +79,8 @@ see `voter-verification.md`, and `docs/guarantees.md` for the limits that remain
 
 Rewriting the quorum state at start-up, before any candidacy, fixes the full-disk bug above in a scenario test. It also shifts the schedule of
 `ElectionTest.keepsLeaderWhileItsConnectionStalls`, which then fails. That test depends on its seed: it fails for 19 of 100 seeds without
-the change and for 16 with it, probably because its random delays can stall two connections at once.
+the change and for 16 with it, probably because its random delays can stall two connections at once. The change has
+since been made and the test replaced: see `raft-quorum.md`.
 
 ## Rare paths
 
