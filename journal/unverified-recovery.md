@@ -33,8 +33,8 @@ recorded every 2 s and at each fencing.
 ## The rule
 
 A remaining ISR member is elected in the batch that fences the leader. With an empty ISR the controller asks every
-active replica, candidate or not, for (caught-up epoch, end offset, damaged). An undamaged ELR member that has not
-restarted is elected at once. Otherwise the best undamaged log is elected if
+active replica, candidate or not, for (caught-up epoch, end offset, damaged). A replica answers once that state is synced.
+An undamaged ELR member that has not restarted is elected at once. Otherwise the best undamaged log is elected if
 
 1. two undamaged ELR members have answered; or
 2. one has, and so have all other ELR members and all former members.
@@ -106,3 +106,11 @@ been shown to catch it. The model and `BrokerDiskFaultTest` cover that case.
 - A partition whose candidates were all damaged had no way to a leader, not even an unclean election. Found by review.
 - `OperatorToolsTest` failed once because the launcher did not restart a killed node. By its code, a child that was not reaped yet
   counted as exited while it waited, and as running when it chose the nodes to start. It now waits until the child is reaped.
+- A replica answered with its log in memory. One that was catching up when all ISR members failed could tie with them, and win, on
+  records or a caught-up epoch that it had not synced. A power loss would then have left an incomplete, undamaged ELR member, which uses up
+  the one rollback that the rule tolerates. The answer now waits for the WAL sync. Found by `ReplicaInvariants` in 4 of 19,200 seeds
+  (105644, 106286, 107276 and 108764 at 4eebcb0); no record was lost in them.
+- Four more seeds (100217, 108306, 110082, 111288) flagged an ELR member whose repair was complete in memory but not synced. Until the
+  answer waited for the sync, it could have been elected in that state. Now it cannot, and a restart finds it damaged, so the check exempts a
+  replica outside the ISR while its synced log is damaged. With only that exemption applied, the first four seeds still fail.
+  The first suspect for all eight, the two-step removal from the ELR, was not at fault.

@@ -23,9 +23,13 @@ public interface LocalReplicas {
 
   /**
    * Describes a replica for an election among unverified candidates. The controller asks only after
-   * this broker has applied the leader epoch that has no leader, so the log cannot change.
+   * this broker has applied the leader epoch that has no leader, so the log cannot change. The
+   * position includes unsynced mutations, so it may be sent only after {@link #waitForSync}.
    */
   ReplicaPosition describeReplica(PartitionId partitionId);
+
+  /** Runs {@code callback} once every mutation that precedes this call is durable. */
+  void waitForSync(Runnable callback);
 
   /**
    * How complete a replica's log is. Logs are ordered by {@code caughtUpEpoch}, then {@code

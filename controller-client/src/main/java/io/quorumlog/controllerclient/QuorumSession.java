@@ -282,7 +282,9 @@ public final class QuorumSession implements ControllerSession {
                                 .map(localReplicas::describeReplica)
                                 .toList()
                             : List.of();
-                    heartbeatLoop.execute(() -> callback.accept(positions));
+                    // Otherwise a replica could be elected for records that a power loss removes.
+                    localReplicas.waitForSync(
+                        () -> heartbeatLoop.execute(() -> callback.accept(positions)));
                   }));
     }
   }

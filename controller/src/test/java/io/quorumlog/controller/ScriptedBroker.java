@@ -35,6 +35,7 @@ final class ScriptedBroker implements LocalReplicas {
   final SimulatedMachine machine;
   long walPosition;
   long syncStallNanos;
+  boolean isWalSynced = true;
   int[] reachablePeerIds = {};
   int[] unreachablePeerIds = {};
   ReplicaPosition position = new ReplicaPosition(0, 100, false);
@@ -180,6 +181,17 @@ final class ScriptedBroker implements LocalReplicas {
   @Override
   public int[] getUnreachablePeerIds() {
     return unreachablePeerIds;
+  }
+
+  @Override
+  public void waitForSync(Runnable callback) {
+    if (isWalSynced) {
+      callback.run();
+    } else {
+      Objects.requireNonNull(process)
+          .loop()
+          .schedule(TimeUnit.MILLISECONDS.toNanos(10), () -> waitForSync(callback));
+    }
   }
 
   @Override

@@ -39,6 +39,20 @@ class UnverifiedRecoveryTest {
                 && cluster.getPartition(unreplicated).leaderEpoch() > 0);
   }
 
+  /** A power loss could remove the records for which broker 3 wins the comparison. */
+  @Test
+  void electsReplicaOnlyOnceItsReportedPositionIsSynced() {
+    crashBrokers(3, 2, 1);
+    cluster.getBroker(3).position = new ReplicaPosition(1, 102, false);
+    cluster.getBroker(3).isWalSynced = false;
+    startBrokers(1, 2, 3);
+    cluster.runForMillis(1000);
+    assertThat(cluster.getPartition(partitionId).leaderId()).isEqualTo(PartitionState.NO_LEADER);
+
+    cluster.getBroker(3).isWalSynced = true;
+    assertThat(waitForElection(300)).isEqualTo(3);
+  }
+
   @Test
   void recoversWithAnyOneBrokerStayingDownAfterBrokersDieOneByOne() {
     for (int absentId = 1; absentId <= 3; absentId++) {

@@ -213,6 +213,11 @@ final class CoordinatorFixture {
     }
 
     @Override
+    public void waitForSync(Runnable callback) {
+      callback.run();
+    }
+
+    @Override
     public ReplicaPosition describeReplica(PartitionId partitionId) {
       throw new UnsupportedOperationException();
     }

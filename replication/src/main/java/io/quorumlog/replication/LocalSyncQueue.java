@@ -4,15 +4,20 @@ import io.quorumlog.storage.LogStore;
 import io.quorumlog.storage.ReadableLog;
 import java.util.ArrayDeque;
 
-/** Tells each leader how much of its own log is durable, as the shared WAL is synced. */
+/** Tells leaders and other waiters which local mutations are durable, as the WAL is synced. */
 final class LocalSyncQueue {
   private record Entry(long walPosition, LeaderState leader, long startOffset, long endOffset) {}
+
+  private record Waiter(long walPosition, Runnable callback) {}
 
   private final LogStore store;
   private final FlushScheduler scheduler;
 
   /** Bounded by the store, which stops accepting appends while too much is unwritten. */
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+
+  /** One per controller probe. Probes end when a stalled WAL gets this broker fenced. */
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
   LocalSyncQueue(LogStore store, FlushScheduler scheduler) {
     this.store = store;
@@ -27,11 +32,25 @@ final class LocalSyncQueue {
     scheduler.requestSync();
   }
 
+  /** Runs {@code callback} once the WAL is synced to its current appended position. */
+  void waitForSync(Runnable callback) {
+    long walPosition = store.getAppendedPosition();
+    if (walPosition <= store.getSyncedPosition()) {
+      callback.run();
+    } else {
+      waiters.add(new Waiter(walPosition, callback));
+      scheduler.requestSync();
+    }
+  }
+
   void handleSync() {
     long syncedPosition = store.getSyncedPosition();
     while (!entries.isEmpty() && entries.element().walPosition <= syncedPosition) {
       Entry entry = entries.remove();
       entry.leader.handleLocalSync(entry.startOffset, entry.endOffset);
+    }
+    while (!waiters.isEmpty() && waiters.element().walPosition <= syncedPosition) {
+      waiters.remove().callback.run();
     }
   }
 }

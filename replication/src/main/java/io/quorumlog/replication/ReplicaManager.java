@@ -95,6 +95,11 @@ public final class ReplicaManager implements Replicas {
     return new ReplicaPosition(log.getCaughtUpEpoch(), log.getEndOffset(), damaged);
   }
 
+  @Override
+  public void waitForSync(Runnable callback) {
+    context.localSyncs.waitForSync(callback);
+  }
+
   private void applyDelta(MetadataDelta delta) {
     ClusterImage image = delta.image();
     if (context.controllerSession.getBrokerEpoch() != brokerEpoch) {

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -172,6 +173,26 @@ class LeaderChangeTest {
     slowCluster.startUnregistered(3);
     assertThat(slowCluster.getBroker(3).replicas().describeReplica(partitionId))
         .isEqualTo(new ReplicaPosition(1, 5, false));
+  }
+
+  @Test
+  void keepsDescribedPositionAcrossPowerLossAfterWaitingForSync() {
+    cluster.startAppend(1, partition, 20);
+    TestBroker follower = cluster.getBroker(3);
+    long previousEndOffset = follower.getLog(partition).getEndOffset();
+    cluster.simulator.waitUntil(
+        "the follower appends the batch",
+        () -> follower.getLog(partition).getEndOffset() > previousEndOffset);
+    ReplicaPosition position = follower.replicas().describeReplica(partition);
+    AtomicBoolean isSynced = new AtomicBoolean();
+    follower.loop().execute(() -> follower.replicas().waitForSync(() -> isSynced.set(true)));
+    long previousWalPosition = follower.replicas().getSyncedWalPosition();
+
+    cluster.simulator.waitUntil("the sync callback runs", isSynced::get);
+    assertThat(follower.replicas().getSyncedWalPosition()).isGreaterThan(previousWalPosition);
+    cluster.getMachine(3).losePower();
+    cluster.startUnregistered(3);
+    assertThat(cluster.getBroker(3).replicas().describeReplica(partition)).isEqualTo(position);
   }
 
   @Test

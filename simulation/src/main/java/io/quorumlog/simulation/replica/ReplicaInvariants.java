@@ -99,7 +99,7 @@ public final class ReplicaInvariants {
     }
     BrokerObserver observer = observersByBrokerEpoch.get(broker.brokerEpoch());
     ReplicaObserver replica = observer == null ? null : observer.findReplica(partitionId);
-    return replica == null ? null : replica.findDefect();
+    return replica == null ? null : replica.findDefect(state.isInSync(broker.brokerId()));
   }
 
   private CommittedLog getCommittedLog(PartitionId partitionId) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaObserver {
   /** The state of the log after an event whose mutations begin at {@code walPosition}. */
-  private record LogVersion(long walPosition, long endOffset, int caughtUpEpoch) {}
+  private record LogVersion(long walPosition, long endOffset, int caughtUpEpoch, boolean damaged) {}
 
   private final Replica replica;
   private final PartitionLog log;
@@ -26,7 +26,7 @@ final class ReplicaObserver {
     this.replica = replica;
     this.log = log;
     this.committedLog = committedLog;
-    this.latest = new LogVersion(0, log.getEndOffset(), log.getCaughtUpEpoch());
+    this.latest = captureVersion(0);
     this.synced = latest;
   }
 
@@ -44,8 +44,9 @@ final class ReplicaObserver {
   boolean observeEvent(int brokerId, long previousPosition, long syncedPosition) {
     boolean truncated = log.getEndOffset() < latest.endOffset();
     if (log.getEndOffset() != latest.endOffset()
-        || log.getCaughtUpEpoch() != latest.caughtUpEpoch()) {
-      latest = new LogVersion(previousPosition, log.getEndOffset(), log.getCaughtUpEpoch());
+        || log.getCaughtUpEpoch() != latest.caughtUpEpoch()
+        || isDamaged() != latest.damaged()) {
+      latest = captureVersion(previousPosition);
       unsyncedVersions.add(latest);
     }
     while (!unsyncedVersions.isEmpty()
@@ -63,14 +64,23 @@ final class ReplicaObserver {
     return committedLog.mergeLog(brokerId, log, fromOffset, lastLedEpoch) || truncated;
   }
 
-  /** Returns why this replica must not be elected, or null. A damaged log never is. */
-  @Nullable String findDefect() {
+  /**
+   * Returns why this replica must not be elected, or null. A damaged log never is.
+   *
+   * @param isInSync whether the replica is in the ISR, from which a controller elects without a
+   *     probe
+   */
+  @Nullable String findDefect(boolean isInSync) {
     long committedOffset = committedLog.getEndOffset();
-    if (log.getDamage() != PartitionLog.Damage.NONE) {
+    if (isDamaged()) {
       return null;
     }
     if (log.getEndOffset() < committedOffset || !committedLog.matchesLastRecord(log)) {
       return "has endOffset=%d, lastEpoch=%d".formatted(log.getEndOffset(), log.getLastEpoch());
+    }
+    if (!isInSync && synced.damaged()) {
+      // The repair is unsynced. A probe waits for the sync, and a restart finds the log damaged.
+      return null;
     }
     if (synced.endOffset() < committedOffset) {
       return "has synced only to offset " + synced.endOffset();
@@ -79,5 +89,13 @@ final class ReplicaObserver {
     return synced.caughtUpEpoch() < committedLog.getCommitEpoch()
         ? "has synced only caughtUpEpoch=" + synced.caughtUpEpoch()
         : null;
+  }
+
+  private LogVersion captureVersion(long walPosition) {
+    return new LogVersion(walPosition, log.getEndOffset(), log.getCaughtUpEpoch(), isDamaged());
+  }
+
+  private boolean isDamaged() {
+    return log.getDamage() != PartitionLog.Damage.NONE;
   }
 }
