@@ -67,7 +67,7 @@ the code. Bold mutants had survived before. Without a mutant, the listed seeds p
 | `raft-log-directory-sync` | 1 | 6936e40 | `MetadataDurabilityMonitor` |
 | `raft-vote-log-comparison` | 3 | 6936e40 | `MetadataDurabilityMonitor` |
 | `raft-unverified-voter` | 6 | 6936e40 | `MetadataAgreementChecker` |
-| `raft-witness` | None | 6936e40 | **Not caught** in 100 s of default seeds, or in 69 of `CONTROLLERS`. At 54aa46f, 2 of 106 seeds caught it |
+| `raft-witness` | None | 6936e40 | **Not caught** in 100 s of default seeds, 69 seeds of `CONTROLLERS` or 123 of `DISK`. At 54aa46f, 2 of 106 seeds caught it |
 
 The following ran at f44fe01 until three seeds had failed. Shortly before that commit, only seeds 399 and 486 of the first 600
 failed without a mutant.
@@ -90,7 +90,7 @@ the tables say little about rules that have no mutant.
   partition epoch advances while the only copy is delayed.
 - **Cutting random links rarely gave divergent epochs.** With exactly one follower cut off, and more cascades in a run twice as long,
   `epoch-probe` went from 2 of 21 scripted seeds to 4 of 7, and `join-at-epoch-start` from 2 of 60 to 4 of 21.
-- **Three mutants seemed caught by a seed that failed without them too.** `bin/mutate` does not run that control.
+- **Three mutants seemed caught by seeds that failed without them too.** `bin/mutate` does not run that control.
 
 ## Failures without a mutant
 
