@@ -63,9 +63,12 @@ All are fixed unless the last section lists them.
 | Defect | State |
 |---|---|
 | One controller's rollback, with two others down and only one broker holding the entry, loses that entry and any records acknowledged under it. | Stated in `docs/guarantees.md`. The simulator ends such a run and counts it. Having a second ISR member apply an ISR change before the leader acts on it would close the case for records; not built. |
+| Four of 102,400 seeds fail: two look like stated limits, and two are partitions that never recover. | See [large-simulation-runs.md](large-simulation-runs.md). |
 | A second faulty controller that takes part in an election can make a failover take 2 s. | The simulator's monitor was loosened to allow it, which its reviewer judged not as strict. The system should be fixed and the 1 s bound restored. |
 | An idempotent librdkafka producer can still die if its topic is recreated. | One fix was tried and failed. |
 | An offset commit that timed out can arrive late on its old connection and replace a later one. | Seen twice by the independent check. |
-| Followers cannot catch up across an unreadable range of the leader's log, and logs that are damaged in different ranges are not merged. | Needs two damaged disks. |
+| Followers cannot catch up across an unreadable range of the leader's log, and logs that are damaged in different ranges are not merged. | One of the four seeds reached the first case with one flipped bit. |
 | On a saturated machine, creating thousands of partitions fenced a live broker and made ISRs flap. | Seen at load averages of 70 to 99 on 32 cores. |
+| With clients and 11 nodes saturating 8 cores, a controller failover took 0.8 to 2.8 s. | Measured by the independent check; 136 to 607 ms under light load. |
+| 60,000 partitions on each of 3 brokers timed out the clients. | Seen once per garbage collector, not diagnosed. |
 | A fuzz input exhausted memory while a checkpoint was encoded. | Seen once, not diagnosed, and the input was not kept. |

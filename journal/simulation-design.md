@@ -106,7 +106,6 @@ They reached every other event that is counted under a literal name, except thes
 | `coordinator.checkpoint_missing`, `replication.leader_refused` | They guard against a peer or a log that has broken an invariant |
 | `replication.proposal_refused` | A stale proposal is answered as superseded. A refusal needs a changed broker epoch under an unchanged partition epoch |
 | `replication.incomplete_leader` | A replica that has lost its tail must be elected before the controller hears of the damage |
-| `storage.checkpoint_lost` | Not analyzed |
 
 ## Does it find bugs?
 
