@@ -21,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -65,6 +66,10 @@ final class Acceptor {
   private final SystemEventLoop loop;
   private final Transport transport;
   private final Map<Integer, Binding> bindingsByServiceOrdinal = new ConcurrentHashMap<>();
+
+  /** Channels on their way from this loop to another. A loop that stops does not close them. */
+  private final Set<Channel> movingChannels = ConcurrentHashMap.newKeySet();
+
   private @Nullable Channel internalListener;
 
   Acceptor(SystemEventLoop loop, Transport transport) {
@@ -84,6 +89,12 @@ final class Acceptor {
 
   void startAcceptingNodes() {
     Objects.requireNonNull(internalListener).config().setAutoRead(true);
+  }
+
+  /** Must be called after all loops have terminated. */
+  void closeMovingChannels() {
+    movingChannels.forEach(channel -> channel.unsafe().closeForcibly());
+    movingChannels.clear();
   }
 
   Network.Listener serve(Service service, Binding binding) {
@@ -194,12 +205,14 @@ final class Acceptor {
       } else {
         channel.config().setAutoRead(false);
         var _ = channel.writeAndFlush(request.createResponse().encode(), channel.voidPromise());
+        movingChannels.add(channel);
         channel.deregister().addListener(_ -> moveChannel(channel, binding));
       }
     }
 
     private void moveChannel(Channel channel, Binding binding) {
       if (!channel.isActive()) {
+        movingChannels.remove(channel);
         return;
       }
       channel.pipeline().remove(this);
@@ -210,6 +223,9 @@ final class Acceptor {
           .register(channel)
           .addListener(
               registration -> {
+                if (!loop.runtime.isStopped()) {
+                  movingChannels.remove(channel);
+                }
                 if (registration.isSuccess()) {
                   binding.adoptChannel(channel);
                 }

@@ -153,6 +153,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
       for (SystemEventLoop loop : loops) {
         loop.awaitTermination(Duration.ofSeconds(STOP_TIMEOUT_SECONDS));
       }
+      acceptor.closeMovingChannels();
       for (ExecutorService pool : workerPools) {
         pool.awaitTermination(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
       }
