@@ -75,6 +75,9 @@ reached the brokers 170 to 215 ms after that. The cause of this gap is not known
   the victory. Found by a scenario and by the simulator. The Raft loop now resigns if the notice is not taken within an election timeout.
 - **A voter with a full disk and the longest log blocked elections.** It halted at each vote, and its pre-votes after each restart ended
   the others' candidacies. Found by the simulator. A voter now rewrites its state file before it campaigns or supports anyone.
+- **An observer received snapshots indefinitely.** Its transfer took longer than two snapshot intervals, so the entries after the snapshot
+  were trimmed before it could fetch them. Found by simulator seed 1046462. `FetchServer` now retains them until the observer has caught up,
+  up to twice the size that triggers a snapshot. `Replicator` has no such retention for a lagging voter.
 - **A test of stalled connections failed on 19 of 100 seeds.** It drew stalls independently, so both connections between two voters
   could stall at once, and a timeout is then correct. The expected rate of that, about 0.2 per run, matches; the failures were not traced. It now stalls one of the two at a time, on 100 seeds.
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -105,6 +106,42 @@ class ReplicationTest {
     quorum.waitForConvergence();
     assertThat(quorum.getEventCount("snapshot_installed")).isEqualTo(13);
     assertThat(quorum.getEventCount("snapshot_transfer_deferred")).isPositive();
+  }
+
+  @Test
+  void followsLogAfterTransferLongerThanSnapshotInterval() {
+    assertThat(countSnapshotsInstalledUnderLoad(1024 * 1024, 1)).isEqualTo(1);
+  }
+
+  @Test
+  void sendsNewerSnapshotWhenRetainedEntriesExceedLimit() {
+    assertThat(countSnapshotsInstalledUnderLoad(1024, 1024)).isGreaterThan(1);
+  }
+
+  /** Restarts a lagging observer while the voter writes several snapshots per snapshot transfer. */
+  private static long countSnapshotsInstalledUnderLoad(
+      long snapshotIntervalBytes, int payloadBytes) {
+    var quorum =
+        startQuorum(
+            10,
+            1,
+            1,
+            Map.of(
+                RaftSettings.SNAPSHOT_INTERVAL_ENTRIES.key(), "4",
+                RaftSettings.SNAPSHOT_INTERVAL_BYTES.key(), Long.toString(snapshotIntervalBytes),
+                RaftSettings.MAX_MESSAGE_BYTES.key(), "16"));
+    SimulatedNode leader = quorum.waitForLeader();
+    SimulatedNode observer = quorum.observers.getFirst();
+    observer.machine.crash();
+    quorum.commitEntries(50);
+    observer.startProcess();
+    for (int round = 0; round < 500; round++) {
+      leader.appendEntry(new byte[payloadBytes]);
+      quorum.runForMillis(1);
+    }
+    quorum.waitForConvergence();
+    assertThat(observer.state.hash).isEqualTo(leader.state.hash);
+    return quorum.getEventCount("snapshot_installed");
   }
 
   /**

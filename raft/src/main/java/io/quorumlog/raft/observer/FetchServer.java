@@ -40,6 +40,7 @@ public final class FetchServer implements CommitListener {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long SESSION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long TRANSFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long NO_RETAINED_OFFSET = Long.MAX_VALUE;
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -48,6 +49,7 @@ public final class FetchServer implements CommitListener {
   private final IntConsumer onPromisedEpoch;
   private final int maxMessageBytes;
   private final int maxTransferCount;
+  private final long snapshotIntervalBytes;
   private final EntryBuffer entries = new EntryBuffer(LogPosition.EMPTY);
   private final Set<Session> sessions = new LinkedHashSet<>();
 
@@ -76,6 +78,7 @@ public final class FetchServer implements CommitListener {
     this.onWitnessReport = onWitnessReport;
     maxMessageBytes = settings.get(RaftSettings.MAX_MESSAGE_BYTES);
     maxTransferCount = settings.get(RaftSettings.MAX_SNAPSHOT_TRANSFERS);
+    snapshotIntervalBytes = settings.get(RaftSettings.SNAPSHOT_INTERVAL_BYTES);
     loop = runtime.createEventLoop("metadata-fetch");
     clock = new ActiveClock(loop, TICK_NANOS);
     clock.startTicks(this::expireSessions);
@@ -111,12 +114,16 @@ public final class FetchServer implements CommitListener {
         });
   }
 
-  /** Replaces the entries below {@code startOffset} with a snapshot of delivered entries. */
+  /**
+   * Replaces the entries below {@code startOffset} with a snapshot of delivered entries, except
+   * those that an observer needs after its snapshot transfer.
+   */
   public void trimEntries(Snapshot newSnapshot, long startOffset) {
     loop.execute(
         () -> {
           snapshot = newSnapshot;
-          entries.removeEntriesBefore(Math.max(startOffset, entries.getStartOffset()));
+          entries.removeEntriesBefore(
+              findTrimOffset(Math.max(startOffset, entries.getStartOffset())));
         });
   }
 
@@ -127,6 +134,25 @@ public final class FetchServer implements CommitListener {
           witnessQuery = query;
           sessions.forEach(Session::sendWitnessQuery);
         });
+  }
+
+  /**
+   * Lowers {@code startOffset} to the lowest retained offset of a session. Otherwise an observer
+   * whose transfer takes longer than the snapshot interval would need another snapshot after each
+   * one. The additional entries are limited to twice the size that triggers a snapshot; a session
+   * that lags further gets a newer snapshot.
+   */
+  private long findTrimOffset(long startOffset) {
+    long maxRetainedBytes = 2 * Math.max(snapshotIntervalBytes, snapshot.bytes().length);
+    long trimOffset = startOffset;
+    for (Session session : sessions) {
+      if (session.retainedOffset >= entries.getStartOffset()
+          && session.retainedOffset < trimOffset
+          && entries.getSizeBytes(session.retainedOffset, startOffset) <= maxRetainedBytes) {
+        trimOffset = session.retainedOffset;
+      }
+    }
+    return trimOffset;
   }
 
   private Session openSession(Connection connection) {
@@ -179,6 +205,11 @@ public final class FetchServer implements CommitListener {
 
     /** Stays the same during a transfer, even if a newer snapshot appears. */
     private @Nullable Snapshot transferredSnapshot;
+
+    /**
+     * The next entry that the observer needs, from the start of a transfer until it has caught up.
+     */
+    private long retainedOffset = NO_RETAINED_OFFSET;
 
     private int transferredByteCount;
     private long lastChunkNanos;
@@ -234,6 +265,10 @@ public final class FetchServer implements CommitListener {
     private void handleFetch(Fetch request) {
       int previousTransferCount = transferCount;
       fetch = request;
+      retainedOffset =
+          request.offset() >= entries.getEndOffset()
+              ? NO_RETAINED_OFFSET
+              : Math.max(retainedOffset, request.offset());
       if (request.snapshotByteCount() != transferredByteCount) {
         endTransfer();
       }
@@ -269,6 +304,7 @@ public final class FetchServer implements CommitListener {
         }
         transferCount++;
         transferredSnapshot = snapshot;
+        retainedOffset = snapshot.getEndOffset();
       }
       SnapshotChunk chunk = transferredSnapshot.createChunk(transferredByteCount, maxMessageBytes);
       connection.sendMessage(FetchMessage.CODEC, new Chunk(getCommittedEpoch(), chunk));
