@@ -85,6 +85,10 @@ An unreadable leader hands over. With no healthy follower in the ISR it keeps se
 because stopping would repair nothing. Two logs that are damaged in different ranges are both kept, but
 not merged.
 
+A damaged leader that is alone in the ISR proposes an empty ISR if the recovery rule would elect an ELR member
+that has reported an undamaged log. Without that, followers that needed the unreadable range never joined, and
+the partition stayed below its min ISR (simulator seed 1040560).
+
 ## Deleting logs
 
 At start-up a stored log is deleted only after the image contains this process's own registration. That

@@ -20,9 +20,11 @@ sealed interface ControlMessage {
    * Probe}.
    *
    * @param unreadable whether its log must be copied again
+   * @param damaged whether its log is unreadable or has lost its tail, so that it cannot be elected
    */
   @WireTag(2)
-  record Position(long sessionId, int leaderEpoch, long endOffset, boolean unreadable)
+  record Position(
+      long sessionId, int leaderEpoch, long endOffset, boolean unreadable, boolean damaged)
       implements ControlMessage {}
 
   /**

@@ -25,6 +25,9 @@ final class FollowerProgress {
   /** Whether the follower cannot replicate this partition, even if its link is healthy. */
   private boolean faulty;
 
+  /** Whether the latest session reported an undamaged log. It outlasts a leader's read failure. */
+  private boolean reportedIntact;
+
   private long blockedSinceNanos = LivenessClock.NEVER;
   private long sessionLossNanos = LivenessClock.NEVER;
 
@@ -107,6 +110,7 @@ final class FollowerProgress {
   /** Starts a new session if the peer is connected. Nothing that an earlier one reported counts. */
   void openSession() {
     closeSession();
+    reportedIntact = false;
     PeerLink link = peer.getLink();
     if (link != null && leader.isReplicating()) {
       session = link.getPushStream().openSession(this);
@@ -125,8 +129,25 @@ final class FollowerProgress {
     leader.advanceHighWatermark();
   }
 
+  void handleDamageReport(boolean damaged) {
+    reportedIntact = !damaged;
+    if (leader.isDamaged()) {
+      context.proposer.requestReview(leader);
+    }
+  }
+
+  /** Returns whether the follower is expected to answer a controller's election query. */
+  boolean canAnswerElection() {
+    return peer.isReachable() && peer.isEligibleForIsr();
+  }
+
+  boolean hasReportedIntactLog() {
+    return reportedIntact;
+  }
+
   void markFaulty() {
     faulty = true;
+    reportedIntact = false;
     context.proposer.requestReview(leader);
   }
 

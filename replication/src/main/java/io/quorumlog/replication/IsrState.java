@@ -99,7 +99,13 @@ final class IsrState {
     leader.advanceHighWatermark();
 
     int targetMask = (state.isrMask() & ~laggingMask) | joiningMask;
-    boolean shouldResign = leader.isIncomplete() || (leader.isDamaged() && hasFollowers());
+    boolean needsElection =
+        leader.isIncomplete()
+            || (leader.isDamaged()
+                && !hasFollowers()
+                && joiningMask == 0
+                && hasElectableElrMember());
+    boolean shouldResign = needsElection || (leader.isDamaged() && hasFollowers());
     if (proposalPending
         || (targetMask == state.isrMask() && !shouldResign && !needsConfirmation())) {
       return true;
@@ -110,7 +116,7 @@ final class IsrState {
     boolean mayHandOver =
         hasFollowers() && !isRecent(handoverRefusalNanos, context.config.getSetupTimeoutNanos());
     int healthyFollowerMask = state.isrMask() & ~laggingMask & ~getLeaderBit();
-    if (leader.isIncomplete() || (mayHandOver && leader.isDamaged() && healthyFollowerMask != 0)) {
+    if (needsElection || (mayHandOver && leader.isDamaged() && healthyFollowerMask != 0)) {
       // An empty ISR makes the controller compare the logs of all candidates.
       targetMask = healthyFollowerMask;
     } else if (mayHandOver && shortestSilenceNanos > context.config.stallTimeoutNanos() / 2) {
@@ -129,6 +135,25 @@ final class IsrState {
     proposedMask = targetMask;
     batch.addProposal(this, createProposal(), state.isrMask() & ~targetMask, getLeaderBit());
     return true;
+  }
+
+  /**
+   * Returns whether the controller's recovery rule would elect another replica from an empty ISR.
+   * Otherwise a damaged leader keeps serving its readable records.
+   */
+  private boolean hasElectableElrMember() {
+    int intactElrMask = 0;
+    int missingMask = 0;
+    for (FollowerProgress follower : leader.getFollowers()) {
+      if (!follower.canAnswerElection()) {
+        missingMask |= follower.getReplicaBit();
+      } else if (follower.hasReportedIntactLog()) {
+        intactElrMask |= follower.getReplicaBit() & state.elrMask();
+      }
+    }
+    return (intactElrMask & ~state.unverifiedMask()) != 0
+        || Integer.bitCount(intactElrMask) >= 2
+        || (intactElrMask != 0 && (missingMask & getSuccessorMask()) == 0);
   }
 
   /** Withdraws {@code proposal}, which a controller refused definitely. */

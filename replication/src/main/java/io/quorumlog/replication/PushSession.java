@@ -108,6 +108,7 @@ final class PushSession {
     if (!leader.isReplicating()) {
       return;
     }
+    follower.handleDamageReport(position.damaged());
     if (position.unreadable()) {
       state = State.AWAITING_REPAIR;
       follower.markFaulty();

@@ -20,7 +20,8 @@ final class Reconciliation {
         sessionId,
         epochEnd.leaderEpoch(),
         epochEnd.endOffset(),
-        log.getDamage() == PartitionLog.Damage.UNREADABLE_RANGE);
+        log.getDamage() == PartitionLog.Damage.UNREADABLE_RANGE,
+        log.getDamage() != PartitionLog.Damage.NONE);
   }
 
   /**

@@ -169,6 +169,34 @@ class BrokerDiskFaultTest {
     assertAllReplicasAreRepaired();
   }
 
+  /** The followers cannot join the ISR, because the leader's uncommitted records are unreadable. */
+  @Test
+  void replacesDamagedSoleIsrMemberWithIntactElrMember() {
+    scenario.getMachine(2).crash();
+    scenario.getMachine(3).crash();
+    Scenario.createValues("uncommitted", 40).forEach(value -> scenario.startProduce(1, value));
+    scenario.waitForIsr(1);
+    // A checkpoint moves the uncommitted records from the WAL to a tail file.
+    scenario.runForMillis(130_000);
+    // The restart empties the cache, and broker 1 wins the election with the longest log.
+    scenario.crashAndFence(1);
+    scenario.cutLink(1, 2);
+    scenario.cutLink(1, 3);
+    scenario.startBrokers(1, 2, 3);
+    scenario.waitForIsr(1);
+    SimulatedDisk disk = scenario.getDisk(1);
+    for (String path : listFiles(1, "tail-")) {
+      for (long position = 100; position < disk.getWrittenBytes(path); position += 512) {
+        disk.flipBit(path, position);
+      }
+    }
+
+    scenario.network.heal();
+
+    scenario.waitForLeaderOtherThan(1);
+    scenario.assertReplicasHold(values);
+  }
+
   @Test
   void servesNoDamagedRecordWhileTheOnlyIntactReplicaIsLate() {
     losePowerOnAllNodes();
