@@ -76,3 +76,69 @@ catch-up.
 - Checkpoint decoding goes through `WireCodec`'s reflection (60 of recovery's 130 ms), and generates about 140 lambda forms
   per start that the cache does not hold.
 - A restart after 10 million metadata records, and a restart at 400 brokers, were not measured.
+
+## Twelve brokers at the standard load
+
+An external checker ran `baseline` (3843f13) and 5e072ef alternately, three times each, on an otherwise idle virtual machine
+with 32 vCPUs. [docs/performance.md](../docs/performance.md) has the method. Times are in milliseconds, in run order.
+
+Every run exited with status 0, with no failed send, client error or violation. Each controller fault changed no leader
+epoch, and each broker fault changed 500. The vCPUs waited for the host for 67, 46 and 9 s in total in the `baseline` runs,
+and for 74, 6 and 30 s in the others; within each commit, steady latency rises with that wait.
+
+| Measure | `baseline` | 5e072ef |
+|---|---|---|
+| Cluster start | 4,974 / 4,332 / 4,040 | 2,038 / 2,024 / 2,081 |
+| Topics acknowledged | 1,054 / 1,014 / 950 | 587 / 603 / 630 |
+| Topics writable | 3,130 / 2,907 / 2,901 | 2,294 / 2,336 / 2,668 |
+| Warm-up: records/s | 59,801 / 59,919 / 59,909 | 59,904 / 59,951 / 59,940 |
+| Warm-up: produce p50 | 74 / 57 / 39 | 51 / 34 / 37 |
+| Warm-up: produce p99 | 1,765 / 1,380 / 1,103 | 429 / 383 / 371 |
+| Warm-up: produce max | 2,308 / 1,936 / 1,769 | 723 / 702 / 761 |
+| Warm-up: records per broker CPU-second | 6,915 / 6,977 / 6,907 | 8,786 / 8,527 / 8,419 |
+| Warm-up: broker cores | 8.62 / 8.56 / 8.62 | 6.80 / 7.01 / 7.10 |
+| Warm-up: controller cores | 0.49 / 0.43 / 0.40 | 0.42 / 0.40 / 0.41 |
+| Warm-up: client cores | 16.08 / 16.81 / 17.41 | 18.27 / 18.37 / 18.40 |
+| Steady: records/s | 60,706 / 60,305 / 60,620 | 58,816 / 60,026 / 59,312 |
+| Steady: produce p50 | 54 / 40 / 30 | 48 / 27 / 29 |
+| Steady: produce p99 | 162 / 97 / 87 | 121 / 57 / 82 |
+| Steady: produce max | 264 / 145 / 133 | 205 / 86 / 211 |
+| Steady: records per broker CPU-second | 10,467 / 10,144 / 10,729 | 10,983 / 10,097 / 10,147 |
+| Steady: broker cores | 5.89 / 5.96 / 5.94 | 5.38 / 5.97 / 5.87 |
+| Steady: controller cores | 0.31 / 0.27 / 0.26 | 0.45 / 0.42 / 0.43 |
+| Steady: client cores | 18.26 / 18.74 / 19.45 | 18.29 / 19.30 / 19.21 |
+| Faults: records/s | 60,024 / 59,992 / 59,989 | 60,015 / 59,991 / 60,003 |
+| Faults: produce p50 | 50 / 53 / 41 | 57 / 36 / 45 |
+| Faults: produce p99 | 774 / 493 / 542 | 399 / 216 / 411 |
+| Faults: produce max | 3,611 / 3,695 / 3,514 | 3,617 / 3,664 / 3,650 |
+| Faults: records per broker CPU-second | 9,661 / 9,597 / 9,321 | 10,468 / 9,956 / 10,271 |
+| Faults: broker cores | 6.21 / 6.25 / 6.44 | 5.73 / 6.03 / 5.84 |
+| Faults: controller cores | 0.47 / 0.47 / 0.47 | 0.44 / 0.42 / 0.43 |
+| Faults: client cores | 18.83 / 18.71 / 19.18 | 19.07 / 19.36 / 19.09 |
+| Controller kill: metadata change | 371 / 689 / 374 | 203 / 165 / 114 |
+| Controller kill: producer stall | 382 / 298 / 320 | 209 / 137 / 205 |
+| Controller kill: canary stall | 304 / 160 / 206 | 134 / 110 / 124 |
+| Controller kill: canary stall after the undo | 170 / 128 / 113 | 183 / 111 / 144 |
+| Controller pause: metadata change | 502 / 590 / 638 | 476 / 389 / 418 |
+| Controller pause: producer stall | 200 / 313 / 247 | 241 / 161 / 238 |
+| Controller pause: canary stall | 166 / 223 / 130 | 147 / 131 / 136 |
+| Controller pause: canary stall after the undo | 132 / 190 / 104 | 129 / 67 / 122 |
+| Broker kill: leaders moved | 220 / 146 / 146 | 328 / 188 / 208 |
+| Broker kill: in every ISR | 8,084 / 8,866 / 7,103 | 3,100 / 3,143 / 2,883 |
+| Broker kill: producer stall | 2,776 / 1,898 / 1,991 | 1,986 / 1,123 / 2,111 |
+| Broker kill: canary stall | 442 / 417 / 302 | 683 / 481 / 777 |
+| Broker kill: canary stall after the undo | 1,711 / 1,035 / 1,264 | 288 / 258 / 308 |
+| Broker SIGTERM: leaders moved | 62 / 96 / 37 | 80 / 195 / 59 |
+| Broker SIGTERM: in every ISR | 6,191 / 5,909 / 6,514 | 2,697 / 2,603 / 2,892 |
+| Broker SIGTERM: producer stall | 530 / 763 / 577 | 423 / 378 / 589 |
+| Broker SIGTERM: canary stall | 153 / 288 / 177 | 265 / 148 / 252 |
+| Broker SIGTERM: canary stall after the undo | 1,006 / 1,049 / 639 | 261 / 251 / 298 |
+| Broker pause: leaders moved | 366 / 498 / 384 | 378 / 320 / 406 |
+| Broker pause: in every ISR | 362 / 443 / 586 | 541 / 467 / 809 |
+| Broker pause: producer stall | 3,610 / 3,694 / 3,512 | 3,616 / 3,662 / 3,649 |
+| Broker pause: canary stall | 588 / 568 / 586 | 624 / 555 / 596 |
+| Broker pause: canary stall after the undo | 268 / 178 / 253 | 273 / 126 / 188 |
+| Acknowledged records | 8,071,147 / 8,069,554 / 8,078,222 | 8,073,430 / 8,092,187 / 8,083,122 |
+
+The return to every ISR after a kill fell from 8.1 to 3.1 s, just short of the 3 s target. The canary's stall at the kill
+itself rose from 302-442 to 481-777 ms, which was not investigated.
