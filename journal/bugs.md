@@ -42,6 +42,8 @@ All are fixed unless the last section lists them.
 | With one follower restarted and the other's disk stalled, the quorum's leader neither committed nor resigned. | Simulator |
 | A broker that had promised an epoch to a failed candidate never received metadata again. | Simulator |
 | With all nodes up and most controller disks empty, no leader was ever elected. | Raft's random fault test |
+| A leader whose damage was noticed just after its election kept an intact replica out for ever. | Simulator, 1 of 102,400 seeds |
+| An observer on a slow link needed one snapshot after another. | Simulator, 1 of 102,400 seeds |
 | When all disks stalled together, the first broker to say so was fenced. | Writing the scenario |
 | With two better connected standbys, the controller resigned twice. | A scenario |
 
@@ -55,6 +57,7 @@ All are fixed unless the last section lists them.
 | A Raft entry with a negative epoch halted its receiver. | Fuzzing |
 | OffsetFetch and DescribeConfigs answered repeated entries each time. | Fuzzing; review |
 | The segment cleaner allocated an index entry's size without the range check of ordinary reads. | The seeded fuzz run |
+| A connection that was between two event loops stayed open when its runtime closed. | A contract test on two cores |
 | The launcher never synced `node.properties`, so a power cut left it empty on every node. | Real power loss |
 | The launcher took a starting child for dead, and a killed one for alive. | System tests |
 
@@ -63,11 +66,14 @@ All are fixed unless the last section lists them.
 | Defect | State |
 |---|---|
 | One controller's rollback, with two others down and only one broker holding the entry, loses that entry and any records acknowledged under it. | Stated in `docs/guarantees.md`. The simulator ends such a run and counts it. Having a second ISR member apply an ISR change before the leader acts on it would close the case for records; not built. |
-| Four of 102,400 seeds fail: two look like stated limits, and two are partitions that never recover. | See [large-simulation-runs.md](large-simulation-runs.md). |
+| Three of 102,400 seeds fail at 74b9e66, and two others failed before and are not fixed. | See [large-simulation-runs.md](large-simulation-runs.md). |
+| librdkafka still stores duplicates when the old leader refuses a batch and the next one reaches the new leader first. | 4 of 2.86 million records in the [independent check](independent-check.md). Untried: answer a gap retriably in the first seconds of a leadership. |
+| A partition of a consumer group had no owner for 138 s, and a librdkafka member of the consumer protocol read some records twice without any fault. | Independent check; not diagnosed. |
+| A lagging voter may need one snapshot after another, as observers did. | From reading `Replicator`; not reproduced. |
 | A second faulty controller that takes part in an election can make a failover take 2 s. | The simulator's monitor was loosened to allow it, which its reviewer judged not as strict. The system should be fixed and the 1 s bound restored. |
 | An idempotent librdkafka producer can still die if its topic is recreated. | One fix was tried and failed. |
 | An offset commit that timed out can arrive late on its old connection and replace a later one. | Seen twice by the independent check. |
-| Followers cannot catch up across an unreadable range of the leader's log, and logs that are damaged in different ranges are not merged. | One of the four seeds reached the first case with one flipped bit. |
+| Followers cannot catch up across an unreadable range of the leader's log, and logs that are damaged in different ranges are not merged. | A damaged leader now resigns if an intact replica is electable. |
 | On a saturated machine, creating thousands of partitions fenced a live broker and made ISRs flap. | Seen at load averages of 70 to 99 on 32 cores. |
 | With clients and 11 nodes saturating 8 cores, a controller failover took 0.8 to 2.8 s. | Measured by the independent check; 136 to 607 ms under light load. |
 | 60,000 partitions on each of 3 brokers timed out the clients. | Seen once per garbage collector, not diagnosed. |

@@ -7,23 +7,24 @@ virtual machines, at about one thread-second per seed.
 |---|---|---|---|
 | 4eebcb0 | 19,200 | 44 | 21 slow controller failovers, 8 replicas electable on unsynced state, 3 gaps in the offsets log, and 12 faults of the simulator itself |
 | 5e072ef | 102,400 (1000001 to 1102400) | 4 | See below |
+| 74b9e66 | 102,400 (2000001 to 2102400) | 3 | Seed 2020630: different images at one offset. Seeds 2080259 and 2096159: a healthy leader refused a request under controller faults alone. None is diagnosed. |
 
-In the second run, 54 more seeds ended early because one controller's rollback lost a committed entry, in the case that
-`docs/guarantees.md` states. They are not counted as failures. The failover monitor was also loosened between the two runs, so the
+In the second run and again in the third, 54 more seeds ended early because one controller's rollback lost a committed entry, in the case that
+`docs/guarantees.md` states. They are not counted as failures. The failover monitor was also loosened between the first two runs, so the
 drop from 21 to 0 is due partly to fixes and partly to that.
 
-## The four failures
+## The second run's four failures
 
-None is fixed. Each was replayed once at 5e072ef, and the readings come from its log alone.
+The first two are fixed in 74b9e66, each with a named test. Each was replayed once at 5e072ef, and the readings come from its log alone.
 
 | Seed | Symptom | Reading |
 |---|---|---|
 | 1040560 | A partition stays below its minimum ISR for ever. | One flipped bit in a tail file went unnoticed until just after that replica was elected. The intact replicas cannot catch up across the range, and it does not resign. A product bug: such a leader should give way to an intact eligible replica. |
-| 1046462 | Partitions stay without a leader after the faults end. | One broker receives a metadata snapshot every 2 to 3 s and is never current enough to answer the election's question. Why it stays behind is unknown. |
+| 1046462 | Partitions stay without a leader after the faults end. | One broker receives a metadata snapshot every 2 to 3 s and is never current enough to answer the election's question. The controller trimmed the entries after a snapshot while it was still sending it. |
 | 1064032 | An empty replica is elected. | Brokers 1 and 3 were rolled back while no controller was active, so no WAL position exposed it, and the election ended 2 s later without the intact broker. That looks like the stated limit of two recent rollbacks, which the fault budget should have refused. It also shows that "recent" can be long. |
 | 1066018 | Two controllers have different images at one offset. | A witnessed election after a controller's rollback dropped an entry. It looks like the stated limit, missed by `ControllerRollbackLimit`. |
 
-## Rare paths in the 102,400 seeds
+## Rare paths in the second run
 
 [simulation-design.md](simulation-design.md) lists the paths that no seed reaches, and why.
 

@@ -35,3 +35,6 @@ The likely trigger: a broker refuses batch N retriably, becomes able to append a
 order. A broker now remembers its own refusals for 10 s and answers such a gap with a retriable error (`RecentRefusals`). A gap that it
 did not cause is still reported. Answering every gap retriably was rejected, because a real gap would then be hidden until the
 client's delivery timeout.
+
+That took the duplicates from 120 and 83 in single runs to 4 in five runs. The rest come from a gap that the *old* leader caused, which
+the new one cannot know of. They are not fixed.
