@@ -16,28 +16,28 @@
   </licenses>
 
   <modules>
-    <module>common</module>
-    <module>runtime</module>
-    <module>simulated-runtime</module>
-    <module>protocol</module>
-    <module>raft</module>
-    <module>metadata</module>
-    <module>controller-client</module>
-    <module>controller</module>
-    <module>storage</module>
-    <module>replication</module>
-    <module>coordinator</module>
-    <module>broker</module>
-    <module>monitoring</module>
-    <module>launcher</module>
-    <module>operations</module>
-    <module>dump</module>
-    <module>verify</module>
-    <module>bench</module>
-    <module>cli</module>
-    <module>simulation</module>
-    <module>fuzz</module>
-    <module>system-tests</module>
+    <module>server/common</module>
+    <module>server/runtime</module>
+    <module>server/protocol</module>
+    <module>server/raft</module>
+    <module>server/metadata</module>
+    <module>server/controller-client</module>
+    <module>server/controller</module>
+    <module>server/storage</module>
+    <module>server/replication</module>
+    <module>server/coordinator</module>
+    <module>server/broker</module>
+    <module>server/monitoring</module>
+    <module>tools/launcher</module>
+    <module>tools/operations</module>
+    <module>tools/dump</module>
+    <module>tools/cli</module>
+    <module>testing/simulated-runtime</module>
+    <module>testing/verify</module>
+    <module>testing/bench</module>
+    <module>testing/simulation</module>
+    <module>testing/fuzz</module>
+    <module>testing/system-tests</module>
   </modules>
 
   <properties>

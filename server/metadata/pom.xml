@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.quorumlog</groupId>
+    <artifactId>quorumlog</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>quorumlog-metadata</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.quorumlog</groupId>
+      <artifactId>quorumlog-raft</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.quorumlog</groupId>
+      <artifactId>quorumlog-simulated-runtime</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

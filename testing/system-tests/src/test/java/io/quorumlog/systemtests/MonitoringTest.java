@@ -1,0 +1,248 @@
+package io.quorumlog.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.quorumlog.launcher.TemporaryCluster;
+import io.quorumlog.launcher.Topology;
+import io.quorumlog.metadata.TopicImage;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** The HTTP endpoints of real nodes, as Prometheus and a browser see them. */
+class MonitoringTest {
+  private static final int CONTROLLER_ID = Topology.FIRST_CONTROLLER_ID;
+  private static final String TOPIC = "orders";
+  private static final String GROUP_ID = "<img src=x onerror=\"document.title='run'\">\\\n";
+  private static final Path ALERT_RULES = Path.of("../../config/prometheus-alerts.yml");
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+  private static TemporaryCluster cluster;
+
+  /** The group lags by 7 records in one partition and by 2 in the other. */
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TemporaryCluster.start(1, 3, Map.of());
+    Clients.createTopic(cluster, TOPIC, 2);
+    try (var producer = Clients.createProducer(cluster, Map.of());
+        Admin admin = Clients.createAdmin(cluster)) {
+      for (int index = 0; index < 20; index++) {
+        producer.send(new ProducerRecord<>(TOPIC, index % 2, null, "value")).get();
+      }
+      admin
+          .alterConsumerGroupOffsets(
+              GROUP_ID,
+              Map.of(
+                  new TopicPartition(TOPIC, 0),
+                  new OffsetAndMetadata(3),
+                  new TopicPartition(TOPIC, 1),
+                  new OffsetAndMetadata(8)))
+          .all()
+          .get();
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void exportsMetricsThatPromtoolAcceptsAndTheDocumentationLists() throws Exception {
+    Clients.waitUntil(
+        "the lag is known",
+        () -> fetchText(CONTROLLER_ID, "/metrics/lag").contains("quorumlog_group_lag{"));
+    int leaderId;
+    try (Admin admin = Clients.createAdmin(cluster);
+        var producer = Clients.createProducer(cluster, Map.of())) {
+      Clients.createTopic(cluster, "measured", 1);
+      producer.send(new ProducerRecord<>("measured", "value")).get();
+      leaderId = Clients.fetchLeaderId(admin, "measured");
+    }
+    String broker = fetchText(leaderId, "/metrics");
+    String controller = fetchText(CONTROLLER_ID, "/metrics");
+    String lag = fetchText(CONTROLLER_ID, "/metrics/lag");
+
+    for (String metrics : List.of(broker, controller, lag)) {
+      assertThat(runPromtool(metrics, "check", "metrics")).isZero();
+    }
+    assertThat(runPromtool("# TYPE unnamed counter\nunnamed 1\n", "check", "metrics")).isNotZero();
+    assertThat(runPromtool("", "check", "rules", ALERT_RULES.toString())).isZero();
+    assertThat(broker)
+        .containsPattern("quorumlog_request_duration_seconds_count\\{api=\"Produce\"} [1-9]")
+        .doesNotContain(TOPIC);
+    assertThat(controller)
+        .contains(
+            "quorumlog_controller_active 1.0", "quorumlog_cluster_brokers{state=\"active\"} 3.0");
+    assertThat(lag)
+        .contains("topic=\"orders\"} 9.0", "quorumlog_topic_records_total{topic=\"orders\"} 20.0");
+    Set<String> exportedNames = findMetricNames(broker + controller + lag);
+    assertThat(exportedNames)
+        .containsAll(findMetricNames(Files.readString(ALERT_RULES)))
+        .isEqualTo(findMetricNames(Files.readString(Path.of("../../docs/monitoring.md"))));
+  }
+
+  @Test
+  void reportsHealth() throws Exception {
+    for (int nodeId : List.of(1, CONTROLLER_ID)) {
+      assertThat(fetchText(nodeId, "/health/live")).isEqualTo("ok\n");
+      assertThat(fetchText(nodeId, "/health/ready")).isEqualTo("ok\n");
+    }
+
+    cluster.killNode(CONTROLLER_ID);
+    assertThat(fetchText(1, "/health/ready")).isEqualTo("ok\n");
+    cluster.killNode(1);
+    cluster.getProcesses().spawnNodes(List.of(cluster.getNode(1)));
+    Clients.waitUntil(
+        "the unregistered broker is not ready",
+        () -> {
+          try {
+            return sendRequest(1, "/health/ready").statusCode() == 503;
+          } catch (IOException _) {
+            return false;
+          }
+        });
+    assertThat(fetchText(1, "/health/live")).isEqualTo("ok\n");
+    cluster.startStoppedNodes();
+  }
+
+  @Test
+  void refusesForeignHostNameOnLoopback() throws Exception {
+    URI url = URI.create(cluster.getDirectory().readHttpUrl(CONTROLLER_ID));
+    assertThat(url.getHost()).isEqualTo("127.0.0.1");
+    try (var socket = new Socket(url.getHost(), url.getPort())) {
+      socket
+          .getOutputStream()
+          .write(
+              "GET /dashboard.json HTTP/1.0\r\nHost: rebound.example\r\n\r\n"
+                  .getBytes(StandardCharsets.US_ASCII));
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+          .contains(" 403 ")
+          .doesNotContain(TOPIC);
+    }
+  }
+
+  @Test
+  void showsLagAndFailoverInBrowserWithNamesAsText() throws Exception {
+    var options =
+        new ChromeOptions()
+            .setBinary(Commands.requireProgram("chromium").toFile())
+            .addArguments(
+                "--headless",
+                "--disable-gpu",
+                "--disable-background-networking",
+                "--disable-component-update");
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox"); // Chromium refuses to run its sandbox as root.
+    }
+    var browser =
+        new ChromeDriver(
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(Commands.requireProgram("chromedriver").toFile())
+                .build(),
+            options);
+    try {
+      browser.get(cluster.getDirectory().readHttpUrl(CONTROLLER_ID));
+      waitForText(browser, "groups", GROUP_ID + TOPIC + "97");
+      assertThat(browser.findElements(By.tagName("img"))).isEmpty();
+      assertThat(browser.getTitle()).isEqualTo("Quorumlog");
+      waitForText(browser, "partitions", "Every replica is in sync.");
+
+      cluster.killNode(3);
+      waitForText(browser, "failovers", "outage continues");
+      waitForText(browser, "partitions", "under replicated");
+      assertThat(
+              browser.executeScript("return document.querySelector('.broker.fenced').textContent"))
+          .isEqualTo("3");
+      cluster.startStoppedNodes();
+      Clients.waitUntil(
+          "the failover has ended", () -> fetchLatestFailover().get("currentPhase").isNull());
+      assertThat(fetchLatestFailover().get("title").asText()).isEqualTo("Broker 3 was fenced");
+      assertThat(fetchLatestFailover().get("phases").findValuesAsText("name"))
+          .containsExactly("detection", "commit", "handover", "outage", "catch-up");
+
+      assertThat(readText(browser, "topics")).contains(TopicImage.OFFSETS_TOPIC_NAME);
+      browser.findElement(By.id("topic-filter")).sendKeys("ORD");
+      assertThat(readText(browser, "topics"))
+          .contains(TOPIC)
+          .doesNotContain(TopicImage.OFFSETS_TOPIC_NAME);
+    } finally {
+      browser.quit();
+    }
+  }
+
+  private static JsonNode fetchLatestFailover() throws Exception {
+    return new ObjectMapper()
+        .readTree(fetchText(CONTROLLER_ID, "/dashboard.json"))
+        .get("failovers")
+        .get(0);
+  }
+
+  private static void waitForText(ChromeDriver browser, String elementId, String text)
+      throws Exception {
+    Clients.waitUntil(
+        "#%s contains '%s'".formatted(elementId, text),
+        () -> readText(browser, elementId).contains(text));
+  }
+
+  private static String readText(ChromeDriver browser, String elementId) {
+    return browser.findElement(By.id(elementId)).getDomProperty("textContent");
+  }
+
+  private static Set<String> findMetricNames(String text) {
+    return Pattern.compile("quorumlog_\\w+")
+        .matcher(text)
+        .results()
+        .map(MatchResult::group)
+        .map(name -> name.replaceAll("_seconds_(bucket|count|sum)$", "_seconds"))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static int runPromtool(String input, Object... arguments) throws Exception {
+    Commands.Result result =
+        Commands.runProgram(
+            input, List.of(Commands.requireProgram("promtool").toString()), arguments);
+    System.out.print(result.errorOutput());
+    return result.exitStatus();
+  }
+
+  private static String fetchText(int nodeId, String path) throws Exception {
+    HttpResponse<String> response = sendRequest(nodeId, path);
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    return response.body();
+  }
+
+  private static HttpResponse<String> sendRequest(int nodeId, String path)
+      throws IOException, InterruptedException {
+    return HTTP.send(
+        HttpRequest.newBuilder(URI.create(cluster.getDirectory().readHttpUrl(nodeId) + path))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+}
