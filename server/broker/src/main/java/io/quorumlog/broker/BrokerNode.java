@@ -67,7 +67,7 @@ public final class BrokerNode implements Node {
       Stream.<List<Setting<?>>>of(
               NodeSettings.BROKER_SETTINGS,
               NodeSettings.SECURITY_SETTINGS,
-              List.of(NodeSettings.MAX_FEATURE_LEVEL, SHUTDOWN_HINT_PERIOD),
+              List.of(SHUTDOWN_HINT_PERIOD),
               List.of(NETWORK_THREAD_COUNT),
               ProtocolSettings.ALL,
               SecuritySettings.ALL,

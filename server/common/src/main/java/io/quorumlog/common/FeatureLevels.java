@@ -12,13 +12,16 @@ public final class FeatureLevels {
   /** The level of a metadata log before its first active controller has set one. */
   public static final int UNSET = 0;
 
-  /** Topics, consumer groups, security and failover. */
+  /** The lowest level of any release. */
   public static final int INITIAL = 1;
 
-  /** Voter changes, reassignment, self-repair and dynamic broker configuration. */
-  public static final int RECONFIGURATION = 2;
+  /**
+   * The lowest level at which this release runs. It reads the metadata of the lower levels, and its
+   * first active controller raises such a cluster to this level.
+   */
+  public static final int MIN_SUPPORTED = 3;
 
-  public static final int LATEST = RECONFIGURATION;
+  public static final int LATEST = 3;
 
   private FeatureLevels() {}
 }

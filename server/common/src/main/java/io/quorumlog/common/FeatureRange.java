@@ -9,8 +9,9 @@ public record FeatureRange(int minLevel, int maxLevel) {
     }
   }
 
+  /** Returns the range from this release's lowest level to {@code maxLevel}. */
   public static FeatureRange createUpTo(int maxLevel) {
-    return new FeatureRange(FeatureLevels.INITIAL, maxLevel);
+    return new FeatureRange(FeatureLevels.MIN_SUPPORTED, maxLevel);
   }
 
   public boolean containsLevel(int level) {
@@ -25,7 +26,7 @@ public record FeatureRange(int minLevel, int maxLevel) {
             level,
             this,
             level > maxLevel
-                ? "install a newer release, or raise feature.level.max"
+                ? "install a newer release"
                 : "raise the level with an earlier release first");
   }
 

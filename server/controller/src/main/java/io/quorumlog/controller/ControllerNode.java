@@ -46,7 +46,6 @@ public final class ControllerNode implements Node {
       Stream.of(
               NodeSettings.CONTROLLER_SETTINGS,
               NodeSettings.SECURITY_SETTINGS,
-              List.<Setting<?>>of(NodeSettings.MAX_FEATURE_LEVEL),
               SecurityAdministration.SETTINGS,
               RaftSettings.ALL,
               ControllerSettings.ALL,

@@ -1,6 +1,5 @@
 package io.quorumlog.controller;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.metadata.ClusterImage;
@@ -81,10 +80,7 @@ final class DecisionPipeline {
   void submitDecision(
       Decision<ControllerResponse> decision, Consumer<ControllerResponse> responder) {
     ControllerResponse response = decision.response();
-    String refusal = pendingImage.getFeatures().findRefusal(findRequiredLevel(decision.records()));
-    if (refusal != null) {
-      responder.accept(new ControllerResponse.Rejected(refusal));
-    } else if (decision.records().isEmpty()) {
+    if (decision.records().isEmpty()) {
       runAfterConfirmation(() -> responder.accept(response));
     } else if (tryAppendRecords(decision.records())) {
       runAfterCommit(() -> responder.accept(response));
@@ -93,14 +89,6 @@ final class DecisionPipeline {
           new ControllerResponse.Rejected(
               "the change exceeds %d bytes".formatted(Voter.MAX_ENTRY_BYTES)));
     }
-  }
-
-  private static int findRequiredLevel(List<MetadataRecord> records) {
-    int level = FeatureLevels.INITIAL;
-    for (MetadataRecord record : records) {
-      level = Math.max(level, record.getRequiredLevel());
-    }
-    return level;
   }
 
   /**

@@ -25,18 +25,17 @@ final class FeatureUpgrades {
   private FeatureUpgrades() {}
 
   /**
-   * Returns the record that sets the level of a log without one: the highest that this controller
-   * and the registered brokers support.
+   * Returns the record that raises a log below {@code ownLevels} into that range. A new cluster
+   * starts at the highest level. An existing one gets the lowest, which every running node supports
+   * because it has this controller's protocol version.
    */
   static List<MetadataRecord> planInitialLevel(ClusterImage image, FeatureRange ownLevels) {
-    FeatureImage features = image.getFeatures();
-    if (features.level() != FeatureLevels.UNSET) {
+    int currentLevel = image.getFeatures().level();
+    if (currentLevel >= ownLevels.minLevel()) {
       return List.of();
     }
-    int level =
-        image.getBrokers().stream()
-            .mapToInt(broker -> features.getBrokerRange(broker.brokerId()).maxLevel())
-            .reduce(ownLevels.maxLevel(), Math::min);
+    boolean isNewCluster = currentLevel == FeatureLevels.UNSET && image.getBrokers().isEmpty();
+    int level = isNewCluster ? ownLevels.maxLevel() : ownLevels.minLevel();
     LOG.info("Setting {}={}", FeatureLevels.FEATURE_NAME, level);
     return List.of(new MetadataRecord.SetFeatureLevel(level));
   }
@@ -65,29 +64,31 @@ final class FeatureUpgrades {
       return "The level cannot be lowered from %d to %d, because the metadata log may hold records that need it."
           .formatted(features.level(), level);
     }
-    List<String> obstacles = new ArrayList<>();
+    List<String> blockingNodes = new ArrayList<>();
     for (QuorumDescription.VoterProgress controller :
         Stream.concat(quorum.voters().stream(), quorum.nonVoters().stream()).toList()) {
       FeatureRange range = controller.supportedLevels();
       if (range == null) {
-        obstacles.add(
+        blockingNodes.add(
             "controller %d is not connected (start or remove it)".formatted(controller.nodeId()));
       } else if (!range.containsLevel(level)) {
-        obstacles.add("controller %d supports %s".formatted(controller.nodeId(), range));
+        blockingNodes.add("controller %d supports %s".formatted(controller.nodeId(), range));
       }
     }
     for (BrokerRegistration broker : image.getBrokers()) {
       FeatureRange range = features.getBrokerRange(broker.brokerId());
       if (!range.containsLevel(level)) {
-        obstacles.add("broker %d supports %s".formatted(broker.brokerId(), range));
+        blockingNodes.add("broker %d supports %s".formatted(broker.brokerId(), range));
       }
     }
-    return obstacles.isEmpty()
+    return blockingNodes.isEmpty()
         ? null
         : "Level %d is blocked by %d of the nodes: %s."
             .formatted(
                 level,
-                obstacles.size(),
-                obstacles.stream().limit(MAX_LISTED_NODE_COUNT).collect(Collectors.joining("; ")));
+                blockingNodes.size(),
+                blockingNodes.stream()
+                    .limit(MAX_LISTED_NODE_COUNT)
+                    .collect(Collectors.joining("; ")));
   }
 }

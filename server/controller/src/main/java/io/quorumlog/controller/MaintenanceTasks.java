@@ -1,6 +1,5 @@
 package io.quorumlog.controller;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.controller.leadership.Failback;
 import io.quorumlog.controller.leadership.PositionCheckpoint;
 import io.quorumlog.controller.leadership.ReassignmentCompletion;
@@ -110,9 +109,6 @@ final class MaintenanceTasks {
   }
 
   private void startRepairs() {
-    if (!pipeline.getImage().getFeatures().permitsLevel(FeatureLevels.RECONFIGURATION)) {
-      return;
-    }
     List<MetadataRecord> records =
         context.adminOperations().planRepairs(pipeline.getImage(), loop.getNanos());
     if (!records.isEmpty()) {

@@ -1,6 +1,5 @@
 package io.quorumlog.controller;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.raft.QuorumDescription;
@@ -16,10 +15,6 @@ final class VoterAdmission {
     int voterId = change.voterId();
     if (voterId < 0 || (change.endpoint() != null && image.getBroker(voterId) != null)) {
       return createRefusal("The id %d is negative or belongs to a broker.".formatted(voterId));
-    }
-    String levelRefusal = image.getFeatures().findRefusal(FeatureLevels.RECONFIGURATION);
-    if (levelRefusal != null) {
-      return createRefusal(levelRefusal);
     }
     if (change.endpoint() == null
         || quorum.voters().stream().anyMatch(voter -> voter.nodeId() == voterId)) {

@@ -24,20 +24,8 @@ public record FeatureImage(int level, Map<Integer, FeatureRange> rangesByBrokerI
 
   /** A broker that registered before feature levels existed supports only the first. */
   public FeatureRange getBrokerRange(int brokerId) {
-    return rangesByBrokerId.getOrDefault(brokerId, FeatureRange.createUpTo(FeatureLevels.INITIAL));
-  }
-
-  /** An unset level restricts nothing, because a controller sets it before any other decision. */
-  public boolean permitsLevel(int requiredLevel) {
-    return level == FeatureLevels.UNSET || level >= requiredLevel;
-  }
-
-  /** Returns why an operation of {@code requiredLevel} is refused, or null if it is permitted. */
-  public @Nullable String findRefusal(int requiredLevel) {
-    return permitsLevel(requiredLevel)
-        ? null
-        : "This operation needs %s=%d, but the cluster is at level %d. Upgrade every node, then raise the level with kafka-features.sh."
-            .formatted(FeatureLevels.FEATURE_NAME, requiredLevel, level);
+    return rangesByBrokerId.getOrDefault(
+        brokerId, new FeatureRange(FeatureLevels.INITIAL, FeatureLevels.INITIAL));
   }
 
   /** Replaces the range of {@code brokerId}; null removes it. */

@@ -91,11 +91,6 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
       changeBroker(change);
       return;
     }
-    if (!features.permitsLevel(record.getRequiredLevel())) {
-      throw createViolation(
-          "has a %s at feature level=%d"
-              .formatted(record.getClass().getSimpleName(), features.level()));
-    }
     switch (record) {
       case RegisterBroker(BrokerRegistration registration) -> {
         editedBrokers.put(registration.brokerId(), registration);

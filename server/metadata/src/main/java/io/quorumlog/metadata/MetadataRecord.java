@@ -1,6 +1,5 @@
 package io.quorumlog.metadata;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.common.wire.WireTag;
 import java.util.List;
@@ -10,11 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One change to the cluster image. A log entry is a list of them, applied atomically. */
 public sealed interface MetadataRecord {
-  /** Returns the lowest feature level at which every node understands this record. */
-  default int getRequiredLevel() {
-    return FeatureLevels.INITIAL;
-  }
-
   /** Adds a broker or replaces its previous incarnation. */
   @WireTag(1)
   record RegisterBroker(BrokerRegistration registration) implements MetadataRecord {}
@@ -62,22 +56,12 @@ public sealed interface MetadataRecord {
   @WireTag(9)
   record ChangeReplicas(
       UUID topicId, int[] replicas, @Nullable Reassignment reassignment, PartitionChange change)
-      implements MetadataRecord {
-    @Override
-    public int getRequiredLevel() {
-      return FeatureLevels.RECONFIGURATION;
-    }
-  }
+      implements MetadataRecord {}
 
   /** Replaces all dynamic overrides of a broker, or of {@link BrokerConfigs#CLUSTER_DEFAULT}. */
   @WireTag(10)
   record SetBrokerConfig(int brokerId, Map<String, String> configOverrides)
-      implements MetadataRecord {
-    @Override
-    public int getRequiredLevel() {
-      return FeatureLevels.RECONFIGURATION;
-    }
-  }
+      implements MetadataRecord {}
 
   /**
    * Raises the feature level. It is alone in its batch, so that a release without that level can

@@ -79,7 +79,9 @@ public final class ClusterNode {
 
   /** Makes the next process act like a release whose highest feature level is {@code maxLevel}. */
   public void setMaxFeatureLevel(int maxLevel) {
-    settings = settings.withValue(NodeSettings.MAX_FEATURE_LEVEL.key(), Integer.toString(maxLevel));
+    settings =
+        settings.withValue(
+            NodeSettings.SIMULATED_MAX_FEATURE_LEVEL.key(), Integer.toString(maxLevel));
   }
 
   /** Starts a process over whatever the disk holds. */

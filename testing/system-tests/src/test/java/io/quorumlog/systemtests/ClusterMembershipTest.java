@@ -22,21 +22,14 @@ class ClusterMembershipTest {
   }
 
   @Test
-  void raisesFeatureLevelAndReplacesEveryController() throws Exception {
-    runCluster(
-            "start --controllers 1 --brokers 1 --set feature.level.max=1 --base-port " + basePort)
-        .getSuccessfulOutput();
+  void refusesUnknownFeatureLevelAndReplacesEveryController() throws Exception {
+    runCluster("start --controllers 1 --brokers 1 --base-port " + basePort).getSuccessfulOutput();
     runTool("TopicCommand", "--create --topic parcels").getSuccessfulOutput();
-    Commands.Result refusal = runTool("FeatureCommand", "upgrade --feature quorumlog.version=2");
+    Commands.Result refusal = runTool("FeatureCommand", "upgrade --feature quorumlog.version=4");
     assertThat(refusal.exitStatus()).isNotZero();
     assertThat(refusal.output())
-        .contains("controller 9001 supports 1 to 1; broker 1 supports 1 to 1");
+        .contains("controller 9001 supports 3 to 3; broker 1 supports 3 to 3");
 
-    runCluster("stop").getSuccessfulOutput();
-    runCluster("start --set feature.level.max=2").getSuccessfulOutput();
-    runCluster("add-node --role controller")
-        .assertFailsWith("needs quorumlog.version=2", "--id 9002");
-    runTool("FeatureCommand", "upgrade --feature quorumlog.version=2").getSuccessfulOutput();
     runCluster("add-node --role controller --id 9002").getSuccessfulOutput();
     runCluster("remove-node 9001").getSuccessfulOutput();
     runCluster("remove-node 9002").assertFailsWith("A quorum has 1 to 10 voters");
@@ -51,7 +44,7 @@ class ClusterMembershipTest {
     runCluster("remove-node 2").getSuccessfulOutput();
     runTool("TopicCommand", "--delete --topic parcels").getSuccessfulOutput();
     assertThat(runTool("FeatureCommand", "describe").getSuccessfulOutput())
-        .containsPattern("quorumlog.version.*FinalizedVersionLevel: 2");
+        .containsPattern("quorumlog.version.*FinalizedVersionLevel: 3");
   }
 
   private ClusterDirectory getDirectory() {

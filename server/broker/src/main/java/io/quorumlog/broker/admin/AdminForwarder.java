@@ -224,12 +224,7 @@ final class AdminForwarder {
       long timeoutNanos,
       Consumer<List<TopicResult>> callback) {
     byte[] bytes = AdminRequest.CODEC.encodeToBytes(request);
-    String refusal = view.getImage().getFeatures().findRefusal(request.getRequiredLevel());
-    if (refusal != null) {
-      callback.accept(
-          Collections.nCopies(
-              itemCount, TopicResult.createFailure(Errors.UNSUPPORTED_VERSION, refusal)));
-    } else if (bytes.length > MAX_REQUEST_BYTES) {
+    if (bytes.length > MAX_REQUEST_BYTES) {
       callback.accept(
           Collections.nCopies(
               itemCount,

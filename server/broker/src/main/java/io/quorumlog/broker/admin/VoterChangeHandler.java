@@ -1,7 +1,6 @@
 package io.quorumlog.broker.admin;
 
 import io.quorumlog.common.Endpoint;
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -99,12 +98,9 @@ final class VoterChangeHandler {
       BiConsumer<Errors, @Nullable String> responder) {
     UUID ownId = view.getClusterId();
     String clusterId = ownId == null ? null : KafkaUuids.convertToKafka(ownId).toString();
-    String refusal = view.getImage().getFeatures().findRefusal(FeatureLevels.RECONFIGURATION);
     if (requestedClusterId != null && !requestedClusterId.equals(clusterId)) {
       responder.accept(
           Errors.INCONSISTENT_CLUSTER_ID, "The id of this cluster is %s.".formatted(clusterId));
-    } else if (refusal != null) {
-      responder.accept(Errors.UNSUPPORTED_VERSION, refusal);
     } else {
       sendAttempt(
           change,

@@ -64,13 +64,17 @@ public final class NodeSettings {
           NodeSettings::parseControllerListenerName,
           "Always CONTROLLER. Kafka's tool reads this key from the configuration of a controller that it adds.");
 
-  public static final Setting<Integer> MAX_FEATURE_LEVEL =
+  /**
+   * Lets the simulator run this code as a future release. The key is in no catalog, so a
+   * configuration file cannot set it.
+   */
+  public static final Setting<Integer> SIMULATED_MAX_FEATURE_LEVEL =
       Setting.ofInt(
-          "feature.level.max",
+          "simulated.feature.level.max",
           FeatureLevels.LATEST,
-          FeatureLevels.INITIAL,
           FeatureLevels.LATEST,
-          "The highest feature level that this node accepts. A new cluster starts at that of its first active controller.");
+          Short.MAX_VALUE,
+          "The highest feature level that this node reports and accepts.");
 
   public static final Setting<String> RACK =
       Setting.ofString(
@@ -104,7 +108,7 @@ public final class NodeSettings {
   private NodeSettings() {}
 
   public static FeatureRange getSupportedLevels(Settings settings) {
-    return FeatureRange.createUpTo(settings.get(MAX_FEATURE_LEVEL));
+    return FeatureRange.createUpTo(settings.get(SIMULATED_MAX_FEATURE_LEVEL));
   }
 
   public static boolean isInternalListener(String listenerName) {

@@ -1,6 +1,5 @@
 package io.quorumlog.protocol.admin;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
@@ -19,11 +18,6 @@ public sealed interface AdminRequest {
   /** Selects the controller's default partition count or replication factor. */
   int USE_DEFAULT = -1;
 
-  /** Returns the lowest feature level at which every controller understands this request. */
-  default int getRequiredLevel() {
-    return FeatureLevels.INITIAL;
-  }
-
   /** Changes nothing. Its answer shows that the broker's image includes all earlier changes. */
   @WireTag(1)
   record Synchronize() implements AdminRequest {}
@@ -39,14 +33,7 @@ public sealed interface AdminRequest {
   /** Changes the configuration overrides of topics and brokers. */
   @WireTag(4)
   record ConfigureResources(List<ResourceConfiguration> resources, boolean validateOnly)
-      implements AdminRequest {
-    @Override
-    public int getRequiredLevel() {
-      return resources.stream().anyMatch(BrokerConfiguration.class::isInstance)
-          ? FeatureLevels.RECONFIGURATION
-          : FeatureLevels.INITIAL;
-    }
-  }
+      implements AdminRequest {}
 
   /** Deletes topics that the broker has seen in a current image, so an absent one is a success. */
   @WireTag(5)
@@ -63,12 +50,7 @@ public sealed interface AdminRequest {
 
   /** Starts, redirects or cancels reassignments. */
   @WireTag(8)
-  record ReassignPartitions(List<PartitionReassignment> partitions) implements AdminRequest {
-    @Override
-    public int getRequiredLevel() {
-      return FeatureLevels.RECONFIGURATION;
-    }
-  }
+  record ReassignPartitions(List<PartitionReassignment> partitions) implements AdminRequest {}
 
   /**
    * The next replicas of one partition.

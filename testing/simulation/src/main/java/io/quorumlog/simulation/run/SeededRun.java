@@ -1,6 +1,5 @@
 package io.quorumlog.simulation.run;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
@@ -50,7 +49,7 @@ final class SeededRun {
         profile != FaultProfile.CONTROLLERS
             && profile != FaultProfile.REPLICATION
             && random.nextInt(5) == 0;
-    SimulatedCluster cluster = startCluster(plan, cleansUp, upgrades);
+    SimulatedCluster cluster = startCluster(plan, cleansUp);
     CleanupTopic cleanupTopic = cleansUp ? new CleanupTopic(cluster, plan) : null;
     List<TopicPartition> partitions =
         cluster.createTopic("orders", plan.partitionCount(), plan.replicationFactor());
@@ -115,7 +114,7 @@ final class SeededRun {
     partitions.forEach(cluster::readCommittedValues);
   }
 
-  private SimulatedCluster startCluster(RunPlan plan, boolean cleansUp, boolean upgrades) {
+  private SimulatedCluster startCluster(RunPlan plan, boolean cleansUp) {
     Duration maxDelay = Duration.ofNanos(drawValue(250_000, 2_000_000, 10_000_000));
     LOG.info("Profile {}, {}, network delay up to {}", profile, plan, maxDelay);
     simulator.getNetwork().setDelay(Duration.ofNanos(50_000), maxDelay);
@@ -126,7 +125,6 @@ final class SeededRun {
             .voterCount(plan.voterCount())
             .nonVoterCount(plan.nonVoterCount())
             .brokerCount(plan.brokerCount())
-            .setting("feature.level.max", upgrades ? FeatureLevels.INITIAL : FeatureLevels.LATEST)
             .setting("controller.quorum.snapshot.transfers.max", drawValue(1, 8))
             .setting("group.min.session.timeout.ms", GroupMember.SESSION_TIMEOUT_MILLIS)
             .setting("group.consumer.session.timeout.ms", GroupMember.SESSION_TIMEOUT_MILLIS)

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.StartupException;
-import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.client.AdminRequests;
@@ -13,12 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.message.AddRaftVoterRequestData;
 import org.apache.kafka.common.message.AddRaftVoterResponseData;
-import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
-import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
-import org.apache.kafka.common.message.RemoveRaftVoterRequestData;
-import org.apache.kafka.common.message.RemoveRaftVoterResponseData;
 import org.apache.kafka.common.message.UpdateFeaturesResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -27,14 +22,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Clusters whose nodes support different feature levels. */
+/** Clusters whose nodes support different feature levels: this release and a future one. */
 class FeatureLevelTest {
+  private static final int OLD_LEVEL = FeatureLevels.LATEST;
+  private static final int NEW_LEVEL = OLD_LEVEL + 1;
+
   private final Scenario scenario =
       new Scenario(
           Scenario.createBuilder()
               .nonVoterCount(1)
-              .setting("feature.level.max", FeatureLevels.INITIAL)
-              .setting("replica.repair.delay.ms", 1000)
               .setting("metadata.log.max.entries.between.snapshots", 10));
   private final SimulatedCluster cluster = scenario.cluster;
   private final AdminRequests requests = new AdminRequests(scenario.client, 5);
@@ -45,19 +41,18 @@ class FeatureLevelTest {
     List<String> values = new ArrayList<>();
     for (ClusterNode node : cluster.getNodes()) {
       if (node.getId() != lastNodeId) {
-        restartNode(node, FeatureLevels.RECONFIGURATION);
+        restartNode(node, NEW_LEVEL);
         values.add("after " + node);
         scenario.produceValues(values.getLast());
       }
     }
-    assertRefused(FeatureLevels.RECONFIGURATION, "1 of the nodes", lastNodeId + " supports 1 to 1");
+    assertRefused(NEW_LEVEL, "1 of the nodes", lastNodeId + " supports 3 to 3");
 
-    restartNode(getNode(lastNodeId), FeatureLevels.RECONFIGURATION);
+    restartNode(getNode(lastNodeId), NEW_LEVEL);
     assertThat(raiseLevel(true)).isEqualTo(Errors.NONE);
-    assertThat(reassignPartition()).isEqualTo(Errors.UNSUPPORTED_VERSION);
+    assertThat(readFinalizedLevel()).isEqualTo(OLD_LEVEL);
     assertThat(raiseLevel(false)).isEqualTo(Errors.NONE);
-    assertThat(reassignPartition()).isEqualTo(Errors.NONE);
-    scenario.waitForIsr(2, 3, 4);
+    assertThat(readFinalizedLevel()).isEqualTo(NEW_LEVEL);
     scenario.assertReplicasHold(values);
   }
 
@@ -65,15 +60,12 @@ class FeatureLevelTest {
   void refusesUpgradeWhileVoterOrOldBrokerIsDown() {
     cluster.getNodes().stream()
         .filter(node -> node.getId() != 4)
-        .forEach(node -> restartNode(node, FeatureLevels.RECONFIGURATION));
+        .forEach(node -> restartNode(node, NEW_LEVEL));
     scenario.crashAndFence(4);
     getNode(103).getMachine().crash();
     scenario.runForMillis(1000);
 
-    assertRefused(
-        FeatureLevels.RECONFIGURATION,
-        "controller 103 is not connected",
-        "broker 4 supports 1 to 1");
+    assertRefused(NEW_LEVEL, "controller 103 is not connected", "broker 4 supports 3 to 3");
   }
 
   @Test
@@ -81,7 +73,7 @@ class FeatureLevelTest {
     ClusterNode oldController = getNode(106);
     cluster.getNodes().stream()
         .filter(node -> !node.equals(oldController))
-        .forEach(node -> restartNode(node, FeatureLevels.RECONFIGURATION));
+        .forEach(node -> restartNode(node, NEW_LEVEL));
     oldController.getMachine().crash();
     scenario.runForMillis(100);
     assertThat(raiseLevel(false)).isEqualTo(Errors.NONE);
@@ -100,46 +92,16 @@ class FeatureLevelTest {
                 .setPort(9093));
 
     assertThat(sendRequest(request, 0, AddRaftVoterResponseData.class).errorMessage())
-        .contains("Controller 106 supports the feature levels 1 to 1");
+        .contains("Controller 106 supports the feature levels 3 to 3");
   }
 
   @Test
   void refusesDowngradeAndUnknownLevel() {
     upgradeCluster();
 
-    assertRefused(FeatureLevels.INITIAL, "cannot be lowered from 2 to 1");
-    assertRefused(FeatureLevels.LATEST + 1, "11 of the nodes");
+    assertRefused(OLD_LEVEL, "cannot be lowered from 4 to 3");
+    assertRefused(NEW_LEVEL + 1, "11 of the nodes");
     assertThat(raiseLevel(false)).as("a repeated request").isEqualTo(Errors.NONE);
-  }
-
-  @Test
-  void usesNoNewRecordOrMessageAtOldLevel() {
-    cluster.getNodes().forEach(node -> restartNode(node, FeatureLevels.RECONFIGURATION));
-    scenario.crashAndFence(1);
-    scenario.runForMillis(10_000);
-
-    assertThat(scenario.getState().replicas()).containsExactly(1, 2, 3);
-    assertThat(
-            sendRequest(
-                    new RemoveRaftVoterRequestData().setClusterId(null).setVoterId(101),
-                    0,
-                    RemoveRaftVoterResponseData.class)
-                .errorMessage())
-        .contains("needs quorumlog.version=2");
-    assertThat(
-            scenario
-                .<IncrementalAlterConfigsResponseData>callClient(
-                    callback ->
-                        requests.changeConfig(
-                            AdminRequests.ALL_BROKERS,
-                            BrokerConfigs.REASSIGNMENT_RATE.key(),
-                            "1000",
-                            callback))
-                .error())
-        .isEqualTo(Errors.UNSUPPORTED_VERSION);
-
-    assertThat(raiseLevel(false)).isEqualTo(Errors.NONE);
-    scenario.waitForEvent("controller.reassignment_completed");
   }
 
   /**
@@ -158,15 +120,15 @@ class FeatureLevelTest {
       node.getMachine().getDisk().wipe();
     }
     scenario.simulator.allowHalts(halt -> halt.machine().equals(node.getMachine()));
-    node.setMaxFeatureLevel(FeatureLevels.INITIAL);
+    node.setMaxFeatureLevel(OLD_LEVEL);
     node.start();
     cluster.waitUntil("the old release halts", () -> !node.getMachine().isRunning());
 
     assertThat(scenario.simulator.getHalts().getFirst().cause())
         .isInstanceOf(StartupException.class)
         .hasMessageContaining(
-            "the cluster is at quorumlog.version=2, but this node supports levels 1 to 1");
-    restartNode(node, FeatureLevels.RECONFIGURATION);
+            "the cluster is at quorumlog.version=4, but this node supports levels 3 to 3");
+    restartNode(node, NEW_LEVEL);
     scenario.assertReplicasHold("kept");
   }
 
@@ -176,7 +138,7 @@ class FeatureLevelTest {
   @ParameterizedTest
   @ValueSource(ints = {200, 400, 600, 800, 1200, 2000})
   void reportsTrueOutcomeAcrossControllerFailover(int crashDelayMicros) {
-    cluster.getNodes().forEach(node -> restartNode(node, FeatureLevels.RECONFIGURATION));
+    cluster.getNodes().forEach(node -> restartNode(node, NEW_LEVEL));
     assertThat(raiseLevel(true)).isEqualTo(Errors.NONE);
     scenario.simulator.schedule(
         Duration.ofNanos(1000L * crashDelayMicros),
@@ -187,12 +149,9 @@ class FeatureLevelTest {
     scenario.waitUntilConverged();
 
     assertThat(error)
-        .isEqualTo(
-            readFinalizedLevel() == FeatureLevels.INITIAL
-                ? Errors.INVALID_UPDATE_VERSION
-                : Errors.NONE);
+        .isEqualTo(readFinalizedLevel() == OLD_LEVEL ? Errors.INVALID_UPDATE_VERSION : Errors.NONE);
     assertThat(raiseLevel(false)).isEqualTo(Errors.NONE);
-    assertThat(readFinalizedLevel()).isEqualTo(FeatureLevels.RECONFIGURATION);
+    assertThat(readFinalizedLevel()).isEqualTo(NEW_LEVEL);
   }
 
   private int readFinalizedLevel() {
@@ -207,7 +166,7 @@ class FeatureLevelTest {
   }
 
   private void upgradeCluster() {
-    cluster.getNodes().forEach(node -> restartNode(node, FeatureLevels.RECONFIGURATION));
+    cluster.getNodes().forEach(node -> restartNode(node, NEW_LEVEL));
     assertThat(raiseLevel(false)).isEqualTo(Errors.NONE);
   }
 
@@ -231,15 +190,7 @@ class FeatureLevelTest {
   private Errors raiseLevel(boolean validateOnly) {
     return scenario
         .<UpdateFeaturesResponseData>callClient(
-            callback ->
-                requests.raiseFeatureLevel(FeatureLevels.RECONFIGURATION, validateOnly, callback))
-        .error();
-  }
-
-  private Errors reassignPartition() {
-    return scenario
-        .<AlterPartitionReassignmentsResponseData>callClient(
-            callback -> requests.reassignPartition(scenario.partition, List.of(2, 3, 4), callback))
+            callback -> requests.raiseFeatureLevel(NEW_LEVEL, validateOnly, callback))
         .error();
   }
 

@@ -76,7 +76,7 @@ class StoredFormatTest {
       cluster.startStoppedNodes();
 
       try (Admin admin = Clients.createAdmin(cluster)) {
-        assertThat(fetchFeatureLevel(admin)).isEqualTo(1);
+        assertThat(fetchFeatureLevel(admin)).isEqualTo(3);
         assertThat(readValues(cluster, "parcels")).containsExactly("alpha", "beta");
         assertThat(fetchOffset(admin, "readers").offset()).isEqualTo(1);
       }
@@ -115,7 +115,7 @@ class StoredFormatTest {
   }
 
   private static void checkMetadata(Admin admin) throws Exception {
-    assertThat(fetchFeatureLevel(admin)).isEqualTo(2);
+    assertThat(fetchFeatureLevel(admin)).isEqualTo(3);
     assertThat(admin.listTopics().names().get())
         .containsOnly("orders", "prices", "moving", "pending");
     assertThat(admin.describeAcls(AclBindingFilter.ANY).values().get())

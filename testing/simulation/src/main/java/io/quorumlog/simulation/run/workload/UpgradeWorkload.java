@@ -11,11 +11,11 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Restarts each node of a cluster at the first feature level with a newer release, and asks for the
- * latest level all the time. If the controller grants it too early, an old node halts, which fails
- * the run.
+ * Restarts each node as a future release, and asks for that release's feature level all the time.
+ * If the controller grants it too early, an old node halts, which fails the run.
  */
 public final class UpgradeWorkload extends Workload {
+  private static final int NEXT_LEVEL = FeatureLevels.LATEST + 1;
   private static final Duration ROLL_DURATION = Duration.ofSeconds(5);
   private static final Duration OUTAGE_DURATION = Duration.ofMillis(1500);
   private static final long CRASH_INTERVAL_MILLIS = 20;
@@ -37,7 +37,7 @@ public final class UpgradeWorkload extends Workload {
               ? ROLL_DURATION.plus(OUTAGE_DURATION.multipliedBy(2))
               : Duration.ofMillis(random.nextLong(ROLL_DURATION.toMillis())),
           () -> {
-            node.setMaxFeatureLevel(FeatureLevels.LATEST);
+            node.setMaxFeatureLevel(NEXT_LEVEL);
             if (node.getMachine().isRunning()) {
               node.shutDown();
             }
@@ -53,6 +53,6 @@ public final class UpgradeWorkload extends Workload {
   @Override
   void startOperation(Leader target) {
     new AdminRequests(client, drawBrokerId())
-        .raiseFeatureLevel(FeatureLevels.LATEST, false, this::finishOperation);
+        .raiseFeatureLevel(NEXT_LEVEL, false, this::finishOperation);
   }
 }
