@@ -79,6 +79,12 @@ public final class ReplicaManager implements Replicas {
   }
 
   @Override
+  public long getAppendTimeMillis(long wallClockMillis) {
+    return context.retentionClock.getAppendTimeMillis(
+        wallClockMillis, context.peers.selectIds(_ -> true));
+  }
+
+  @Override
   public ClockRange getClockRange() {
     return context.retentionClock.getRange(context.peers.selectIds(_ -> true));
   }

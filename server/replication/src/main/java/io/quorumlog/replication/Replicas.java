@@ -33,6 +33,11 @@ public interface Replicas extends LocalReplicas {
     return ClockRange.UNKNOWN;
   }
 
+  /** Returns {@code wallClockMillis}, raised to the earliest time that a peer's clock shows. */
+  default long getAppendTimeMillis(long wallClockMillis) {
+    return wallClockMillis;
+  }
+
   /** Returns the interval at which appends are replicated and committed, or 0 under light load. */
   default long getTickIntervalNanos() {
     return 0;

@@ -66,6 +66,21 @@ final class RetentionClock {
     return latestMillis;
   }
 
+  /**
+   * Returns the timestamp for a batch: {@code ownMillis}, but no earlier than all of {@code
+   * peerIds} show. Retention would delete a batch early that a clock which is behind has dated.
+   */
+  long getAppendTimeMillis(long ownMillis, int[] peerIds) {
+    long earliestMillis = Long.MAX_VALUE;
+    for (int peerId : peerIds) {
+      long peerMillis = estimatePeerMillis(peerId);
+      earliestMillis = peerMillis == UNKNOWN ? earliestMillis : Math.min(earliestMillis, peerMillis);
+    }
+    return earliestMillis == Long.MAX_VALUE
+        ? getLatestMillis(peerIds)
+        : Math.max(ownMillis, earliestMillis);
+  }
+
   ClockRange getRange(int[] peerIds) {
     long confirmedMillis = getConfirmedMillis(peerIds);
     return confirmedMillis == UNKNOWN

@@ -103,7 +103,7 @@ public final class StorageSettings {
           "producer.id.expiration.ms",
           86_400_000,
           1,
-          "How long a partition remembers an idempotent producer after its last batch.");
+          "How long a partition remembers an idempotent producer after its last batch. Only the time in which the broker runs counts.");
 
   public static final Setting<Duration> SCRUB_INTERVAL =
       Setting.ofMillis(

@@ -63,6 +63,19 @@ class RetentionScenarioTest {
   }
 
   @Test
+  void keepsRecordsThatLeaderDatedWhileItsClockWasBehind() {
+    TopicPartition partition = createPartition("message.timestamp.type", "LogAppendTime");
+    restartWithClockOffset(1, Duration.ofDays(-8));
+    assertThat(cluster.getLeaderId(partition)).isEqualTo(1);
+    produceRecords(partition, 5);
+
+    cluster.getBroker(1).getMachine().getClock().jumpWallClock(Duration.ofDays(8));
+    runForSeconds(5);
+
+    assertThat(listStartOffsets(partition)).containsOnly(0L);
+  }
+
+  @Test
   void refusesFutureTimestampOnlyIfThePeersClocksAgree() {
     TopicPartition partition = createPartition("retention.ms", "3600000");
 

@@ -232,7 +232,7 @@ public final class ProduceHandler {
       boolean usesLogAppendTime =
           config.usesLogAppendTime() || batch.getLong(BatchHeader.MAX_TIMESTAMP) < 0;
       if (usesLogAppendTime) {
-        validator.setLogAppendTime(batch, loop.getWallClockMillis());
+        validator.setLogAppendTime(batch, topicRules.getAppendTimeMillis());
       }
       append.appendTo(leader, batch, usesLogAppendTime);
     }

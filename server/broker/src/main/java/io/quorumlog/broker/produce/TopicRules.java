@@ -24,6 +24,10 @@ record TopicRules(EventLoop loop, Replicas replicas) {
                 .formatted(batch.limit(), maxBytes));
   }
 
+  long getAppendTimeMillis() {
+    return replicas.getAppendTimeMillis(loop.getWallClockMillis());
+  }
+
   @Nullable Invalid checkRecords(TopicImage topic, Valid records) {
     TopicConfig config = topic.getConfig();
     if (records.hasNullKey() && config.compactionEnabled()) {

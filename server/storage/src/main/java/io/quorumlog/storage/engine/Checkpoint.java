@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.state.ProducerTable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.InvariantViolationException;
@@ -102,6 +103,15 @@ record Checkpoint(
     } finally {
       contents.release();
     }
+  }
+
+  /** Returns the latest {@link RunningClock} time at which a producer wrote. */
+  long getRunningMillis() {
+    return logs.stream()
+        .flatMap(log -> log.producers().stream())
+        .mapToLong(ProducerTable.StoredProducer::lastAppendMillis)
+        .max()
+        .orElse(0);
   }
 
   /** Returns a mutable copy of the state, on which replay continues. */

@@ -66,6 +66,7 @@ final class Checkpointer {
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
+  private final RunningClock clock;
   private final Settings settings;
   private final Disk disk;
   private final WriteAheadLog wal;
@@ -105,6 +106,7 @@ final class Checkpointer {
   Checkpointer(
       NodeRuntime runtime,
       EventLoop loop,
+      RunningClock clock,
       Settings settings,
       Recovery.Result recovered,
       WriteAheadLog wal,
@@ -112,6 +114,7 @@ final class Checkpointer {
       Listener listener) {
     this.runtime = runtime;
     this.loop = loop;
+    this.clock = clock;
     this.settings = settings;
     this.disk = recovered.disk();
     this.wal = wal;
@@ -203,7 +206,7 @@ final class Checkpointer {
         lastStartNanos = loop.getNanos();
         lastWalStart = end;
         hasCleanerChanges = false;
-        long nowMillis = loop.getWallClockMillis();
+        long nowMillis = clock.getMillis();
         List<Runnable> callbacks = List.copyOf(nextCheckpointCallbacks);
         nextCheckpointCallbacks.clear();
         List<SyncedFrame> knownFrames = wal.drainFramesWithHeaders();

@@ -47,19 +47,18 @@ final class Recovery {
       StoreState state,
       List<WalFrame> frames,
       WalCursor end,
-      WalFileWriter fileWriter) {}
+      WalFileWriter fileWriter,
+ long runningMillis) {}
 
   private final NodeRuntime runtime;
   private final Disk disk;
   private final Settings settings;
-  private final long nowMillis;
   private final ByteBuffer buffer;
 
-  Recovery(NodeRuntime runtime, Disk disk, Settings settings, long nowMillis) {
+  Recovery(NodeRuntime runtime, Disk disk, Settings settings) {
     this.runtime = runtime;
     this.disk = disk;
     this.settings = settings;
-    this.nowMillis = nowMillis;
     this.buffer = ByteBuffer.allocateDirect(WalSector.getIoBufferBytes(settings));
   }
 
@@ -71,6 +70,7 @@ final class Recovery {
     if (checkpoint == null) {
       checkpoint = createFirstCheckpoint();
     }
+    long nowMillis = checkpoint.getRunningMillis();
     StoreState state = checkpoint.createState();
     List<WalFrame> frames = new ArrayList<>(checkpoint.tailFrames());
     WalCursor end;
@@ -106,7 +106,7 @@ final class Recovery {
     }
     WalFileWriter fileWriter = new WalFileWriter(disk, settings, end, buffer);
     deleteObsoleteFiles(checkpoint, fileWriter, hasNewDamage);
-    return new Result(disk, checkpoint, state, frames, end, fileWriter);
+    return new Result(disk, checkpoint, state, frames, end, fileWriter, nowMillis);
   }
 
   private Checkpoint createFirstCheckpoint() throws IOException {

@@ -31,6 +31,7 @@ public final class WalLogStore implements LogStore {
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
+  private final RunningClock clock;
   private final WriteAheadLog wal;
   private final ColdReader coldReader;
   private final Checkpointer checkpointer;
@@ -45,9 +46,7 @@ public final class WalLogStore implements LogStore {
   private boolean hasUnacknowledgedLoss;
   private boolean wasAcceptingCatchUp;
 
-  /**
-   * The wall clock at the last sync, or 0 until it is needed. It only dates producers for expiry.
-   */
+  /** The {@link RunningClock} at the first append after the last sync, or 0 until then. */
   private long coarseTimeMillis;
 
   private WalLogStore(
@@ -55,6 +54,7 @@ public final class WalLogStore implements LogStore {
       throws IOException {
     this.runtime = runtime;
     this.loop = loop;
+    this.clock = new RunningClock(loop, recovered.runningMillis());
     this.wal =
         new WriteAheadLog(
             runtime,
@@ -71,7 +71,7 @@ public final class WalLogStore implements LogStore {
             readWorker, settings, recovered.disk(), wal, recovered.checkpoint().segments());
     this.checkpointer =
         new Checkpointer(
-            runtime, loop, settings, recovered, wal, coldReader, new CheckpointListener());
+            runtime, loop, clock, settings, recovered, wal, coldReader, new CheckpointListener());
     this.diskSpace =
         new DiskSpaceMonitor(
             runtime,
@@ -110,7 +110,7 @@ public final class WalLogStore implements LogStore {
       long startNanos = loop.getNanos();
       Disk disk = runtime.getDisk().openDirectory(FileNames.DIRECTORY);
       Recovery.Result recovered =
-          new Recovery(runtime, disk, settings, loop.getWallClockMillis()).recoverStore();
+          new Recovery(runtime, disk, settings).recoverStore();
       LOG.info(
           "Recovered {} logs and {} segments in {} ms: replayed the WAL from position={} to position={}",
           recovered.state().logs.size(),
@@ -244,7 +244,7 @@ public final class WalLogStore implements LogStore {
 
   long getCoarseTimeMillis() {
     if (coarseTimeMillis == 0) {
-      coarseTimeMillis = loop.getWallClockMillis();
+      coarseTimeMillis = clock.getMillis();
     }
     return coarseTimeMillis;
   }

@@ -17,7 +17,7 @@ public final class ProducerTable {
 
   /** The stored form of one {@link ProducerHistory}. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared; the array is the stored form.
-  record StoredProducer(long producerId, long lastAppendMillis, long[] batchFields) {}
+  public record StoredProducer(long producerId, long lastAppendMillis, long[] batchFields) {}
 
   private final ProducerArena producers = new ProducerArena();
 

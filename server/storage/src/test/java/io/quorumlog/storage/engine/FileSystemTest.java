@@ -56,7 +56,7 @@ class FileSystemTest {
             SystemRuntime.open(directory, new Endpoint("127.0.0.1", findFreePort()), _ -> {});
         SegmentReader reader = new SegmentReader(runtime.getDisk())) {
       Recovery.Result recovered =
-          new Recovery(runtime, runtime.getDisk(), settings, 0).recoverStore();
+          new Recovery(runtime, runtime.getDisk(), settings).recoverStore();
       WalCursor end;
       try (WalFileWriter writer = recovered.fileWriter()) {
         end =

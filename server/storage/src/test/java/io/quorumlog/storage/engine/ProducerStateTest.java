@@ -166,6 +166,33 @@ class ProducerStateTest {
     assertThat(checkSequence(0, 1, 1)).isEqualTo(new SequenceCheck.UnknownProducer());
   }
 
+  @Test
+  void keepsProducerWhileWallClockIsAhead() {
+    appendBatch(0, 0, 1);
+    harness.appendCheckpointed(0, 1, 10);
+
+    harness.machine.getClock().jumpWallClock(Duration.ofDays(2));
+    harness.appendCheckpointed(1, 1, 10);
+    assertThat(checkSequence(0, 0, 0)).isEqualTo(new SequenceCheck.Duplicate(0, 1, 5));
+
+    harness.restartAfterPowerLoss();
+    harness.appendCheckpointed(1, 1, 10);
+    assertThat(checkSequence(0, 0, 0)).isEqualTo(new SequenceCheck.Duplicate(0, 1, 5));
+  }
+
+  @Test
+  void keepsProducerThatWroteWhileWallClockWasBehind() {
+    harness.machine.getClock().jumpWallClock(Duration.ofDays(-2));
+    harness.restartAfterPowerLoss();
+    appendBatch(0, 0, 1);
+    harness.appendCheckpointed(0, 1, 10);
+
+    harness.machine.getClock().jumpWallClock(Duration.ofDays(2));
+    harness.appendCheckpointed(1, 1, 10);
+
+    assertThat(checkSequence(0, 0, 0)).isEqualTo(new SequenceCheck.Duplicate(0, 1, 5));
+  }
+
   private void appendBatch(int producerEpoch, int baseSequence, int recordCount) {
     PartitionLog log = harness.openLog(0);
     log.appendBatches(
