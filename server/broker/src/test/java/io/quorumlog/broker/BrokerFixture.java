@@ -93,6 +93,8 @@ final class BrokerFixture {
                 Map.of(
                     "getClockRange",
                     _ -> new ClockRange(loop.getWallClockMillis(), loop.getWallClockMillis()),
+                    "getAppendTimeMillis",
+                    arguments -> arguments[0],
                     "getTickIntervalNanos",
                     _ -> tickIntervalNanos,
                     "getReplica",

@@ -74,7 +74,8 @@ final class RetentionClock {
     long earliestMillis = Long.MAX_VALUE;
     for (int peerId : peerIds) {
       long peerMillis = estimatePeerMillis(peerId);
-      earliestMillis = peerMillis == UNKNOWN ? earliestMillis : Math.min(earliestMillis, peerMillis);
+      earliestMillis =
+          peerMillis == UNKNOWN ? earliestMillis : Math.min(earliestMillis, peerMillis);
     }
     return earliestMillis == Long.MAX_VALUE
         ? getLatestMillis(peerIds)

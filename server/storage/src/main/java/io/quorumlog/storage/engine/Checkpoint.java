@@ -1,6 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.state.ProducerTable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.InvariantViolationException;
@@ -12,6 +11,7 @@ import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.state.LogState;
+import io.quorumlog.storage.state.ProducerTable;
 import io.quorumlog.storage.state.StoreState;
 import io.quorumlog.storage.wal.WalCursor;
 import io.quorumlog.storage.wal.WalFrame;

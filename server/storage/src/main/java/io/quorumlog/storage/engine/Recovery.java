@@ -48,7 +48,7 @@ final class Recovery {
       List<WalFrame> frames,
       WalCursor end,
       WalFileWriter fileWriter,
- long runningMillis) {}
+      long runningMillis) {}
 
   private final NodeRuntime runtime;
   private final Disk disk;

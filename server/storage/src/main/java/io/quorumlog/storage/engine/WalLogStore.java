@@ -109,8 +109,7 @@ public final class WalLogStore implements LogStore {
     try {
       long startNanos = loop.getNanos();
       Disk disk = runtime.getDisk().openDirectory(FileNames.DIRECTORY);
-      Recovery.Result recovered =
-          new Recovery(runtime, disk, settings).recoverStore();
+      Recovery.Result recovered = new Recovery(runtime, disk, settings).recoverStore();
       LOG.info(
           "Recovered {} logs and {} segments in {} ms: replayed the WAL from position={} to position={}",
           recovered.state().logs.size(),

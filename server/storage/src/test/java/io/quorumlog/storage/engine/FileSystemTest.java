@@ -55,8 +55,7 @@ class FileSystemTest {
     try (SystemRuntime runtime =
             SystemRuntime.open(directory, new Endpoint("127.0.0.1", findFreePort()), _ -> {});
         SegmentReader reader = new SegmentReader(runtime.getDisk())) {
-      Recovery.Result recovered =
-          new Recovery(runtime, runtime.getDisk(), settings).recoverStore();
+      Recovery.Result recovered = new Recovery(runtime, runtime.getDisk(), settings).recoverStore();
       WalCursor end;
       try (WalFileWriter writer = recovered.fileWriter()) {
         end =
