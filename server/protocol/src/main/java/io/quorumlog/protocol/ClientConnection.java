@@ -1,13 +1,16 @@
 package io.quorumlog.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.config.ClientListener;
+import io.quorumlog.protocol.ClientRequest.BufferedResponse;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.Timer;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -38,6 +41,10 @@ final class ClientConnection implements ConnectionHandler {
 
   private long bufferedBytes;
   private long inFlightRequestBytes;
+
+  /** The heap that the transport holds for the buffered response that it is sending. */
+  private long sharedFrameBytes;
+
   private int readSuspensionCount;
   private boolean readEnabled = true;
   private boolean open = true;
@@ -85,12 +92,14 @@ final class ClientConnection implements ConnectionHandler {
       abortConnection("protocol.malformed_request", "invalid request: " + e.getMessage());
       return;
     }
+    server.getLoop().setTaskName(decoded.header().apiKey().name());
     runContained(() -> decoded.handler().accept(request));
     handleBufferChange();
   }
 
   @Override
   public void handleWritable() {
+    sharedFrameBytes = 0;
     sendCompletedResponses();
   }
 
@@ -133,9 +142,14 @@ final class ClientConnection implements ConnectionHandler {
     return open
         ? inFlightRequestBytes
             + bufferedBytes
+            + sharedFrameBytes
             + transport.getUnsentBytes()
             + transport.getUndeliveredBytes()
         : 0;
+  }
+
+  int getResponseAllowanceBytes() {
+    return memoryAccount.getResponseAllowanceBytes();
   }
 
   long getOpenNanos() {
@@ -165,16 +179,26 @@ final class ClientConnection implements ConnectionHandler {
     if (inFlightRequests.peekFirst() == request && transport.isWritable()) {
       idleSweepCount = 0;
       runContained(() -> transport.sendFrame(encoder));
-    } else if (bufferedBytes > limits.maxBufferedBytes()) {
+      sendCompletedResponses();
+    } else {
+      ByteBuf response = Unpooled.buffer(64);
+      runContained(() -> encoder.accept(response));
+      bufferResponse(
+          request,
+          new BufferedResponse(List.of(ByteBufUtil.getBytes(response)), response.readableBytes()));
+    }
+  }
+
+  /** Keeps {@code response} until it is the turn of {@code request}. */
+  void bufferResponse(ClientRequest request, BufferedResponse response) {
+    if (bufferedBytes > limits.maxBufferedBytes()) {
       abortConnection(
           "protocol.response_overflow",
           "%d bytes of responses are buffered, above connection.max.buffered.response.bytes=%d"
               .formatted(bufferedBytes, limits.maxBufferedBytes()));
     } else {
-      ByteBuf response = Unpooled.buffer(64);
-      runContained(() -> encoder.accept(response));
       request.bufferedResponse = response;
-      bufferedBytes += response.readableBytes();
+      bufferedBytes += response.heapBytes();
     }
     sendCompletedResponses();
   }
@@ -187,15 +211,16 @@ final class ClientConnection implements ConnectionHandler {
     for (ClientRequest oldest = inFlightRequests.peekFirst();
         oldest != null && oldest.isCompleted();
         oldest = inFlightRequests.peekFirst()) {
-      ByteBuf response = oldest.bufferedResponse;
+      BufferedResponse response = oldest.bufferedResponse;
       if (response != null) {
         if (!transport.isWritable()) {
           break;
         }
         idleSweepCount = 0;
-        bufferedBytes -= response.readableBytes();
+        bufferedBytes -= response.heapBytes();
         oldest.bufferedResponse = null;
-        transport.sendFrame(output -> output.writeBytes(response));
+        transport.sendSharedFrame(response.parts());
+        sharedFrameBytes = transport.isWritable() ? 0 : response.heapBytes();
       }
       inFlightRequestBytes -= inFlightRequests.removeFirst().heapBytes;
     }

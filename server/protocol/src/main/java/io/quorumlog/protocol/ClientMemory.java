@@ -2,6 +2,7 @@ package io.quorumlog.protocol;
 
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -12,9 +13,10 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The broker-wide bound on what client connections hold: request bytes, requests in progress and
- * unsent responses. It has three stages.
+ * unsent responses. It has four stages.
  *
  * <ol>
+ *   <li>Fetch responses become shorter as the memory fills.
  *   <li>A large request is read only once its whole size is reserved, within half the limit. Every
  *       request that is being read can therefore complete. While others wait, a connection that
  *       keeps its reservation for too long is closed.
@@ -28,6 +30,8 @@ final class ClientMemory {
    * A request of up to one socket read needs no reservation, so it never waits behind large ones.
    */
   private static final int MAX_UNRESERVED_BYTES = 32 << 10;
+
+  private static final int RESPONSE_ALLOWANCE_DIVISOR = 8;
 
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -94,6 +98,12 @@ final class ClientMemory {
       return (requestBytes == 0 || reserved) && !(busy && isUnderPressure());
     }
 
+    /** Returns the size for a response that may be shortened: a share of the free memory. */
+    int getResponseAllowanceBytes() {
+      return (int)
+          Math.max(MAX_UNRESERVED_BYTES, (maxBytes / 2 - totalBytes) / RESPONSE_ALLOWANCE_DIVISOR);
+    }
+
     void close() {
       accounts.remove(this);
       totalBytes -= heldBytes;
@@ -133,7 +143,12 @@ final class ClientMemory {
   ClientMemory(NodeRuntime runtime, EventLoop loop, Settings settings) {
     this.runtime = runtime;
     this.loop = loop;
-    maxBytes = settings.get(ProtocolSettings.MAX_CLIENT_MEMORY_BYTES);
+    maxBytes =
+        runtime
+            .getMemoryBudget()
+            .limitBytes(
+                MemoryBudget.Pool.CLIENT_CONNECTIONS,
+                settings.get(ProtocolSettings.MAX_CLIENT_MEMORY_BYTES));
     reservationTimeoutNanos = settings.get(ProtocolSettings.REQUEST_READ_TIMEOUT).toNanos();
   }
 

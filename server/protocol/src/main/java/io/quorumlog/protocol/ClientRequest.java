@@ -1,13 +1,20 @@
 package io.quorumlog.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.quorumlog.common.InvariantViolationException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 
 /** One request's position in its connection's response order. */
 final class ClientRequest implements RequestContext {
+  /** An encoded response, for which the connection is charged {@code heapBytes}. */
+  record BufferedResponse(List<byte[]> parts, long heapBytes) {}
+
   private final ClientConnection connection;
   private final ApiStatistics statistics;
   private final long startNanos;
@@ -19,7 +26,7 @@ final class ClientRequest implements RequestContext {
   private boolean suspendsReading;
 
   /** The encoded response while it waits for its turn. Managed by the connection. */
-  @Nullable ByteBuf bufferedResponse;
+  @Nullable BufferedResponse bufferedResponse;
 
   /** What the connection charges for this request while it is in flight. */
   final long heapBytes;
@@ -107,6 +114,27 @@ final class ClientRequest implements RequestContext {
             statistics.responseBytes().addAndGet(output.writerIndex() - startIndex);
           });
     }
+  }
+
+  @Override
+  public void sendSharedResponse(List<byte[]> parts, long ownBytes) {
+    if (markCompleted()) {
+      ByteBuf responseHeader = Unpooled.buffer();
+      header.writeResponseHeader(responseHeader);
+      List<byte[]> frameParts = new ArrayList<>(parts.size() + 1);
+      frameParts.add(ByteBufUtil.getBytes(responseHeader));
+      frameParts.addAll(parts);
+      statistics
+          .responseBytes()
+          .addAndGet(frameParts.stream().mapToLong(part -> part.length).sum());
+      connection.bufferResponse(
+          this, new BufferedResponse(frameParts, ownBytes + (long) Integer.BYTES * parts.size()));
+    }
+  }
+
+  @Override
+  public int getResponseAllowanceBytes() {
+    return connection.getResponseAllowanceBytes();
   }
 
   @Override

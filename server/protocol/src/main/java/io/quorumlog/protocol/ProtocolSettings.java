@@ -62,7 +62,7 @@ public final class ProtocolSettings {
           256 << 20,
           1 << 17,
           Integer.MAX_VALUE,
-          "The limit on requests and unsent responses of all client connections together, in heap and direct memory. Above half of it the broker reads more slowly, and above it the broker closes the connections that have held the most for the longest. A request may have at most half of it.");
+          "The limit on requests and unsent responses of all client connections together, in heap and direct memory. The broker lowers it to fit its memory. Above half of it the broker reads more slowly, and above it the broker closes the connections that have held the most for the longest. A request may have at most half of it.");
   public static final Setting<Duration> REQUEST_READ_TIMEOUT =
       Setting.ofMillis(
           "request.read.timeout.ms",

@@ -1,6 +1,7 @@
 package io.quorumlog.protocol;
 
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiMessage;
 
@@ -85,6 +86,21 @@ public interface RequestContext {
    * method returns.
    */
   void sendEncodedResponse(Consumer<ByteBuf> encoder);
+
+  /**
+   * Completes the request with a large body, without copying it on the spot.
+   *
+   * @param parts the body's pieces, which must never change
+   * @param ownBytes how much of {@code parts} no cache or other response holds
+   */
+  default void sendSharedResponse(List<byte[]> parts, long ownBytes) {
+    sendEncodedResponse(output -> parts.forEach(output::writeBytes));
+  }
+
+  /** Returns the size that the broker's free memory allows for a response that may be shortened. */
+  default int getResponseAllowanceBytes() {
+    return Integer.MAX_VALUE;
+  }
 
   /** Completes a request that has no response: a Produce with {@code acks=0}. */
   void completeWithoutResponse();

@@ -2,6 +2,7 @@ package io.quorumlog.runtime;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.wire.WireCodec;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,16 @@ public interface Connection {
    * the connection is closed.
    */
   void sendFrame(Consumer<ByteBuf> encoder);
+
+  /**
+   * Sends the concatenation of {@code parts}, which must never change, as one frame. The bytes are
+   * copied piece by piece as the peer reads them, between the loop's other work, so any number of
+   * connections can send the same parts. Requires an established connection, on which {@link
+   * #isWritable} is false meanwhile.
+   */
+  default void sendSharedFrame(List<byte[]> parts) {
+    sendFrame(output -> parts.forEach(output::writeBytes));
+  }
 
   /** Sends {@code message} as one frame. */
   default <T> void sendMessage(WireCodec<T> codec, T message) {

@@ -51,6 +51,9 @@ public interface EventLoop extends Executor {
    */
   default void allowNetworkThreads(int maxThreadCount) {}
 
+  /** Names the running task in the warning that follows if it takes long. */
+  default void setTaskName(String name) {}
+
   /** Starts a thread for blocking work whose results are delivered on this loop. */
   Worker createWorker(String name);
 }

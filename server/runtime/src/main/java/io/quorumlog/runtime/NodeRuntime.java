@@ -8,6 +8,10 @@ public interface NodeRuntime {
   /** Returns the node's data directory. */
   Disk getDisk();
 
+  default MemoryBudget getMemoryBudget() {
+    return MemoryBudget.LARGE;
+  }
+
   /** Counts one occurrence of an uncommon event, such as {@code raft.snapshot_installed}. */
   void countEvent(String eventName);
 

@@ -53,10 +53,18 @@ public final class AdminApis {
       List<Setting<?>> brokerSettings) {
     int brokerId = settings.get(NodeSettings.NODE_ID);
     var controller = new AdminForwarder(runtime, loop, settings, view, session);
-    var worker = new ResponseWorker(runtime, loop);
+    var worker = new ResponseWorker(loop);
     var directory = new BrokerDirectory(runtime, brokerId, view, replicas);
     var metadata =
-        new MetadataHandler(settings, view, controller, directory, worker, failoverDelay, loop);
+        new MetadataHandler(
+            runtime.getMemoryBudget(),
+            settings,
+            view,
+            controller,
+            directory,
+            worker,
+            failoverDelay,
+            loop);
     var creation = new CreateTopicsHandler(controller, worker, loop.getRandom());
     var growth = new CreatePartitionsHandler(controller);
     var elections = new ElectionHandler(view, controller);

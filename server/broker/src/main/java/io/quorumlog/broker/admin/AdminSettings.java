@@ -29,10 +29,10 @@ public final class AdminSettings {
   public static final Setting<Long> CACHE_SIZE_BYTES =
       Setting.ofLong(
           "metadata.response.cache.bytes",
-          12L << 20,
+          64L << 20,
           0,
           Long.MAX_VALUE,
-          "The size of each of the two caches of encoded topics, for small and for large Metadata responses. 200,000 partitions take about 9 MiB.");
+          "The most memory for the encoded topics that Metadata responses share. The broker lowers it to fit its memory. 200,000 partitions take about 9 MiB.");
 
   public static final Setting<Integer> LARGE_RESPONSE_PARTITION_COUNT =
       Setting.ofInt(

@@ -3,11 +3,15 @@ package io.quorumlog.broker.admin;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
@@ -25,13 +29,40 @@ final class MetadataEncoder {
   private final LinkedHashMap<CacheKey, EncodedTopic> cache = new LinkedHashMap<>();
   private long sizeBytes;
 
+  /** What the current response has had to encode. */
+  private long encodedBytes;
+
   /** The entries that the last {@link #removeStaleEntries} left. */
   private int retainedEntryCount;
 
+  /** The broker list of each listener and version. */
+  private final Map<PrefixKey, EncodedPrefix> prefixes = new HashMap<>();
+
   private record CacheKey(UUID topicId, short version) {}
 
-  /** The live brokers determine the offline replicas, so they are part of the entry. */
-  private record EncodedTopic(TopicImage topic, IntSet liveBrokerIds, byte[] bytes) {}
+  private record PrefixKey(String listenerName, short version) {}
+
+  private record EncodedPrefix(ClusterDescription cluster, byte[] bytes) {}
+
+  /** A topic as encoded for {@code liveBrokerIds}, of which only {@code replicaIds} matter. */
+  private record EncodedTopic(
+      TopicImage topic, int[] replicaIds, IntSet liveBrokerIds, byte[] bytes) {
+    @SuppressWarnings("ReferenceEquality")
+    boolean isValidFor(TopicImage currentTopic, IntSet currentLiveIds) {
+      return topic.equals(currentTopic)
+          && (liveBrokerIds == currentLiveIds
+              || Arrays.stream(replicaIds)
+                  .allMatch(id -> liveBrokerIds.contains(id) == currentLiveIds.contains(id)));
+    }
+  }
+
+  /**
+   * A response body.
+   *
+   * @param parts its consecutive pieces, which must not be modified
+   * @param encodedBytes how much of it was encoded for this response, and not taken from the cache
+   */
+  record Response(List<byte[]> parts, long encodedBytes) {}
 
   /** A requested topic that the response reports with an error. */
   record TopicError(Errors error, @Nullable String name, UUID topicId) {}
@@ -40,11 +71,8 @@ final class MetadataEncoder {
     this.capacityBytes = capacityBytes;
   }
 
-  /**
-   * Returns the response body as consecutive parts, which must not be modified. {@code
-   * reportedTopicAccess} is null unless the client asks for its allowed operations.
-   */
-  List<byte[]> encodeResponse(
+  /** {@code reportedTopicAccess} is null unless the client asks for its allowed operations. */
+  Response encodeResponse(
       short version,
       ClusterDescription cluster,
       Collection<TopicImage> topics,
@@ -52,9 +80,12 @@ final class MetadataEncoder {
       @Nullable Access reportedTopicAccess,
       int clusterOperations) {
     List<byte[]> parts = new ArrayList<>();
-    parts.add(MetadataWriter.encodePrefix(version, cluster, topics.size() + errors.size()));
+    encodedBytes = 0;
+    parts.add(encodePrefix(version, cluster));
+    parts.add(MetadataWriter.encodeTopicCount(version, topics.size() + errors.size()));
     for (TopicImage topic : topics) {
       byte[] encoded = encodeTopic(version, topic, cluster.liveBrokerIds());
+      encodedBytes += reportedTopicAccess == null ? 0 : encoded.length;
       parts.add(
           reportedTopicAccess == null
               ? encoded
@@ -66,12 +97,13 @@ final class MetadataEncoder {
     }
     for (TopicError error : errors) {
       parts.add(MetadataWriter.encodeTopicError(version, error.error, error.name, error.topicId));
+      encodedBytes += parts.getLast().length;
     }
     parts.add(MetadataWriter.encodeSuffix(version, clusterOperations));
     while (sizeBytes > capacityBytes) {
       sizeBytes -= ENTRY_OVERHEAD_BYTES + cache.pollFirstEntry().getValue().bytes.length;
     }
-    return parts;
+    return new Response(parts, encodedBytes);
   }
 
   /**
@@ -94,13 +126,28 @@ final class MetadataEncoder {
     return sizeBytes;
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  private byte[] encodePrefix(short version, ClusterDescription cluster) {
+    return prefixes.compute(
+            new PrefixKey(cluster.listenerName(), version),
+            (_, prefix) ->
+                prefix != null && prefix.cluster == cluster
+                    ? prefix
+                    : new EncodedPrefix(cluster, MetadataWriter.encodePrefix(version, cluster)))
+        .bytes;
+  }
+
   private byte[] encodeTopic(short version, TopicImage topic, IntSet liveBrokerIds) {
-    var key = new CacheKey(topic.getId(), version);
+    var key =
+        new CacheKey(
+            topic.getId(), (short) Math.min(version, MetadataWriter.LAST_TOPIC_LAYOUT_VERSION));
     EncodedTopic entry = cache.get(key);
-    if (entry == null || !entry.topic.equals(topic) || !entry.liveBrokerIds.equals(liveBrokerIds)) {
-      byte[] bytes = MetadataWriter.encodeTopic(version, topic, liveBrokerIds);
+    if (entry == null || !entry.isValidFor(topic, liveBrokerIds)) {
+      IntSet replicaIds = new IntOpenHashSet();
+      byte[] bytes = MetadataWriter.encodeTopic(version, topic, liveBrokerIds, replicaIds);
       sizeBytes += bytes.length + (entry == null ? ENTRY_OVERHEAD_BYTES : -entry.bytes.length);
-      entry = new EncodedTopic(topic, liveBrokerIds, bytes);
+      encodedBytes += bytes.length;
+      entry = new EncodedTopic(topic, replicaIds.toIntArray(), liveBrokerIds, bytes);
     }
     cache.putLast(key, entry);
     return entry.bytes;

@@ -18,6 +18,7 @@ import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.protocol.admin.AdminRequest.CreateTopics;
 import io.quorumlog.protocol.admin.AdminRequest.TopicCreation;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.MemoryBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,7 @@ final class MetadataHandler {
   private final MetadataEncoder workerEncoder;
 
   MetadataHandler(
+      MemoryBudget budget,
       Settings settings,
       MetadataView view,
       AdminForwarder controller,
@@ -69,8 +71,12 @@ final class MetadataHandler {
             loop, view, action -> controller.waitForCurrentMetadata(_ -> action.run()));
     autoCreatesTopics = settings.get(AdminSettings.AUTO_CREATE_TOPICS);
     largeResponsePartitionCount = settings.get(AdminSettings.LARGE_RESPONSE_PARTITION_COUNT);
-    loopEncoder = new MetadataEncoder(settings.get(AdminSettings.CACHE_SIZE_BYTES));
-    workerEncoder = new MetadataEncoder(settings.get(AdminSettings.CACHE_SIZE_BYTES));
+    long cacheBytes =
+        Math.min(
+            settings.get(AdminSettings.CACHE_SIZE_BYTES),
+            budget.getLimitBytes(MemoryBudget.Pool.METADATA_RESPONSES));
+    loopEncoder = new MetadataEncoder(cacheBytes / 5);
+    workerEncoder = new MetadataEncoder(cacheBytes - cacheBytes / 5);
   }
 
   void handleRequest(MetadataRequestData request, RequestContext context) {
@@ -192,7 +198,7 @@ final class MetadataHandler {
             ? context.getAccess().computeClusterOperations()
             : Access.OPERATIONS_OMITTED;
     ClusterImage image = view.getImage();
-    Function<MetadataEncoder, List<byte[]>> encoding =
+    Function<MetadataEncoder, MetadataEncoder.Response> encoding =
         encoder -> {
           encoder.removeStaleEntries(image);
           return encoder.encodeResponse(
@@ -211,11 +217,7 @@ final class MetadataHandler {
     }
   }
 
-  private static void sendParts(RequestContext context, List<byte[]> parts) {
-    context.sendEncodedResponse(
-        output -> {
-          output.ensureWritable(parts.stream().mapToInt(part -> part.length).sum());
-          parts.forEach(output::writeBytes);
-        });
+  private static void sendParts(RequestContext context, MetadataEncoder.Response response) {
+    context.sendSharedResponse(response.parts(), response.encodedBytes());
   }
 }

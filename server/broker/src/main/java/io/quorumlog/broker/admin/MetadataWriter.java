@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class MetadataWriter {
 
+  /** Later versions encode a topic as this one does. */
+  static final int LAST_TOPIC_LAYOUT_VERSION = 10;
+
   private final ByteBuf output = Unpooled.buffer();
   private final short version;
   private final ResponseWriter fields;
@@ -29,18 +32,30 @@ final class MetadataWriter {
     fields = new ResponseWriter(output, version >= 9);
   }
 
-  /** Returns everything before the first topic. */
-  static byte[] encodePrefix(short version, ClusterDescription cluster, int topicCount) {
+  /** Returns everything before the topic count. */
+  static byte[] encodePrefix(short version, ClusterDescription cluster) {
     var writer = new MetadataWriter(version);
-    writer.writePrefix(cluster, topicCount);
+    writer.writePrefix(cluster);
     return ByteBufUtil.getBytes(writer.output);
   }
 
-  static byte[] encodeTopic(short version, TopicImage topic, IntSet liveBrokerIds) {
+  static byte[] encodeTopicCount(short version, int topicCount) {
+    var writer = new MetadataWriter(version);
+    writer.fields.writeLength(topicCount);
+    return ByteBufUtil.getBytes(writer.output);
+  }
+
+  /** Also adds the brokers that hold the topic's replicas to {@code replicaIds}. */
+  static byte[] encodeTopic(
+      short version, TopicImage topic, IntSet liveBrokerIds, IntSet replicaIds) {
     var writer = new MetadataWriter(version);
     writer.writeTopicStart(Errors.NONE, topic.getName(), topic.getId(), topic.getPartitionCount());
     for (int index = 0; index < topic.getPartitionCount(); index++) {
-      writer.writePartition(index, topic.getPartition(index), liveBrokerIds);
+      PartitionState partition = topic.getPartition(index);
+      for (int replicaId : partition.replicas()) {
+        replicaIds.add(replicaId);
+      }
+      writer.writePartition(index, partition, liveBrokerIds);
     }
     writer.writeTopicEnd();
     return ByteBufUtil.getBytes(writer.output);
@@ -77,7 +92,7 @@ final class MetadataWriter {
     return ByteBufUtil.getBytes(writer.output);
   }
 
-  private void writePrefix(ClusterDescription cluster, int topicCount) {
+  private void writePrefix(ClusterDescription cluster) {
     if (version >= 3) {
       int throttleTimeMillis = 0;
       output.writeInt(throttleTimeMillis);
@@ -98,7 +113,6 @@ final class MetadataWriter {
     if (version >= 1) {
       output.writeInt(cluster.controllerId());
     }
-    fields.writeLength(topicCount);
   }
 
   private void writeTopicStart(

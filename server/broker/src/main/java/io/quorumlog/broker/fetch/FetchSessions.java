@@ -3,6 +3,7 @@ package io.quorumlog.broker.fetch;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.RequestSettings;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class FetchSessions {
   private static final int SWEEPS_PER_IDLE_TIME = 4;
 
+  /** An estimate for one partition of a session, with its key, map entry and listener. */
+  private static final int PARTITION_HEAP_BYTES = 200;
+
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final int maxSessionCount;
@@ -31,7 +35,12 @@ final class FetchSessions {
     runtime = services.runtime();
     loop = services.loop();
     maxSessionCount = services.settings().get(RequestSettings.MAX_SESSIONS);
-    maxPartitionCount = services.settings().get(RequestSettings.MAX_SESSION_PARTITIONS);
+    maxPartitionCount =
+        (int)
+            Math.min(
+                services.settings().get(RequestSettings.MAX_SESSION_PARTITIONS),
+                runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.FETCH_SESSIONS)
+                    / PARTITION_HEAP_BYTES);
     sweepIntervalNanos =
         services.settings().get(RequestSettings.SESSION_IDLE_TIME).toNanos() / SWEEPS_PER_IDLE_TIME;
   }

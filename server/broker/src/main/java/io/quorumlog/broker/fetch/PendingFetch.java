@@ -154,7 +154,13 @@ final class PendingFetch extends Deadlines.Entry {
   }
 
   private FetchPass runPass() {
-    FetchPass pass = new FetchPass(this, session, shared.leaders(), context.getAccess(), maxBytes);
+    FetchPass pass =
+        new FetchPass(
+            this,
+            session,
+            shared.leaders(),
+            context.getAccess(),
+            Math.min(maxBytes, context.getResponseAllowanceBytes()));
     pass.readPartitions();
     return pass;
   }

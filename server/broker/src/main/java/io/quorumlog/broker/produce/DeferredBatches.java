@@ -3,6 +3,7 @@ package io.quorumlog.broker.produce;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.broker.request.RequestSettings;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.storage.LogStore;
 import java.nio.ByteBuffer;
@@ -74,7 +75,13 @@ final class DeferredBatches {
     this.leaders = leaders;
     store = services.store();
     this.sink = sink;
-    maxQueuedBytes = services.settings().get(RequestSettings.MAX_DEFERRED_BYTES);
+    maxQueuedBytes =
+        services
+            .runtime()
+            .getMemoryBudget()
+            .limitBytes(
+                MemoryBudget.Pool.DEFERRED_BATCHES,
+                services.settings().get(RequestSettings.MAX_DEFERRED_BYTES));
     validators = new ValidatorPool(services);
     services.metadata().addListener(_ -> drainAllQueues());
     store.addSyncListener(this::drainAllQueues);

@@ -79,7 +79,7 @@ public final class RequestSettings {
           250_000,
           0,
           Integer.MAX_VALUE,
-          "The most partitions in all fetch sessions together.");
+          "The most partitions in all fetch sessions together. The broker lowers it to fit its memory.");
   public static final Setting<Duration> SESSION_IDLE_TIME =
       Setting.ofMillis(
           "fetch.session.max.idle.ms", 120_000, 10, "How long an unused fetch session is kept.");

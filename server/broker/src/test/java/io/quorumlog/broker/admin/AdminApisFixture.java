@@ -22,7 +22,6 @@ import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.ByteBufReader;
 import io.quorumlog.protocol.ByteBufWriter;
 import io.quorumlog.protocol.ClientSession;
-import io.quorumlog.protocol.ProducerProfile;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.protocol.admin.AdminResponse;
@@ -35,6 +34,7 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.simulated.SimulatedProcess;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.storage.ReadableLog;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -156,8 +156,8 @@ final class AdminApisFixture {
         createStub(
             RequestContext.class,
             Map.of(
-                "getProducerProfile",
-                _ -> new ProducerProfile(),
+                "isConnected",
+                _ -> true,
                 "isConsumerConnection",
                 _ -> consumerConnection,
                 "getApiVersion",
@@ -252,14 +252,18 @@ final class AdminApisFixture {
     return null;
   }
 
-  /** Implements the named methods of {@code type}. A call of any other fails the test. */
+  /**
+   * Implements the named methods of {@code type}. A call of any other abstract one fails the test.
+   */
   private static <T> T createStub(Class<T> type, Map<String, Function<Object[], Object>> methods) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),
             new Class<?>[] {type},
-            (_, method, arguments) ->
-                Objects.requireNonNull(methods.get(method.getName()), method.getName())
-                    .apply(arguments)));
+            (stub, method, arguments) ->
+                method.isDefault() && !methods.containsKey(method.getName())
+                    ? InvocationHandler.invokeDefault(stub, method, arguments)
+                    : Objects.requireNonNull(methods.get(method.getName()), method.getName())
+                        .apply(arguments)));
   }
 }

@@ -3,6 +3,8 @@ package io.quorumlog.broker.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.TopicImage;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
@@ -29,5 +31,30 @@ class MetadataEncoderTest {
     }
 
     assertThat(encoder.getSizeBytes()).isPositive().isEqualTo(entrySizeBytes);
+  }
+
+  @Test
+  void encodesAgainOnlyTheTopicsOfABrokerThatChanged() {
+    var broker = new AdminApisFixture(Map.of());
+    var topicId = new UUID(99, 1);
+    broker.createTopic(topicId, "cached", 100);
+    List<TopicImage> topics = List.of(broker.getImage().getTopic(topicId));
+    int[] replicaIds = topics.getFirst().getPartition(0).replicas();
+    var encoder = new MetadataEncoder(Long.MAX_VALUE);
+    IntSet liveIds = new IntOpenHashSet(replicaIds);
+
+    assertThat(countEncodedBytes(encoder, topics, liveIds)).isPositive();
+    assertThat(countEncodedBytes(encoder, topics, liveIds)).isZero();
+    liveIds.add(777);
+    assertThat(countEncodedBytes(encoder, topics, liveIds)).isZero();
+    liveIds.remove(replicaIds[0]);
+    assertThat(countEncodedBytes(encoder, topics, liveIds)).isPositive();
+  }
+
+  private static long countEncodedBytes(
+      MetadataEncoder encoder, List<TopicImage> topics, IntSet liveIds) {
+    var cluster =
+        new ClusterDescription("PLAINTEXT", "cluster", 1, List.of(), new IntOpenHashSet(liveIds));
+    return encoder.encodeResponse((short) 13, cluster, topics, List.of(), null, 0).encodedBytes();
   }
 }

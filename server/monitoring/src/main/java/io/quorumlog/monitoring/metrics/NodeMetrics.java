@@ -47,6 +47,10 @@ public final class NodeMetrics {
         "sync_duration_seconds",
         "The duration of each file sync.",
         Map.of(Labels.EMPTY, runtime.getSyncDurations()));
+    metrics.addGauges(
+        "longest_task_seconds",
+        "The longest task of each event loop in the last one to two minutes.",
+        MetricList.labelValues("loop", runtime.getLongestTaskSeconds()));
     FileStore fileSystem = Files.getFileStore(Path.of(settings.get(NodeSettings.LOG_DIRS)));
     metrics.addGauge(
         "disk_free_bytes",

@@ -64,6 +64,22 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
     var _ = channel.write(output, channel.voidPromise());
   }
 
+  /**
+   * Takes ownership of {@code output}, and calls {@code onWritten} once the socket has all of it.
+   */
+  void writeAndFlush(ByteBuf output, Runnable onWritten) {
+    channel
+        .writeAndFlush(output)
+        .addListener(
+            result -> {
+              if (result.isSuccess()) {
+                runOnOwner(onWritten);
+              } else {
+                close();
+              }
+            });
+  }
+
   /** Calls {@link SystemConnection#handleFlush} once the socket has taken what it can. */
   void flush() {
     if (socketLoop.equals(owner)) {

@@ -36,15 +36,18 @@ final class RecyclingAllocator extends AbstractByteBufAllocator {
           .limit(getSizeClass(MAX_BLOCK_BYTES) + 1L)
           .toList();
 
+  private final long maxCachedBytes;
   private int cachedBytes;
   private int sweepNumber;
   private boolean sweepScheduled;
 
   /**
+   * @param budgetBytes the limit on free blocks, if it is below {@link #MAX_CACHED_BYTES}
    * @param sweepScheduler runs a task after the time for which an unused block is kept
    */
-  RecyclingAllocator(Consumer<Runnable> sweepScheduler) {
+  RecyclingAllocator(long budgetBytes, Consumer<Runnable> sweepScheduler) {
     super(true);
+    this.maxCachedBytes = Math.min(budgetBytes, MAX_CACHED_BYTES);
     this.sweepScheduler = sweepScheduler;
   }
 
@@ -103,7 +106,7 @@ final class RecyclingAllocator extends AbstractByteBufAllocator {
   /** Returns false if the cache is full. */
   private synchronized boolean offerBlock(Block block) {
     int sizeBytes = block.buffer().clear().capacity();
-    if (cachedBytes + sizeBytes > MAX_CACHED_BYTES) {
+    if (cachedBytes + sizeBytes > maxCachedBytes) {
       return false;
     }
     block.releaseSweepNumber = sweepNumber;

@@ -1,6 +1,7 @@
 package io.quorumlog.runtime.system;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
@@ -10,6 +11,7 @@ import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.ConnectionHandler.CloseReason;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ final class SystemConnection implements Connection {
   /** A larger output buffer is queued on the channel instead of being grown further. */
   private static final int MAX_OUTPUT_BYTES = 128 * 1024;
 
+  /** The memory that a peer holds while it does not read a shared frame. */
+  private static final int SHARED_CHUNK_BYTES = 32 * 1024;
+
   private static final WriteBufferWaterMark WATERMARK =
       new WriteBufferWaterMark(512 * 1024, 1024 * 1024);
 
@@ -43,6 +48,10 @@ final class SystemConnection implements Connection {
   private @Nullable MovableChannel channel;
 
   private @Nullable ByteBuf output;
+
+  /** The frame that is being sent. {@link #output} then holds only later frames. */
+  private @Nullable SharedFrame sharedFrame;
+
   private int outputSizeHintBytes = MIN_OUTPUT_BYTES;
   private boolean flushScheduled;
   private boolean writable = true;
@@ -124,13 +133,31 @@ final class SystemConnection implements Connection {
     }
     buffer.setInt(lengthIndex, buffer.writerIndex() - lengthIndex - Integer.BYTES);
     if (buffer.readableBytes() > MAX_OUTPUT_BYTES) {
-      if (channel != null && !channel.isMoving()) {
+      if (channel != null && !channel.isMoving() && sharedFrame == null) {
         queueOutput(channel);
         writable &= channel.isWritable();
       } else {
         writable = false;
       }
     }
+  }
+
+  @Override
+  public void sendSharedFrame(List<byte[]> parts) {
+    int frameBytes = 0;
+    for (byte[] part : parts) {
+      frameBytes += part.length;
+    }
+    if (frameBytes <= SHARED_CHUNK_BYTES || !isWritable()) {
+      Connection.super.sendSharedFrame(parts);
+      return;
+    }
+    ByteBuf start = output != null ? output : loop.getAllocator().directBuffer(Integer.BYTES);
+    output = null;
+    sharedFrame = new SharedFrame(ByteBufUtil.getBytes(start.writeInt(frameBytes)), parts);
+    start.release();
+    writable = false;
+    loop.scheduleSharedChunk(this::writeSharedChunk, false);
   }
 
   @Override
@@ -210,7 +237,7 @@ final class SystemConnection implements Connection {
       return;
     }
     boolean wasWritable = writable;
-    writable = channel.isWritable();
+    writable = sharedFrame == null && channel.isWritable();
     if (writable && !wasWritable) {
       getHandler().handleWritable();
     } else if (closedByPeer && wasWritable) {
@@ -284,8 +311,25 @@ final class SystemConnection implements Connection {
     }
   }
 
+  private void writeSharedChunk() {
+    if (!open || sharedFrame == null) {
+      return;
+    }
+    if (channel == null || channel.isMoving()) {
+      loop.scheduleSharedChunk(this::writeSharedChunk, false);
+    } else if (sharedFrame.isFinished()) {
+      sharedFrame = null;
+      scheduleFlush();
+    } else {
+      ByteBuf chunk = loop.getAllocator().directBuffer(SHARED_CHUNK_BYTES);
+      sharedFrame.copyNextBytes(chunk);
+      channel.writeAndFlush(chunk, () -> loop.scheduleSharedChunk(this::writeSharedChunk, true));
+      getHandler().handleBufferChange();
+    }
+  }
+
   private void queueOutput(MovableChannel target) {
-    if (output != null) {
+    if (output != null && sharedFrame == null) {
       ByteBuf buffer = output;
       output = null;
       outputSizeHintBytes = Math.clamp(buffer.readableBytes(), MIN_OUTPUT_BYTES, READ_BUFFER_BYTES);

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.Network;
 import io.quorumlog.runtime.Timer;
 import io.quorumlog.runtime.Worker;
@@ -23,6 +24,14 @@ final class SystemEventLoop implements EventLoop {
   private static final long MAX_DELAY_NANOS = 1L << 60;
   private static final long BUFFER_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * The loops that share the budget for free buffers: a broker's main loop and its network loops.
+   */
+  private static final int MAX_BUSY_LOOP_COUNT = 4;
+
+  /** Bounds the time per iteration for shared frames. */
+  private static final int MAX_SHARED_CHUNKS_PER_ITERATION = 8;
+
   /** The wait arguments of {@link ManualIoEventLoop#run(long)} that are not durations. */
   private static final long WAIT_FOREVER = 0;
 
@@ -39,10 +48,11 @@ final class SystemEventLoop implements EventLoop {
   private final Network network;
   private final TimerQueue timers = new TimerQueue();
   private final ArrayDeque<Runnable> pendingFlushes = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> sharedChunkWrites = new ArrayDeque<>();
   private final AtomicBoolean started = new AtomicBoolean();
 
-  private final ByteBufAllocator allocator =
-      new RecyclingAllocator(sweep -> execute(() -> schedule(BUFFER_RETENTION_NANOS, sweep)));
+  private final ByteBufAllocator allocator;
+  private final TaskMonitor taskMonitor;
 
   private final Object taskLock = new Object();
   private ArrayDeque<Runnable> queuedTasks = new ArrayDeque<>();
@@ -53,6 +63,12 @@ final class SystemEventLoop implements EventLoop {
   SystemEventLoop(SystemRuntime runtime, Transport transport, String name, RandomGenerator random) {
     this.runtime = runtime;
     this.random = random;
+    this.taskMonitor = new TaskMonitor(name);
+    this.allocator =
+        new RecyclingAllocator(
+            runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.FREE_BUFFERS)
+                / MAX_BUSY_LOOP_COUNT,
+            sweep -> execute(() -> schedule(BUFFER_RETENTION_NANOS, sweep)));
     this.network = new SystemNetwork(this, transport);
     this.thread = new FastThreadLocalThread(this::runLoop, name);
     thread.setDaemon(true);
@@ -62,7 +78,7 @@ final class SystemEventLoop implements EventLoop {
           // missed.
           @Override
           protected boolean canBlock() {
-            return !hasQueuedTasks && pendingFlushes.isEmpty();
+            return !hasQueuedTasks && pendingFlushes.isEmpty() && sharedChunkWrites.isEmpty();
           }
         };
   }
@@ -116,6 +132,31 @@ final class SystemEventLoop implements EventLoop {
     setSocketPlacement(new NetworkThreads(this, maxThreadCount));
   }
 
+  @Override
+  public void setTaskName(String name) {
+    taskMonitor.setTaskName(name);
+  }
+
+  String getName() {
+    return thread.getName();
+  }
+
+  long getLongestTaskNanos() {
+    return taskMonitor.getLongestNanos(getNanos());
+  }
+
+  /**
+   * Runs {@code write} after the flushes. A frame that has started goes first, so that frames end
+   * one after another and few clients hold a partial one.
+   */
+  void scheduleSharedChunk(Runnable write, boolean hasStarted) {
+    if (hasStarted) {
+      sharedChunkWrites.addFirst(write);
+    } else {
+      sharedChunkWrites.addLast(write);
+    }
+  }
+
   void setSocketPlacement(SocketPlacement placement) {
     socketPlacement = placement;
   }
@@ -141,7 +182,9 @@ final class SystemEventLoop implements EventLoop {
   void runFailStop(Runnable callback) {
     if (!runtime.isHalted()) {
       try {
+        long startNanos = getNanos();
         callback.run();
+        taskMonitor.recordTask(callback, startNanos, getNanos());
       } catch (Throwable cause) {
         runtime.halt(cause);
       }
@@ -177,6 +220,11 @@ final class SystemEventLoop implements EventLoop {
         runQueuedTasks();
         for (int count = pendingFlushes.size(); count > 0; count--) {
           runFailStop(pendingFlushes.remove());
+        }
+        for (int count = 0;
+            count < MAX_SHARED_CHUNKS_PER_ITERATION && !sharedChunkWrites.isEmpty();
+            count++) {
+          runFailStop(sharedChunkWrites.removeFirst());
         }
       }
     } catch (Throwable cause) {

@@ -1,11 +1,13 @@
 package io.quorumlog.runtime.system;
 
 import io.netty.channel.Channel;
+import io.netty.util.internal.PlatformDependent;
 import io.quorumlog.common.DurationHistogram;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -48,6 +50,9 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
       System.nanoTime()
           - Duration.ofDays(1).toNanos()
           - LocalTime.now(ZoneOffset.UTC).toNanoOfDay();
+
+  private final MemoryBudget memoryBudget =
+      new MemoryBudget(Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory());
 
   private final DataDirectoryLock lock;
   private final Disk disk;
@@ -165,6 +170,19 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   @Override
   public Disk getDisk() {
     return disk;
+  }
+
+  @Override
+  public MemoryBudget getMemoryBudget() {
+    return memoryBudget;
+  }
+
+  /** Returns the duration of each event loop's longest recent task, by the loop's name. */
+  public Map<String, Double> getLongestTaskSeconds() {
+    Map<String, Double> secondsByName = new TreeMap<>();
+    loops.forEach(
+        loop -> secondsByName.merge(loop.getName(), loop.getLongestTaskNanos() / 1e9, Math::max));
+    return secondsByName;
   }
 
   @Override

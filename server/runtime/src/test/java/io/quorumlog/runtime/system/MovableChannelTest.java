@@ -5,9 +5,11 @@ import static io.quorumlog.runtime.system.SystemRuntimeTest.findFreeEndpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -17,7 +19,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -26,6 +31,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +47,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 class MovableChannelTest {
   private static final int MAX_FRAME_BYTES = 1 << 20;
 
+  private static final byte[] SHARED_FRAME_REQUEST =
+      "send the shared parts".getBytes(StandardCharsets.UTF_8);
+  private static final List<byte[]> SHARED_PARTS =
+      IntStream.range(0, 500).mapToObj(MovableChannelTest::createPayload).toList();
+
+  private final AtomicLong maxUnsentBytes = new AtomicLong();
   private final List<Throwable> haltCauses = new CopyOnWriteArrayList<>();
   private final Set<String> callbackThreadNames = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Integer> frameCountAtClose = new CompletableFuture<>();
@@ -132,6 +145,26 @@ class MovableChannelTest {
     }
   }
 
+  @Test
+  void sendsSharedFramesInOrderWithoutHoldingACopyPerConnection() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    for (int index = 0; index < 10; index++) {
+      sockets.add(connect(endpoint));
+      writeFrame(sockets.getLast(), SHARED_FRAME_REQUEST);
+      writeFrame(sockets.getLast(), new byte[] {7});
+    }
+    var expected = new ByteArrayOutputStream();
+    SHARED_PARTS.forEach(expected::writeBytes);
+    assertThat(expected.size()).isGreaterThan(8 << 20);
+    for (Socket socket : sockets.reversed()) {
+      try (socket) {
+        assertThat(Arrays.mismatch(readFrame(socket), expected.toByteArray())).isEqualTo(-1);
+        assertThat(readFrame(socket)).containsExactly(7);
+      }
+    }
+    assertThat(maxUnsentBytes).hasValueLessThan(128 << 10);
+  }
+
   /** Returns 1 to 512 KiB of bytes, with as many small sizes as large ones. */
   private static byte[] createPayload(int seed) {
     Random random = new Random(seed);
@@ -166,8 +199,17 @@ class MovableChannelTest {
       if (!frame.isReadable()) {
         owner.execute(connection::close);
       }
-      connection.sendFrame(output -> output.writeBytes(frame));
+      if (frame.equals(Unpooled.wrappedBuffer(SHARED_FRAME_REQUEST))) {
+        connection.sendSharedFrame(SHARED_PARTS);
+      } else {
+        connection.sendFrame(output -> output.writeBytes(frame));
+      }
       connection.setReadEnabled(connection.isWritable());
+    }
+
+    @Override
+    public void handleBufferChange() {
+      maxUnsentBytes.accumulateAndGet(connection.getUnsentBytes(), Math::max);
     }
 
     @Override

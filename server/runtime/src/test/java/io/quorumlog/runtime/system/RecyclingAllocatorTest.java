@@ -14,7 +14,7 @@ class RecyclingAllocatorTest {
   private static final int MIB = 1 << 20;
 
   private final ArrayDeque<Runnable> sweeps = new ArrayDeque<>();
-  private final RecyclingAllocator allocator = new RecyclingAllocator(sweeps::add);
+  private final RecyclingAllocator allocator = new RecyclingAllocator(Long.MAX_VALUE, sweeps::add);
 
   @Test
   void reusesMemoryOnlyAfterItsRelease() {

@@ -1,0 +1,59 @@
+package io.quorumlog.runtime;
+
+/**
+ * Divides a process's memory among everything that clients can make it hold. Each owner keeps its
+ * use within its pool, and past it pushes back or spills. Pools do not borrow from each other, so
+ * one kind of load cannot starve another.
+ *
+ * @param heapBytes the JVM's heap limit
+ * @param directBytes the JVM's limit on direct buffers
+ */
+public record MemoryBudget(long heapBytes, long directBytes) {
+  /** The budget of a broker with the default limits on a large machine. */
+  public static final MemoryBudget LARGE = new MemoryBudget(4L << 30, 4L << 30);
+
+  /** The young generation, the cluster image and the replicas of a broker at the design size. */
+  private static final long BASE_HEAP_BYTES = 48L << 20;
+
+  /**
+   * The percentages leave a fifth of the heap to the collector, and a quarter of the direct memory
+   * to node-to-node connections.
+   */
+  public enum Pool {
+    /** Requests and unsent responses, which may be in either kind of memory. */
+    CLIENT_CONNECTIONS(25, 25),
+    DEFERRED_BATCHES(5, 0),
+    FETCH_SESSIONS(5, 0),
+    METADATA_RESPONSES(15, 0),
+    GROUPS(12, 0),
+    PRODUCER_STATE(8, 0),
+    /** Segment indexes and the key maps of compaction. */
+    STORAGE_INDEXES(10, 0),
+    /** Recent batches in the WAL's buffers. */
+    RECORD_CACHE(0, 25),
+    /** The buffers of disk reads, checkpoints and the cleaner. */
+    STORAGE_BUFFERS(0, 15),
+    /** Network buffers that are kept for reuse. */
+    FREE_BUFFERS(0, 10);
+
+    private final int heapPercent;
+    private final int directPercent;
+
+    Pool(int heapPercent, int directPercent) {
+      this.heapPercent = heapPercent;
+      this.directPercent = directPercent;
+    }
+  }
+
+  public long getLimitBytes(Pool pool) {
+    long pooledHeapBytes = Math.max(heapBytes - BASE_HEAP_BYTES, heapBytes / 2);
+    return Math.min(
+        pool.heapPercent == 0 ? Long.MAX_VALUE : pooledHeapBytes / 100 * pool.heapPercent,
+        pool.directPercent == 0 ? Long.MAX_VALUE : directBytes / 100 * pool.directPercent);
+  }
+
+  /** Returns {@code configuredBytes}, or the size of {@code pool} if that is less. */
+  public int limitBytes(Pool pool, int configuredBytes) {
+    return (int) Math.min(configuredBytes, getLimitBytes(pool));
+  }
+}
