@@ -67,7 +67,8 @@ final class ApisCommand implements Callable<Integer> {
       try (var client = new ClusterClient(servers);
           var administrator = new TopicAdministrator(servers, workload);
           Admin admin = Admin.create(Map.<String, Object>of("bootstrap.servers", servers))) {
-        administrator.createTopics(topics.getNames(), client);
+        administrator.createTopics(topics.getTopics());
+        TopicAdministrator.waitUntilWritable(topics, client);
         return timeCalls(new ApiCalls(servers, admin, client, topics, groupCount));
       }
     } catch (ExecutionException | TimeoutException e) {

@@ -65,7 +65,7 @@ record BacklogPhases(
       PageCache.evictFiles(cluster.getDataDirectory(broker));
     }
     Thread.sleep(SETTLING_TIME);
-    var measurement = new StepMeasurement(stock, lean, cluster.readManifest().nodes());
+    var measurement = new StepMeasurement(stock, lean, cluster);
     backlog.readRecords();
     return measurement.finishStep();
   }
@@ -98,7 +98,7 @@ record BacklogPhases(
     RecoveryWaiter.waitForRecords(stock);
     Thread.sleep(SETTLING_TIME);
     cluster.getProcesses().spawnNodes(List.of(broker));
-    var measurement = new StepMeasurement(stock, lean, cluster.readManifest().nodes());
+    var measurement = new StepMeasurement(stock, lean, cluster);
     new RecoveryWaiter(client).waitForFullIsrs(topicNames);
     return measurement.finishStep();
   }

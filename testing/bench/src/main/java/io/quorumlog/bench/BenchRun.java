@@ -5,6 +5,7 @@ import io.quorumlog.bench.backlog.BacklogResult;
 import io.quorumlog.bench.cluster.ClusterClient;
 import io.quorumlog.bench.cluster.ClusterView;
 import io.quorumlog.bench.cluster.LocalCluster;
+import io.quorumlog.bench.cluster.MessageCounts;
 import io.quorumlog.bench.fault.ClusterMonitor;
 import io.quorumlog.bench.fault.FaultRunner;
 import io.quorumlog.bench.fault.FaultSchedule;
@@ -19,6 +20,7 @@ import io.quorumlog.bench.report.BenchResult;
 import io.quorumlog.bench.report.FaultResult;
 import io.quorumlog.bench.report.StepResult;
 import io.quorumlog.bench.report.Timeline;
+import io.quorumlog.bench.workload.DriverPlan;
 import io.quorumlog.bench.workload.Shard;
 import io.quorumlog.bench.workload.TopicSet;
 import io.quorumlog.bench.workload.Workload;
@@ -81,27 +83,18 @@ final class BenchRun {
     SplittableRandom seeds =
         new SplittableRandom(options.getSeed() * (shard.count() + 1) + shard.number());
     random = new Random(seeds.nextLong());
-    int topicCount = shard.getPart(workload.topics());
-    int leanTopicCount =
-        Math.clamp(Math.round(topicCount * workload.leanShare()), 0, Math.max(0, topicCount - 1));
     stock =
         new Traffic(
             workload,
-            new TopicSet(
-                topicPrefix + "stock" + shard.number(),
-                topicCount - leanTopicCount,
-                workload.partitionsPerTopic()),
-            shard.getPart(workload.producers()),
+            DriverPlan.planDriver(workload, DriverPlan.Driver.STOCK, shard, options.getSeed()),
+            workload.groupsPerTopic(),
             violations,
             seeds.split());
     lean =
         new Traffic(
             workload,
-            new TopicSet(
-                topicPrefix + "lean" + shard.number(),
-                leanTopicCount,
-                workload.partitionsPerTopic()),
-            shard.getPart(workload.leanProducers()),
+            DriverPlan.planDriver(workload, DriverPlan.Driver.LEAN, shard, options.getSeed()),
+            workload.groupsPerTopic() + workload.globalGroups(),
             violations,
             seeds.split());
   }
@@ -115,7 +108,12 @@ final class BenchRun {
           client.fetchMetadata(List.of()).brokers().size());
       long creationStartNanos = System.nanoTime();
       administrator.createTopics(
-          Stream.concat(stock.topics.getNames().stream(), lean.topics.getNames().stream()).toList(),
+          Stream.concat(stock.plan.listOwnTopics().stream(), lean.plan.listOwnTopics().stream())
+              .toList());
+      TopicAdministrator.waitUntilWritable(
+          new TopicSet(
+              Stream.concat(stock.topics.getTopics().stream(), lean.topics.getTopics().stream())
+                  .toList()),
           client);
       double creationSeconds = (System.nanoTime() - creationStartNanos) / 1e9;
       if (options.backlogMib > 0) {
@@ -136,8 +134,8 @@ final class BenchRun {
         }
         result = measureCluster(stockDriver, client, administrator, creationSeconds);
       }
-      // The topics of a failed run stay for inspection.
-      if (clusterOptions.isAttached() && result.violationCount() == 0) {
+      // The topics of a failed run stay for inspection, and scattered ones for the other shards.
+      if (clusterOptions.isAttached() && !workload.scattered() && result.violationCount() == 0) {
         administrator.deleteCreatedTopics();
       }
       return result;
@@ -155,7 +153,8 @@ final class BenchRun {
     LOG.info("Writing a backlog of {} MiB", options.backlogMib);
     var topics =
         new TopicSet(topicPrefix + "backlog", workload.topics(), workload.partitionsPerTopic());
-    administrator.createTopics(topics.getNames(), client);
+    administrator.createTopics(topics.getTopics());
+    TopicAdministrator.waitUntilWritable(topics, client);
     var written = new Backlog(workload, topics, bootstrapServers, violations);
     written.writeRecords((long) options.backlogMib << 20, new SplittableRandom(random.nextLong()));
     return written;
@@ -245,6 +244,10 @@ final class BenchRun {
       throws IOException, InterruptedException, TimeoutException {
     LOG.info("Warming up for {} s", workload.warmupSeconds());
     setRate(workload.recordsPerSecond());
+    if (cluster != null) {
+      // The first scrape loads a broker's metrics library.
+      MessageCounts.readCounts(cluster.listBrokerMetricsAddresses());
+    }
     ClusterView initialView = fetchWholeView(client);
     if (isFirstShard() && options.getShard().count() > 1) {
       LOG.info(
@@ -305,9 +308,13 @@ final class BenchRun {
     for (int rate :
         options.rates.isEmpty() ? List.of(workload.recordsPerSecond()) : options.rates) {
       setRate(rate);
+      if (steps.size() == 1 && workload.hotTopicFactor() > 1 && isFirstShard()) {
+        Traffic traffic = lean.producerCount > 0 ? lean : stock;
+        LOG.info("Topic {} turns hot", traffic.multiplyTopicRate(workload.hotTopicFactor()));
+      }
       holdLoad(steps.isEmpty() ? Duration.ZERO : STEP_TRANSITION);
       LOG.info("Measuring {} records/s for {} s", rate, workload.durationSeconds());
-      StepMeasurement measurement = new StepMeasurement(stock, lean, listNodes());
+      StepMeasurement measurement = new StepMeasurement(stock, lean, cluster);
       holdLoad(Duration.ofSeconds(workload.durationSeconds()));
       StepResult step = measurement.finishStep();
       steps.add(step);

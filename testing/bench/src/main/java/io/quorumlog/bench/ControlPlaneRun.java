@@ -11,6 +11,7 @@ import io.quorumlog.bench.fault.RecoveryWaiter;
 import io.quorumlog.bench.fleet.SimulatedFleet;
 import io.quorumlog.bench.report.FaultMeasure;
 import io.quorumlog.bench.report.SampleTable;
+import io.quorumlog.bench.workload.TopicSet;
 import io.quorumlog.bench.workload.Workload;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
@@ -141,7 +142,13 @@ final class ControlPlaneRun implements Closeable {
       throws IOException, InterruptedException, TimeoutException {
     try (var administrator = new TopicAdministrator(metadataLoad.bootstrapServers(), workload)) {
       long startNanos = System.nanoTime();
-      administrator.createTopics(topicNames, client);
+      var topics =
+          new TopicSet(
+              topicNames.stream()
+                  .map(name -> new TopicSet.Topic(name, workload.partitionsPerTopic(), 0, 1))
+                  .toList());
+      administrator.createTopics(topics.getTopics());
+      TopicAdministrator.waitUntilWritable(topics, client);
       samples.addSample("create seconds", getSecondsSince(startNanos));
     }
     if (options.simulatedBrokerCount > 0) {

@@ -39,12 +39,17 @@ final class InjectCommand implements Callable<Integer> {
       description = "The start time that the shards were given.")
   private long startEpochSeconds;
 
+  @Option(
+      names = "--launcher",
+      paramLabel = "PATH",
+      description = "The bin/quorumlog that restarts nodes (default: this one).")
+  private String launcherPath = ClusterProcesses.getLauncherPath();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     FaultSchedule schedule = JsonFiles.readValue(scheduleFile, FaultSchedule.class);
     try (LocalCluster cluster =
-        LocalCluster.attachCluster(
-            new ClusterDirectory(directory), ClusterProcesses.getLauncherPath())) {
+        LocalCluster.attachCluster(new ClusterDirectory(directory), launcherPath)) {
       int lateFaultCount =
           new ScheduledFaultInjector(cluster, Instant.ofEpochSecond(startEpochSeconds))
               .injectFaults(schedule);

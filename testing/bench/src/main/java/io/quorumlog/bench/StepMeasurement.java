@@ -1,6 +1,8 @@
 package io.quorumlog.bench;
 
+import io.quorumlog.bench.cluster.LocalCluster;
 import io.quorumlog.bench.cluster.MachineUsage;
+import io.quorumlog.bench.cluster.MessageCounts;
 import io.quorumlog.bench.cluster.ProcessUsage;
 import io.quorumlog.bench.fault.RecoveryWaiter;
 import io.quorumlog.bench.load.Traffic;
@@ -10,12 +12,14 @@ import io.quorumlog.bench.report.StepResult;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.NodeRole;
 import java.io.IOException;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The counters of the load and of the processes at the start of a measured step. */
 final class StepMeasurement {
@@ -24,14 +28,18 @@ final class StepMeasurement {
   private final List<NodeEntry> nodes;
   private final Map<Long, ProcessUsage> initialUsage;
   private final MachineUsage initialMachineUsage;
+  private final List<URI> metricsAddresses;
+  private final MessageCounts initialCounts;
   private final long startNanos;
   private final long initialStockCount;
   private final long initialLeanCount;
 
-  StepMeasurement(Traffic stock, Traffic lean, List<NodeEntry> nodes) throws IOException {
+  StepMeasurement(Traffic stock, Traffic lean, @Nullable LocalCluster cluster) throws IOException {
+    metricsAddresses = cluster == null ? List.of() : cluster.listBrokerMetricsAddresses();
+    initialCounts = MessageCounts.readCounts(metricsAddresses);
     this.stock = stock;
     this.lean = lean;
-    this.nodes = nodes;
+    nodes = cluster == null ? List.of() : cluster.readManifest().nodes();
     initialUsage = readUsage();
     initialMachineUsage = MachineUsage.readUsage();
     startNanos = System.nanoTime();
@@ -53,6 +61,11 @@ final class StepMeasurement {
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     double stockRate = (stock.produceLatencies.getTotalCount() - initialStockCount) / seconds;
     double leanRate = (lean.produceLatencies.getTotalCount() - initialLeanCount) / seconds;
+    boolean hasBrokers = !listPids(NodeRole.BROKER).isEmpty();
+    MessageCounts counts =
+        hasBrokers
+            ? MessageCounts.readCounts(metricsAddresses).subtractCounts(initialCounts)
+            : MessageCounts.NONE;
     RecoveryWaiter.waitForRecords(stock);
     RecoveryWaiter.waitForRecords(lean);
     return new StepResult(
@@ -62,7 +75,9 @@ final class StepMeasurement {
         sumUsage(listPids(NodeRole.BROKER), usage, seconds),
         sumUsage(listPids(NodeRole.CONTROLLER), usage, seconds),
         sumUsage(List.of(ProcessHandle.current().pid()), usage, seconds),
-        machineBusyFraction);
+        counts,
+        hasBrokers ? machineBusyFraction : 0,
+        stock.producerCount > 0 ? machineBusyFraction : 0);
   }
 
   private static StepResult.DriverResult createDriverResult(Traffic traffic, double achievedRate) {

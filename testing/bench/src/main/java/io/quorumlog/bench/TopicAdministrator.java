@@ -4,6 +4,7 @@ import io.quorumlog.bench.cluster.ClusterClient;
 import io.quorumlog.bench.cluster.ClusterView;
 import io.quorumlog.bench.fault.RecoveryWaiter;
 import io.quorumlog.bench.load.Traffic;
+import io.quorumlog.bench.workload.TopicSet;
 import io.quorumlog.bench.workload.Workload;
 import io.quorumlog.common.StartupException;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -48,44 +50,50 @@ final class TopicAdministrator implements AutoCloseable {
     admin = Admin.create(Map.<String, Object>of("bootstrap.servers", bootstrapServers));
   }
 
-  /** Returns when every partition has acknowledged a record. */
-  void createTopics(List<String> names, ClusterClient client)
-      throws IOException, InterruptedException, TimeoutException {
+  /** Creates {@code topics}, each in a request of its own if their names are random. */
+  void createTopics(List<TopicSet.Topic> topics) throws InterruptedException {
     Map<String, String> config =
         new HashMap<>(
             Map.of(
                 "min.insync.replicas",
                 Integer.toString(Math.min(MIN_ISR, workload.replicationFactor()))));
     config.putAll(workload.topicConfig());
-    int topicsPerRequest = Math.max(1, MAX_PARTITIONS_PER_REQUEST / workload.partitionsPerTopic());
-    for (int start = 0; start < names.size(); start += topicsPerRequest) {
-      List<String> requested =
-          names.subList(start, Math.min(names.size(), start + topicsPerRequest));
+    int topicsPerRequest =
+        workload.randomTopicNames()
+            ? 1
+            : Math.max(1, MAX_PARTITIONS_PER_REQUEST / workload.getMaxPartitionCount());
+    for (List<TopicSet.Topic> requested :
+        topics.stream().gather(Gatherers.windowFixed(topicsPerRequest)).toList()) {
       awaitResult(
           "create topics",
           admin
               .createTopics(
                   requested.stream()
                       .map(
-                          name ->
+                          topic ->
                               new NewTopic(
-                                      name,
-                                      workload.partitionsPerTopic(),
+                                      topic.name(),
+                                      topic.partitionCount(),
                                       workload.replicationFactor())
                                   .configs(config))
                       .toList())
               .all());
-      createdNames.addAll(requested);
+      requested.forEach(topic -> createdNames.add(topic.name()));
     }
+  }
+
+  /** Returns when every partition has acknowledged a record. */
+  static void waitUntilWritable(TopicSet topics, ClusterClient client)
+      throws IOException, InterruptedException, TimeoutException {
     AtomicReference<ClusterView> view = new AtomicReference<>();
     RecoveryWaiter.waitUntil(
         "every partition had a leader",
         () -> {
           ClusterView led =
-              ClusterView.fromMetadata(client.fetchMetadata(names))
+              ClusterView.fromMetadata(client.fetchMetadata(topics.getNames()))
                   .selectPartitions((_, partition) -> partition.leaderId() >= 0);
           view.set(led);
-          return led.partitions().size() == names.size() * workload.partitionsPerTopic();
+          return led.partitions().size() == topics.getPartitionCount();
         });
     new RecoveryWaiter(client).waitUntilWritable(Objects.requireNonNull(view.get()));
   }
@@ -116,7 +124,8 @@ final class TopicAdministrator implements AutoCloseable {
     long deadlineNanos =
         System.nanoTime() + COMMIT_TIMEOUT.plusMillis(workload.commitIntervalMs()).toNanos();
     for (int groupIndex = 0; groupIndex < workload.groupsPerTopic(); groupIndex++) {
-      for (String topicName : traffic.topics.getNames()) {
+      for (TopicSet.Topic topic : traffic.plan.listOwnTopics()) {
+        String topicName = topic.name();
         Optional<String> mismatch = findWrongCommit(traffic, topicName, groupIndex);
         while (mismatch.isPresent()) {
           if (System.nanoTime() - deadlineNanos > 0) {
@@ -136,7 +145,7 @@ final class TopicAdministrator implements AutoCloseable {
         awaitResult(
             "list committed offsets",
             admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata());
-    for (int partition = 0; partition < workload.partitionsPerTopic(); partition++) {
+    for (int partition = 0; partition < traffic.topics.getPartitionCount(topicName); partition++) {
       TopicPartition name = new TopicPartition(topicName, partition);
       var commit = commits.get(name);
       long expectedOffset =

@@ -139,11 +139,11 @@ public record ApiCalls(
                     List.of(
                         new NewTopic(
                             "new-" + index,
-                            Optional.of(topics.getPartitionsPerTopic()),
+                            Optional.of(topics.getTopics().getFirst().partitionCount()),
                             Optional.empty())))
                 .all()
                 .get());
-    var doubled = NewPartitions.increaseTo(2 * topics.getPartitionsPerTopic());
+    var doubled = NewPartitions.increaseTo(2 * topics.getTopics().getFirst().partitionCount());
     timer.timeCall(
         "CreatePartitions",
         index -> admin.createPartitions(Map.of("new-" + index, doubled)).all().get());
@@ -207,7 +207,7 @@ public record ApiCalls(
   }
 
   private <T> Map<TopicPartition, T> mapPartitions(int index, T value) {
-    return IntStream.range(0, topics.getPartitionsPerTopic())
+    return IntStream.range(0, topics.getTopics().getFirst().partitionCount())
         .boxed()
         .collect(
             Collectors.toMap(

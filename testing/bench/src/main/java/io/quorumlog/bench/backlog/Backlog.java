@@ -4,8 +4,8 @@ import io.quorumlog.bench.load.RecordChecker;
 import io.quorumlog.bench.load.Violations;
 import io.quorumlog.bench.workload.RecordValues;
 import io.quorumlog.bench.workload.TopicSet;
+import io.quorumlog.bench.workload.WeightedSampler;
 import io.quorumlog.bench.workload.Workload;
-import io.quorumlog.bench.workload.ZipfSampler;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,7 +55,10 @@ public final class Backlog {
 
   /** Returns once values of {@code targetBytes} in total have been acknowledged. */
   public void writeRecords(long targetBytes, SplittableRandom random) {
-    var sampler = new ZipfSampler(topics.getPartitionCount(), workload.zipfExponent(), random);
+    var sampler =
+        new WeightedSampler(
+            WeightedSampler.createZipfWeights(
+                topics.getPartitionCount(), workload.zipfExponent(), random));
     var values = new RecordValues(workload.minRecordBytes(), workload.maxRecordBytes(), random);
     Map<String, Object> config =
         Map.of(

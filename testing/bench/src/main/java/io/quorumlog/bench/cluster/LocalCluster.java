@@ -7,11 +7,13 @@ import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.launcher.ClusterSecrets;
 import io.quorumlog.launcher.Directories;
+import io.quorumlog.launcher.NodeRole;
 import io.quorumlog.launcher.Programs;
 import io.quorumlog.launcher.Topology;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,6 +108,18 @@ public final class LocalCluster implements Closeable {
 
   public List<Path> listLogFiles() {
     return readManifest().nodes().stream().map(node -> directory.getLogFile(node.id())).toList();
+  }
+
+  /** Returns the metrics endpoints of the running brokers. Kafka's have none. */
+  public List<URI> listBrokerMetricsAddresses() throws IOException {
+    List<URI> addresses = new ArrayList<>();
+    for (NodeEntry broker : readManifest().listNodes(NodeRole.BROKER)) {
+      String url = directory.readHttpUrl(broker.id());
+      if (url != null && processes.isRunning(broker)) {
+        addresses.add(URI.create(url).resolve("/metrics"));
+      }
+    }
+    return addresses;
   }
 
   public Path getDataDirectory(NodeEntry node) {

@@ -2,6 +2,7 @@ package io.quorumlog.bench.fault;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.quorumlog.bench.cluster.ClusterClient;
+import io.quorumlog.bench.cluster.ClusterView;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -9,7 +10,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DescribeQuorumResponseData.ReplicaState;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Faults at fixed times after {@code --start-at}. Every machine of a run reads the same schedule,
@@ -23,6 +26,8 @@ public record FaultSchedule(List<Entry> faults) {
   public enum Action {
     @JsonProperty("kill")
     KILL,
+    @JsonProperty("terminate")
+    TERMINATE,
     @JsonProperty("pause")
     PAUSE,
     @JsonProperty("external")
@@ -35,6 +40,7 @@ public record FaultSchedule(List<Entry> faults) {
    * @param name the row of the result table that it belongs to
    * @param outageSeconds the time from the fault until its undo
    * @param recoverySeconds how long the cluster is observed after the undo
+   * @param leaderOf a partition, as {@code TOPIC-NUMBER}, whose preferred leader is a target too
    * @param controllerCount how many controllers are targets: the active one, then the lowest ids
    */
   public record Entry(
@@ -44,6 +50,7 @@ public record FaultSchedule(List<Entry> faults) {
       int outageSeconds,
       int recoverySeconds,
       List<Integer> brokerIds,
+      @Nullable String leaderOf,
       int controllerCount) {
     public Entry {
       brokerIds = brokerIds == null ? List.of() : List.copyOf(brokerIds);
@@ -57,11 +64,19 @@ public record FaultSchedule(List<Entry> faults) {
             "%s needs outageSeconds and recoverySeconds of at least 1, got %d and %d"
                 .formatted(name, outageSeconds, recoverySeconds));
       }
-      if (controllerCount < 0 || brokerIds.size() + controllerCount == 0) {
+      if (leaderOf != null && !leaderOf.matches(".+-[0-9]{1,9}")) {
+        throw new IllegalArgumentException(
+            "%s needs leaderOf as TOPIC-NUMBER, got %s".formatted(name, leaderOf));
+      }
+      if (controllerCount < 0 || (brokerIds.size() + controllerCount == 0 && leaderOf == null)) {
         throw new IllegalArgumentException(
             "%s needs a target, got brokerIds=%s, controllerCount=%d"
                 .formatted(name, brokerIds, controllerCount));
       }
+    }
+
+    boolean hasBrokerTarget() {
+      return !brokerIds.isEmpty() || leaderOf != null;
     }
 
     public boolean isQuorumLost(int voterCount) {
@@ -85,6 +100,22 @@ public record FaultSchedule(List<Entry> faults) {
         throws IOException, InterruptedException {
       sleepUntil(getFaultTime(startTime).minus(PREPARATION_TIME));
       Set<Integer> targetIds = new TreeSet<>(brokerIds);
+      if (leaderOf != null) {
+        int separatorIndex = leaderOf.lastIndexOf('-');
+        var name =
+            new TopicPartition(
+                leaderOf.substring(0, separatorIndex),
+                Integer.parseInt(leaderOf.substring(separatorIndex + 1)));
+        var partition =
+            ClusterView.fromMetadata(client.fetchMetadata(List.of(name.topic())))
+                .partitions()
+                .get(name);
+        if (partition == null) {
+          throw new IOException(
+              "leaderOf=%s is not a partition of this cluster".formatted(leaderOf));
+        }
+        targetIds.add(partition.replicaNodes().getFirst());
+      }
       if (controllerCount > 0) {
         var quorum = client.describeQuorum();
         Stream.concat(

@@ -58,7 +58,12 @@ public final class ScheduledFaultInjector {
   private void injectFault(FaultSchedule.Entry fault, List<NodeEntry> targets)
       throws IOException, InterruptedException {
     ClusterProcesses processes = cluster.getProcesses();
-    Signal signal = fault.action() == FaultSchedule.Action.KILL ? Signal.KILL : Signal.STOP;
+    Signal signal =
+        switch (fault.action()) {
+          case KILL -> Signal.KILL;
+          case TERMINATE -> Signal.TERM;
+          case PAUSE, EXTERNAL -> Signal.STOP;
+        };
     Runnable resumeTargets = () -> processes.signalNodes(targets, Signal.CONT);
     // Links kill(2) ahead of the fault's time.
     resumeTargets.run();
@@ -82,7 +87,7 @@ public final class ScheduledFaultInjector {
       resumeTargets.run();
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
     }
-    if (signal == Signal.KILL) {
+    if (signal != Signal.STOP) {
       processes.killNodes(targets);
       processes.spawnNodes(targets);
     }

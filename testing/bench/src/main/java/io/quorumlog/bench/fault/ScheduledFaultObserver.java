@@ -175,7 +175,7 @@ public final class ScheduledFaultObserver {
       Instant undoTime = fault.getUndoTime(startTime);
       // The probe polls every successor, which all shards together would overload.
       RecoveryWaiter.waitUntil(
-          "the brokers %s were fenced".formatted(fault.brokerIds()),
+          "the brokers %s were fenced".formatted(targetIds),
           () ->
               Instant.now().isAfter(undoTime)
                   || client.fetchMetadata(List.of()).brokers().stream()
@@ -209,7 +209,7 @@ public final class ScheduledFaultObserver {
                           || partition.leaderId() != partition.replicaNodes().getFirst())
               .partitions()
               .size());
-      if (fault.brokerIds().isEmpty() && leaderEpochChanges > 0) {
+      if (!fault.hasBrokerTarget() && leaderEpochChanges > 0) {
         violations.add(
             "the controller fault %s at %d s changed the leader epoch of %d partitions"
                 .formatted(fault.name(), fault.atSeconds(), leaderEpochChanges));

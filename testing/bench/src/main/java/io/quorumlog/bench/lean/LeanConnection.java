@@ -37,6 +37,7 @@ final class LeanConnection {
       Runnable onFailure) {}
 
   private final LeanLoop loop;
+  private final String clientId;
   private final int brokerId;
   private final Duration timeout;
   private final ArrayDeque<Call> calls = new ArrayDeque<>();
@@ -44,7 +45,8 @@ final class LeanConnection {
   private boolean isConnected;
   private int nextCorrelationId;
 
-  LeanConnection(LeanLoop loop, int brokerId, Duration timeout) {
+  LeanConnection(LeanLoop loop, String clientId, int brokerId, Duration timeout) {
+    this.clientId = clientId;
     this.loop = loop;
     this.brokerId = brokerId;
     this.timeout = timeout;
@@ -115,9 +117,9 @@ final class LeanConnection {
         });
   }
 
-  private static void writeRequest(Channel target, Call call) {
+  private void writeRequest(Channel target, Call call) {
     ByteBuf frame = target.alloc().ioBuffer().writeInt(0);
-    ClientCodec.encodeRequest(frame, call.request, call.version, call.correlationId, "lean");
+    ClientCodec.encodeRequest(frame, call.request, call.version, call.correlationId, clientId);
     var _ =
         target.writeAndFlush(
             frame.setInt(0, frame.readableBytes() - Integer.BYTES), target.voidPromise());

@@ -6,6 +6,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.quorumlog.bench.cluster.ClusterClient;
 import io.quorumlog.bench.load.Traffic;
+import io.quorumlog.bench.workload.TopicSet;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Spreads lean producers and groups over a few event loops. */
 public final class LeanDriver implements Closeable {
@@ -60,11 +62,13 @@ public final class LeanDriver implements Closeable {
       for (int producerIndex = loopIndex;
           producerIndex < traffic.producerCount;
           producerIndex += loops.size()) {
-        producers.add(new LeanProducer(loop, producerIndex, client.initProducerId()));
+        producers.add(
+            new LeanProducer(
+                loop, traffic.plan.firstProducerIndex() + producerIndex, client.initProducerId()));
       }
       loop.scheduleTask(0, () -> pollProducers(loop, producers));
     }
-    List<String> names = traffic.topics.getNames();
+    List<String> names = traffic.plan.listOwnTopics().stream().map(TopicSet.Topic::name).toList();
     int fetcherCount = 0;
     for (int groupIndex = 0; groupIndex < traffic.workload.groupsPerTopic(); groupIndex++) {
       for (int start = 0; start < names.size(); start += traffic.workload.leanGroupsPerFetcher()) {
@@ -74,6 +78,10 @@ public final class LeanDriver implements Closeable {
             names.subList(
                 start, Math.min(names.size(), start + traffic.workload.leanGroupsPerFetcher())));
       }
+    }
+    for (int index = 0; index < traffic.workload.globalGroups(); index++) {
+      startGlobalFetcher(
+          loops.get(fetcherCount++ % loops.size()), traffic.workload.groupsPerTopic() + index);
     }
   }
 
@@ -90,22 +98,43 @@ public final class LeanDriver implements Closeable {
     producers.forEach(producer -> producer.pollSchedule(nowNanos));
   }
 
-  /** The groups share one fetcher, and one more connection to each of their coordinators. */
+  /** Reads all of this shard's topics, without a group membership. */
+  private void startGlobalFetcher(LeanLoop loop, int groupIndex) {
+    loop.scheduleTask(
+        0,
+        () ->
+            IntStream.range(0, traffic.topics.getPartitionCount())
+                .filter(traffic.plan::isOwnPartition)
+                .forEach(
+                    new LeanFetcher(loop, "lean-global-" + groupIndex, groupIndex)
+                        ::assignPartition));
+  }
+
+  /**
+   * The groups share {@code membersPerGroup} fetchers, and one more connection to each of their
+   * coordinators.
+   */
   private void startGroups(LeanLoop loop, int groupIndex, List<String> topicNames) {
     traffic.unassignedMemberCount.addAndGet(topicNames.size());
     loop.scheduleTask(
         0,
         () -> {
-          LeanFetcher fetcher = new LeanFetcher(loop, groupIndex);
+          String clientId = "lean-" + traffic.getGroupId(topicNames.getFirst(), groupIndex);
+          List<LeanFetcher> fetchers =
+              IntStream.range(0, traffic.workload.membersPerGroup())
+                  .mapToObj(index -> new LeanFetcher(loop, clientId + "-" + index, groupIndex))
+                  .toList();
           Map<Integer, LeanConnection> connections = new HashMap<>();
           for (String topicName : topicNames) {
             new LeanGroup(
                     loop,
-                    fetcher,
+                    fetchers,
                     brokerId ->
                         connections.computeIfAbsent(
                             brokerId,
-                            _ -> new LeanConnection(loop, brokerId, LeanGroup.REQUEST_TIMEOUT)),
+                            _ ->
+                                new LeanConnection(
+                                    loop, clientId, brokerId, LeanGroup.REQUEST_TIMEOUT)),
                     topicName,
                     groupIndex)
                 .findCoordinator();

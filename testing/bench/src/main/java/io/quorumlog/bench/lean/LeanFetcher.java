@@ -31,12 +31,14 @@ final class LeanFetcher {
 
   private final LeanLoop loop;
   private final Traffic traffic;
+  private final String clientId;
   private final int groupIndex;
   private final Int2LongOpenHashMap fetchOffsets = new Int2LongOpenHashMap();
   private final Map<Integer, Session> sessions = new HashMap<>();
   private final BufferSupplier buffers = BufferSupplier.create();
 
-  LeanFetcher(LeanLoop loop, int groupIndex) {
+  LeanFetcher(LeanLoop loop, String clientId, int groupIndex) {
+    this.clientId = clientId;
     this.loop = loop;
     this.traffic = loop.traffic();
     this.groupIndex = groupIndex;
@@ -96,7 +98,10 @@ final class LeanFetcher {
       this.brokerId = brokerId;
       connection =
           new LeanConnection(
-              loop, brokerId, RESPONSE_MARGIN.plusMillis(traffic.workload.fetchMaxWaitMs()));
+              loop,
+              clientId,
+              brokerId,
+              RESPONSE_MARGIN.plusMillis(traffic.workload.fetchMaxWaitMs()));
     }
 
     void addPartition(int partitionIndex) {

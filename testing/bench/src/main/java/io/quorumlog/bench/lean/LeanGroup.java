@@ -39,7 +39,7 @@ final class LeanGroup {
 
   private final LeanLoop loop;
   private final Traffic traffic;
-  private final LeanFetcher fetcher;
+  private final List<LeanFetcher> fetchers;
   private final Function<Integer, LeanConnection> connections;
   private final String topicName;
   private final String groupId;
@@ -54,17 +54,17 @@ final class LeanGroup {
 
   LeanGroup(
       LeanLoop loop,
-      LeanFetcher fetcher,
+      List<LeanFetcher> fetchers,
       Function<Integer, LeanConnection> connections,
       String topicName,
       int groupIndex) {
     this.loop = loop;
     this.traffic = loop.traffic();
-    this.fetcher = fetcher;
+    this.fetchers = fetchers;
     this.connections = connections;
     this.topicName = topicName;
     groupId = traffic.getGroupId(topicName, groupIndex);
-    partitions = IntStream.range(0, traffic.topics.getPartitionsPerTopic()).boxed().toList();
+    partitions = IntStream.range(0, traffic.topics.getPartitionCount(topicName)).boxed().toList();
     firstPartitionIndex = traffic.topics.getPartitionIndex(topicName, 0);
   }
 
@@ -157,7 +157,8 @@ final class LeanGroup {
       traffic.rebalanceCount.increment();
     } else {
       wasAssigned = true;
-      partitions.forEach(partition -> fetcher.assignPartition(firstPartitionIndex + partition));
+      partitions.forEach(
+          partition -> getFetcher(partition).assignPartition(firstPartitionIndex + partition));
       traffic.unassignedMemberCount.decrementAndGet();
     }
     // Random phases keep the groups from sending their heartbeats and commits at the same instant.
@@ -201,7 +202,8 @@ final class LeanGroup {
                     new OffsetCommitRequestData.OffsetCommitRequestPartition()
                         .setPartitionIndex(partition)
                         .setCommittedOffset(
-                            fetcher.getFetchOffset(firstPartitionIndex + partition))));
+                            getFetcher(partition)
+                                .getFetchOffset(firstPartitionIndex + partition))));
     var request =
         new OffsetCommitRequestData()
             .setGroupId(groupId)
@@ -219,6 +221,11 @@ final class LeanGroup {
             scheduleNextRequest(nextHeartbeatNanos);
           }
         });
+  }
+
+  /** Divides the partitions among the fetchers as the range assignor does among members. */
+  private LeanFetcher getFetcher(int partition) {
+    return fetchers.get(partition * fetchers.size() / partitions.size());
   }
 
   private long getCommitIntervalNanos() {

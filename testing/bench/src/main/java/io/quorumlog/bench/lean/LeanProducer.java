@@ -86,8 +86,8 @@ final class LeanProducer {
     this.traffic = loop.traffic();
     this.producerIndex = producerIndex;
     this.identity = identity;
-    schedule = traffic.createSchedule();
-    chooser = traffic.createPartitionChooser();
+    schedule = traffic.createSchedule(producerIndex);
+    chooser = traffic.createPartitionChooser(producerIndex);
     compression = Compression.of(traffic.workload.compression()).build();
     maxBatchRecordCount =
         Math.max(
@@ -133,7 +133,10 @@ final class LeanProducer {
         destinations.computeIfAbsent(
             loop.leaders().getLeaderId(partition.index),
             brokerId ->
-                new Destination(brokerId, new LeanConnection(loop, brokerId, REQUEST_TIMEOUT)));
+                new Destination(
+                    brokerId,
+                    new LeanConnection(
+                        loop, "lean-producer-" + producerIndex, brokerId, REQUEST_TIMEOUT)));
     if (destination.queue.isEmpty() && !destination.isLingering) {
       destination.isLingering = true;
       destination.lingerEndNanos =

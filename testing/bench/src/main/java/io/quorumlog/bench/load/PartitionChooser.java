@@ -1,7 +1,8 @@
 package io.quorumlog.bench.load;
 
-import io.quorumlog.bench.workload.ZipfSampler;
+import io.quorumlog.bench.workload.WeightedSampler;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 
 /**
  * Chooses the partitions of one producer's records. It draws a new partition after every {@code
@@ -9,13 +10,14 @@ import java.util.SplittableRandom;
  * thread-safe.
  */
 public final class PartitionChooser {
-  private final ZipfSampler sampler;
+  private final Supplier<WeightedSampler> sampler;
   private final int stickyRecordCount;
   private final SplittableRandom random;
   private int partitionIndex;
   private int remainingRecordCount;
 
-  PartitionChooser(ZipfSampler sampler, int stickyRecordCount, SplittableRandom random) {
+  PartitionChooser(
+      Supplier<WeightedSampler> sampler, int stickyRecordCount, SplittableRandom random) {
     this.sampler = sampler;
     this.stickyRecordCount = stickyRecordCount;
     this.random = random;
@@ -23,7 +25,7 @@ public final class PartitionChooser {
 
   public int choosePartitionIndex() {
     if (remainingRecordCount == 0) {
-      partitionIndex = sampler.drawIndex(random);
+      partitionIndex = sampler.get().drawIndex(random);
       remainingRecordCount = stickyRecordCount;
     }
     remainingRecordCount--;

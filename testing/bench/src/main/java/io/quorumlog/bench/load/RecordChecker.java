@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ public final class RecordChecker {
   private final TopicSet topics;
   private final Violations violations;
   private final int partitionCount;
+  private final IntPredicate isReadPartition;
   private final AtomicIntegerArray sentCounts;
   private final AtomicIntegerArray acknowledgedCounts;
   private final List<GroupProgress> groups = new ArrayList<>();
@@ -29,6 +31,19 @@ public final class RecordChecker {
 
   public RecordChecker(
       TopicSet topics, int producerCount, int groupsPerTopic, Violations violations) {
+    this(topics, producerCount, groupsPerTopic, _ -> true, violations);
+  }
+
+  /**
+   * @param isReadPartition whether the groups of this process read the partition with that index
+   */
+  public RecordChecker(
+      TopicSet topics,
+      int producerCount,
+      int groupsPerTopic,
+      IntPredicate isReadPartition,
+      Violations violations) {
+    this.isReadPartition = isReadPartition;
     this.topics = topics;
     this.violations = violations;
     partitionCount = topics.getPartitionCount();
@@ -154,7 +169,8 @@ public final class RecordChecker {
         }
         for (int groupIndex = 0; groupIndex < groups.size(); groupIndex++) {
           int deliveredCount = groups.get(groupIndex).deliveredCounts.get(streamIndex);
-          if (deliveredCount < expectedCounts[streamIndex]) {
+          if (deliveredCount < expectedCounts[streamIndex]
+              && isReadPartition.test(streamIndex % partitionCount)) {
             return Optional.of(
                 "undelivered record: %s, group=%d, sequence=%d"
                     .formatted(describeStream(streamIndex), groupIndex, deliveredCount));

@@ -1,5 +1,6 @@
 package io.quorumlog.bench.load;
 
+import io.quorumlog.bench.workload.TopicSet;
 import io.quorumlog.bench.workload.Workload;
 import java.io.Closeable;
 import java.nio.ByteBuffer;
@@ -43,15 +44,16 @@ public final class StockDriver implements Closeable {
 
   public void startClients() {
     for (int index = 0; index < traffic.producerCount; index++) {
-      int producerIndex = index;
+      int producerIndex = traffic.plan.firstProducerIndex() + index;
       KafkaProducer<byte[], byte[]> producer = createProducer();
       producers.add(producer);
-      ArrivalSchedule schedule = traffic.createSchedule();
+      ArrivalSchedule schedule = traffic.createSchedule(producerIndex);
       SplittableRandom random = traffic.splitRandom();
       startThread(
           "stock-send-" + index, () -> runProducer(producer, producerIndex, schedule, random));
     }
-    for (String topicName : traffic.topics.getNames()) {
+    for (TopicSet.Topic topic : traffic.plan.listOwnTopics()) {
+      String topicName = topic.name();
       for (int index = 0;
           index < traffic.workload.groupsPerTopic() * traffic.workload.membersPerGroup();
           index++) {
@@ -146,7 +148,7 @@ public final class StockDriver implements Closeable {
       ArrivalSchedule schedule,
       SplittableRandom random) {
     LatencySeries.Meter meter = traffic.produceLatencies.createMeter();
-    PartitionChooser chooser = traffic.createPartitionChooser();
+    PartitionChooser chooser = traffic.createPartitionChooser(producerIndex);
     try {
       traffic.topics.getNames().forEach(producer::partitionsFor);
       while (!isClosed) {

@@ -1,10 +1,11 @@
 package io.quorumlog.bench.load;
 
+import io.quorumlog.bench.workload.DriverPlan;
 import io.quorumlog.bench.workload.RecordValues;
 import io.quorumlog.bench.workload.TopicSet;
 import io.quorumlog.bench.workload.Workload;
-import io.quorumlog.bench.workload.ZipfSampler;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -12,7 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One driver's part of the load: what it has to send, and what it has observed. */
 public final class Traffic {
+  /** The topic that turns hot is the one nearest to this share of all records. */
+  private static final double HOT_TOPIC_SHARE = 0.004;
+
   public final Workload workload;
+  public final DriverPlan plan;
   public final TopicSet topics;
   public final int producerCount;
   public final RecordValues values;
@@ -25,58 +30,79 @@ public final class Traffic {
   /** Counts the group members that have not received their first assignment. */
   public final AtomicInteger unassignedMemberCount = new AtomicInteger();
 
-  private final ZipfSampler partitionSampler;
   private final SplittableRandom random;
-  private volatile double recordsPerSecond;
+  private volatile PartitionDistribution distribution;
+  private volatile double workloadRecordsPerSecond;
 
+  /**
+   * @param groupCount the groups that read each topic
+   */
   public Traffic(
       Workload workload,
-      TopicSet topics,
-      int producerCount,
+      DriverPlan plan,
+      int groupCount,
       Violations violations,
       SplittableRandom random) {
     this.workload = workload;
-    this.topics = topics;
-    this.producerCount = topics.getNames().isEmpty() ? 0 : Math.max(1, producerCount);
+    this.plan = plan;
+    this.topics = plan.topics();
+    this.producerCount = plan.producerApplications().size();
     this.violations = violations;
     this.random = random;
-    partitionSampler = new ZipfSampler(topics.getPartitionCount(), workload.zipfExponent(), random);
+    distribution =
+        new PartitionDistribution(plan, plan.partitionShares(), workload.crossingShare());
     values = new RecordValues(workload.minRecordBytes(), workload.maxRecordBytes(), random);
-    checker = new RecordChecker(topics, this.producerCount, workload.groupsPerTopic(), violations);
+    checker =
+        new RecordChecker(topics, plan.writerCount(), groupCount, plan::isOwnPartition, violations);
     produceLatencies = new LatencySeries(topics.getPartitionCount());
     endToEndLatencies = new LatencySeries(topics.getPartitionCount());
   }
 
-  /**
-   * Offers this driver's share of {@code workloadRecordsPerSecond}, which is its share of the
-   * topics.
-   */
-  public void setWorkloadRate(int workloadRecordsPerSecond) {
-    recordsPerSecond =
-        (double) workloadRecordsPerSecond * topics.getNames().size() / workload.topics();
+  /** Offers this driver's share of {@code recordsPerSecond}. */
+  public void setWorkloadRate(int recordsPerSecond) {
+    workloadRecordsPerSecond = recordsPerSecond;
+  }
+
+  /** Multiplies the rate of one topic by {@code factor}, and returns that topic's name. */
+  public String multiplyTopicRate(double factor) {
+    int topicIndex = distribution.findTopicIndex(HOT_TOPIC_SHARE);
+    distribution = distribution.multiplyTopic(topicIndex, factor);
+    return topics.getNames().get(topicIndex);
   }
 
   public double getRecordsPerSecond() {
-    return recordsPerSecond;
+    return workloadRecordsPerSecond * distribution.getTotalShare();
   }
 
   public synchronized SplittableRandom splitRandom() {
     return random.split();
   }
 
-  public ArrivalSchedule createSchedule() {
-    return new ArrivalSchedule(() -> recordsPerSecond / producerCount, splitRandom());
+  public ArrivalSchedule createSchedule(int producerIndex) {
+    int application = getApplication(producerIndex);
+    int applicationProducerCount = Collections.frequency(plan.producerApplications(), application);
+    return new ArrivalSchedule(
+        () ->
+            workloadRecordsPerSecond
+                * distribution.getSampler(application).getTotalWeight()
+                / applicationProducerCount,
+        splitRandom());
   }
 
-  public PartitionChooser createPartitionChooser() {
-    return new PartitionChooser(partitionSampler, workload.stickyRecords(), splitRandom());
+  public PartitionChooser createPartitionChooser(int producerIndex) {
+    int application = getApplication(producerIndex);
+    return new PartitionChooser(
+        () -> distribution.getSampler(application), workload.stickyRecords(), splitRandom());
   }
 
   public String getGroupId(String topicName, int groupIndex) {
     return topicName + "-group-" + groupIndex;
   }
 
-  /** Checks a consumed record and records its end-to-end latency. */
+  /**
+   * Checks a consumed record. Its end-to-end latency counts if this process scheduled it, and the
+   * group is one of {@code groupsPerTopic}.
+   */
   public void consumeRecord(
       int groupIndex,
       int partitionIndex,
@@ -84,8 +110,15 @@ public final class Traffic {
       @Nullable ByteBuffer value,
       LatencySeries.Meter meter,
       long nowNanos) {
-    if (checker.checkDelivery(groupIndex, partitionIndex, offset, value) && value != null) {
+    if (checker.checkDelivery(groupIndex, partitionIndex, offset, value)
+        && value != null
+        && groupIndex < workload.groupsPerTopic()
+        && plan.isOwnProducer(RecordValues.getProducerIndex(value))) {
       meter.recordLatency(partitionIndex, nowNanos - RecordValues.getScheduledNanos(value));
     }
+  }
+
+  private int getApplication(int producerIndex) {
+    return plan.producerApplications().get(producerIndex - plan.firstProducerIndex());
   }
 }

@@ -41,7 +41,7 @@ public record BenchResult(
     List<FaultResult> faults,
     List<Timeline.Event> events,
     List<Timeline.Sample> timeline) {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   /** Shards see the same event at slightly different times. */
   private static final double SAME_EVENT_SECONDS = 2;

@@ -67,12 +67,14 @@ final class ResultTable {
   String renderTable() {
     Workload workload = result.workload();
     appendLine(
-        "%s: %d controllers, %d brokers, %d partitions, %d groups, seed %d"
+        "%s: %d controllers, %d brokers, %s, %d groups, seed %d"
             .formatted(
                 result.title(),
                 workload.controllers(),
                 workload.brokers(),
-                workload.topics() * workload.partitionsPerTopic(),
+                workload.getMaxPartitionCount() == workload.partitionsPerTopic()
+                    ? workload.topics() * workload.partitionsPerTopic() + " partitions"
+                    : workload.topics() + " topics",
                 workload.topics() * workload.groupsPerTopic(),
                 result.seed()));
     appendLine(
@@ -190,7 +192,19 @@ final class ResultTable {
     appendUsage("brokers", step.brokers());
     appendUsage("controllers", step.controllers());
     appendUsage("generators", step.generators());
-    appendLine("machine: %.0f%% busy".formatted(100 * step.machineBusyFraction()));
+    appendLine(
+        "busiest machine: %.0f%% with brokers, %.0f%% with generators"
+            .formatted(100 * step.machineBusyFraction(), 100 * step.generatorBusyFraction()));
+    double recordCount =
+        (step.stock().achievedRate() + step.lean().achievedRate()) * step.seconds();
+    if (recordCount > 0 && step.messages().packets() > 0) {
+      appendLine(
+          "per record: %.3f requests, %.3f packets, %.4f syncs"
+              .formatted(
+                  step.messages().requests() / recordCount,
+                  step.messages().packets() / recordCount,
+                  step.messages().syncs() / recordCount));
+    }
   }
 
   private void appendUsage(String role, ResourceUsage usage) {

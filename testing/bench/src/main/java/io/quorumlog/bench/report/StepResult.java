@@ -1,11 +1,14 @@
 package io.quorumlog.bench.report;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.quorumlog.bench.cluster.MessageCounts;
 
 /**
  * One measured interval at a constant rate, without injected faults.
  *
- * @param machineBusyFraction the CPU utilization of the busiest machine, by all its processes
+ * @param machineBusyFraction the CPU utilization of the busiest machine with brokers, by all its
+ *     processes
+ * @param generatorBusyFraction the same for the machines that generate load
  */
 public record StepResult(
     double seconds,
@@ -14,7 +17,9 @@ public record StepResult(
     ResourceUsage brokers,
     ResourceUsage controllers,
     ResourceUsage generators,
-    double machineBusyFraction) {
+    MessageCounts messages,
+    double machineBusyFraction,
+    double generatorBusyFraction) {
   /** Rates are in records per second. */
   public record DriverResult(
       double offeredRate, double achievedRate, Latencies produce, Latencies endToEnd) {
@@ -45,6 +50,8 @@ public record StepResult(
         brokers.mergeWith(other.brokers),
         controllers.mergeWith(other.controllers),
         generators.mergeWith(other.generators),
-        Math.max(machineBusyFraction, other.machineBusyFraction));
+        messages.addCounts(other.messages),
+        Math.max(machineBusyFraction, other.machineBusyFraction),
+        Math.max(generatorBusyFraction, other.generatorBusyFraction));
   }
 }

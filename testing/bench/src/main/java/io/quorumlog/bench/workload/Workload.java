@@ -1,5 +1,6 @@
 package io.quorumlog.bench.workload;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -23,6 +24,14 @@ public record Workload(
     int racks,
     int topics,
     int partitionsPerTopic,
+    int maxPartitionsPerTopic,
+    boolean randomTopicNames,
+    List<Integer> applicationSizes,
+    double crossingShare,
+    boolean scattered,
+    double topicRateDecades,
+    double hotTopicFactor,
+    int globalGroups,
     short replicationFactor,
     double zipfExponent,
     int stickyRecords,
@@ -56,6 +65,16 @@ public record Workload(
     checkMinimum("topics", topics, 1);
     checkMinimum("partitionsPerTopic", partitionsPerTopic, 1);
     checkMinimum("zipfExponent", zipfExponent, 0);
+    applicationSizes.forEach(size -> checkMinimum("applicationSizes", size, 1));
+    checkMinimum("crossingShare", crossingShare, 0);
+    checkMinimum("1 - crossingShare", 1 - crossingShare, 0);
+    checkMinimum("topicRateDecades", topicRateDecades, 0);
+    checkMinimum("hotTopicFactor", hotTopicFactor, 1);
+    checkMinimum("globalGroups", globalGroups, 0);
+    if (scattered && !applicationSizes.isEmpty()) {
+      throw new IllegalArgumentException(
+          "scattered needs empty applicationSizes, got " + applicationSizes);
+    }
     checkMinimum("stickyRecords", stickyRecords, 1);
     checkMinimum("fetchMinBytes", fetchMinBytes, 1);
     checkMinimum("minRecordBytes", minRecordBytes, RecordValues.HEADER_BYTES);
@@ -108,6 +127,12 @@ public record Workload(
               .formatted(presetOrFile, String.valueOf(reason).lines().findFirst().orElse("")),
           e);
     }
+  }
+
+  /** Returns the partition count of the largest possible topic. */
+  @JsonIgnore
+  public int getMaxPartitionCount() {
+    return Math.max(partitionsPerTopic, maxPartitionsPerTopic);
   }
 
   private static ObjectNode readFields(String presetOrFile) throws IOException {
