@@ -50,8 +50,16 @@ groups:
         annotations:
           summary: "Less than 15% of the disk of {{ $labels.instance }} is free."
       - alert: QuorumlogConsumerLagGrowing
-        expr: quorumlog_group_lag > 100000 and deriv(quorumlog_group_lag[10m]) > 0
+        expr: >-
+          (quorumlog_group_lag > 100000 and deriv(quorumlog_group_lag[10m]) > 0)
+          or (quorumlog_group_lag_lower_bound > 100000 and deriv(quorumlog_group_lag_lower_bound[10m]) > 0)
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "Group {{ $labels.group }} falls behind in topic {{ $labels.topic }}."
+      - alert: QuorumlogGroupsUnavailable
+        expr: quorumlog_lag_unavailable_offsets_partitions > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} partitions of the offsets topic have no coordinator, so the lag of their groups is unknown."

@@ -86,13 +86,13 @@ public final class CoordinatorSettings {
           10_080,
           1,
           Integer.MAX_VALUE,
-          "How long a group keeps its offsets after its last member left and its last commit.");
+          "How long a group keeps the offsets of a topic after its last commit there and its last subscriber. Only time with a coordinator counts.");
   public static final Setting<Duration> RETENTION_CHECK_INTERVAL =
       Setting.ofMillis(
           "offsets.retention.check.interval.ms",
           600_000,
           1,
-          "How often expired groups are removed.");
+          "How often expired offsets, and groups without members and offsets, are removed.");
   public static final Setting<Integer> CHECKPOINT_INTERVAL_BYTES =
       Setting.ofInt(
           "offsets.checkpoint.interval.bytes",

@@ -19,6 +19,7 @@ import io.quorumlog.protocol.Authorizer;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.SliceScheduler;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
@@ -52,6 +53,7 @@ public final class GroupCoordinator {
         new CoordinatorEnvironment(
             runtime,
             loop,
+            new SliceScheduler(loop),
             metadata,
             authorizer,
             CoordinatorSettings.readGroupLimits(settings),
@@ -64,7 +66,7 @@ public final class GroupCoordinator {
     var consumer = new ConsumerGroupApis(router);
     var commits =
         new OffsetCommitApi(
-            router, metadata, settings.get(CoordinatorSettings.MAX_OFFSET_METADATA_BYTES));
+            router, environment, settings.get(CoordinatorSettings.MAX_OFFSET_METADATA_BYTES));
     var fetches = new OffsetFetchApi(router, metadata);
     var descriptions = new GroupDescriptionApis(router);
     var deletions = new GroupDeletionApis(router, metadata);
@@ -89,11 +91,12 @@ public final class GroupCoordinator {
     return apiBindings;
   }
 
-  /** Returns the groups that this broker coordinates, or null while some are loading. */
-  public @Nullable List<StoredGroup> listStoredGroups() {
-    List<CoordinatorShard> shards = router.listShards();
-    return shards == null
-        ? null
-        : shards.stream().flatMap(shard -> shard.getStore().getGroups().stream()).toList();
+  /**
+   * Returns the committed groups of an offsets partition, or null unless this broker coordinates
+   * them.
+   */
+  public @Nullable List<StoredGroup> listStoredGroups(int partitionIndex) {
+    CoordinatorShard shard = router.getShard(partitionIndex);
+    return shard == null ? null : List.copyOf(shard.getStore().getGroups());
   }
 }

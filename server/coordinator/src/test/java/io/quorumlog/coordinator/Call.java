@@ -18,6 +18,7 @@ final class Call<R extends ApiMessage> implements RequestContext {
   private final short version;
   private final R response;
   private final long connectionOpenNanos;
+  private String clientSoftwareName = "";
   private boolean completed;
   private boolean connectionClosed;
 
@@ -57,6 +58,16 @@ final class Call<R extends ApiMessage> implements RequestContext {
   @Override
   public String getClientId() {
     return "client";
+  }
+
+  @Override
+  public String getClientSoftwareName() {
+    return clientSoftwareName;
+  }
+
+  @Override
+  public void setClientSoftwareName(String name) {
+    clientSoftwareName = name;
   }
 
   @Override

@@ -52,6 +52,71 @@ class CommitOrderTest {
   }
 
   @Test
+  void setsLowerOffsetForAdministratorThatConnectedBeforeTheMember() {
+    long administratorConnection = openConnection();
+    GroupClient member = new GroupClient(fixture, "group");
+    GroupClient.rebalanceGroup(member);
+    member.commitOffset(0, 20);
+    member.leaveGroup();
+
+    assertThat(commitOffset(administratorConnection, 0, 5)).isTrue();
+    assertThat(client.readOffset(0)).isEqualTo(5);
+  }
+
+  @Test
+  void setsLowerOffsetForLibrdkafkaAdministratorWithTheClientIdOfAStandaloneConsumer() {
+    fixture.clientSoftwareName = "librdkafka";
+    long administratorConnection = openConnection();
+    assertThat(commitOffset(openConnection(), 0, 20)).isTrue();
+    assertThat(commitOffset(administratorConnection, 0, 5)).isTrue();
+    fixture.failOver();
+
+    assertThat(commitOffset(administratorConnection, 0, 3)).isTrue();
+    assertThat(client.readOffset(0)).isEqualTo(3);
+  }
+
+  @Test
+  void dropsDelayedCommitIfItsClientClosesTheConnection() {
+    fixture.clientSoftwareName = "librdkafka";
+    long oldConnection = openConnection();
+    assertThat(commitOffset(openConnection(), 0, 20)).isTrue();
+    fixture.connectionOpenNanos = oldConnection;
+    var call = client.startCommit(0, 10, "");
+    fixture.runForMillis(250);
+    call.closeConnection("the client has timed out");
+    fixture.runForMillis(1000);
+
+    assertThat(client.readOffset(0)).isEqualTo(20);
+  }
+
+  @Test
+  void keepsOrderOfCommitsThatFollowADelayedOneOnItsConnection() {
+    fixture.clientSoftwareName = "librdkafka";
+    long oldConnection = openConnection();
+    assertThat(commitOffset(openConnection(), 0, 20)).isTrue();
+    fixture.failOver();
+    fixture.connectionOpenNanos = oldConnection;
+    var rewind = client.startCommit(0, 5, "");
+    var progress = client.startCommit(0, 30, "");
+
+    assertThat(GroupClient.waitForCommit(rewind)).isEqualTo(Errors.NONE);
+    assertThat(GroupClient.waitForCommit(progress)).isEqualTo(Errors.NONE);
+    assertThat(client.readOffset(0)).isEqualTo(30);
+  }
+
+  @Test
+  void refusesDelayedCommitIfAMemberJoinsMeanwhile() {
+    fixture.clientSoftwareName = "librdkafka";
+    long oldConnection = openConnection();
+    assertThat(commitOffset(openConnection(), 0, 20)).isTrue();
+    fixture.connectionOpenNanos = oldConnection;
+    var rewind = client.startCommit(0, 5, "");
+    new GroupClient(fixture, "group").startJoin();
+
+    assertThat(GroupClient.waitForCommit(rewind)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
   void acceptsClientsWithOneClientIdThatCommitDifferentPartitions() {
     long[] connections = {openConnection(), openConnection()};
     for (int offset = 0; offset < 10; offset++) {

@@ -6,6 +6,7 @@ import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.MetadataBatches;
 import io.quorumlog.metadata.MetadataLoader;
@@ -18,6 +19,7 @@ import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
 import java.time.Duration;
 import java.util.Collections;
@@ -40,6 +42,7 @@ final class CoordinatorFixture {
   private static final int[] BROKER_IDS = {1, 2, 3};
 
   final Simulator simulator;
+  final SimulatedMachine machine;
   final FakePartition partition;
   final MetadataLoader metadata;
   final UUID topicId;
@@ -57,13 +60,16 @@ final class CoordinatorFixture {
   /** When the connection of the next requests was opened, or null for a new one each time. */
   @Nullable Long connectionOpenNanos;
 
+  String clientSoftwareName = "";
+
   CoordinatorFixture() {
     this(1, Map.of());
   }
 
   CoordinatorFixture(long seed, Map<String, String> overrides) {
     simulator = new Simulator(seed);
-    runtime = simulator.addMachine("brokers").startProcess();
+    machine = simulator.addMachine("brokers");
+    runtime = machine.startProcess();
     loop = runtime.createEventLoop("main");
     // Scripted members converge without waiting, unless a test is about the hold.
     Map<String, String> values = new TreeMap<>(overrides);
@@ -179,6 +185,7 @@ final class CoordinatorFixture {
             version,
             emptyResponse,
             connectionOpenNanos == null ? openConnection() : connectionOpenNanos);
+    call.setClientSoftwareName(clientSoftwareName);
     ApiBinding<?> binding = getBinding(apiKey);
     assertThat((int) call.getApiVersion()).isBetween(binding.minVersion(), binding.maxVersion());
     binding.handleRequest(

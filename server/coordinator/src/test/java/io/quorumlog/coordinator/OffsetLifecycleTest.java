@@ -5,6 +5,7 @@ import static io.quorumlog.coordinator.GroupClient.waitForCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.MetadataRecord;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
@@ -55,8 +56,69 @@ class OffsetLifecycleTest {
     assertThat(administrator.readOffset(0)).isEqualTo(-1);
   }
 
+  @Test
+  void keepsOffsetsThatWereCommittedWhileTheWallClockWasBehind() {
+    fixture.machine.getClock().jumpWallClock(Duration.ofDays(-8));
+    rebalanceGroup(member);
+    member.commitOffset(0, 42);
+    member.leaveGroup();
+    fixture.machine.getClock().jumpWallClock(Duration.ofDays(8));
+
+    fixture.runForMillis(58_000);
+    assertThat(administrator.readOffset(0)).isEqualTo(42);
+    fixture.runForMillis(4000);
+    assertThat(administrator.readOffset(0)).isEqualTo(-1);
+  }
+
+  @Test
+  void keepsOffsetsWhileTheWallClockIsAhead() {
+    administrator.commitOffset(0, 42);
+    fixture.machine.getClock().jumpWallClock(Duration.ofDays(8));
+
+    fixture.runForMillis(58_000);
+    assertThat(administrator.readOffset(0)).isEqualTo(42);
+  }
+
+  @Test
+  void continuesRetentionPeriodUnderLaterCoordinators() {
+    administrator.commitOffset(0, 42);
+    for (int failoverCount = 0; failoverCount < 5; failoverCount++) {
+      fixture.runForMillis(11_000);
+      fixture.failOver();
+    }
+    assertThat(administrator.readOffset(0)).isEqualTo(42);
+    fixture.runForMillis(12_000);
+    assertThat(administrator.readOffset(0)).isEqualTo(-1);
+  }
+
+  @Test
+  void expiresOffsetsOfTopicThatNoMemberSubscribesTo() {
+    rebalanceGroup(member);
+    member.commitOffset(0, 42);
+    member.topics = List.of("other");
+    rebalanceGroup(member);
+
+    member.sendHeartbeatsFor(58_000);
+    assertThat(administrator.readOffset(0)).isEqualTo(42);
+    assertThat(member.sendHeartbeatsFor(4000)).isEqualTo(Errors.NONE);
+    assertThat(administrator.readOffset(0)).isEqualTo(-1);
+  }
+
+  @Test
+  void restartsRetentionPeriodWhenTopicIsSubscribedAgain() {
+    administrator.commitOffset(0, 42);
+    fixture.runForMillis(50_000);
+    rebalanceGroup(member);
+    member.sendHeartbeatsFor(5000);
+    member.topics = List.of("other");
+    rebalanceGroup(member);
+
+    member.sendHeartbeatsFor(58_000);
+    assertThat(administrator.readOffset(0)).isEqualTo(42);
+  }
+
   /**
-   * Old offsets must outlive a retention check that runs while their group rebalances
+   * Old offsets must survive a retention check that runs while their group rebalances
    * (KAFKA-13636).
    */
   @Test
@@ -73,14 +135,14 @@ class OffsetLifecycleTest {
   @Test
   void expiryDoesNotRemoveCommitThatWasInFlight() {
     administrator.commitOffset(0, 1);
-    fixture.runForMillis(59_000);
+    fixture.runForMillis(60_000);
     fixture.partition.setStalled(true);
     var commit = administrator.startCommit(0, 2, "");
     fixture.runForMillis(3000);
     fixture.partition.setStalled(false);
 
     assertThat(waitForCommit(commit)).isEqualTo(Errors.NONE);
-    assertThat(fixture.simulator.getEventCount("coordinator.group_expired")).isPositive();
+    assertThat(fixture.simulator.getEventCount("coordinator.offsets_expired")).isPositive();
     assertThat(administrator.readOffset(0)).isEqualTo(2);
   }
 

@@ -42,7 +42,7 @@ final class OffsetsLogTarget implements Target {
       byte[] value = CODEC.encodeToBytes(generated);
       if (CODEC.decodeFromBytes(input.readOneIn(3) ? input.mutateBytes(value, 0) : value)
           instanceof GroupRecord record) {
-        store.applyRecord(record, offset, input.readNumber());
+        store.applyRecord(record, offset);
       }
     }
   }

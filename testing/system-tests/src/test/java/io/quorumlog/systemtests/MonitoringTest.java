@@ -45,7 +45,10 @@ class MonitoringTest {
 
   private static TemporaryCluster cluster;
 
-  /** The group lags by 7 records in one partition and by 2 in the other. */
+  /**
+   * The group lags by 7 records in one partition and by 2 in the other. A second group has a commit
+   * in only one.
+   */
   @BeforeAll
   static void startCluster() throws Exception {
     cluster = TemporaryCluster.start(1, 3, Map.of());
@@ -63,6 +66,11 @@ class MonitoringTest {
                   new OffsetAndMetadata(3),
                   new TopicPartition(TOPIC, 1),
                   new OffsetAndMetadata(8)))
+          .all()
+          .get();
+      admin
+          .alterConsumerGroupOffsets(
+              "partial", Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(9)))
           .all()
           .get();
     }
@@ -170,6 +178,7 @@ class MonitoringTest {
     try {
       browser.get(cluster.getDirectory().readHttpUrl(CONTROLLER_ID));
       waitForText(browser, "groups", GROUP_ID + TOPIC + "97");
+      waitForText(browser, "groups", "partial" + TOPIC + "unknown (1 to 11)");
       assertThat(browser.findElements(By.tagName("img"))).isEmpty();
       assertThat(browser.getTitle()).isEqualTo("Quorumlog");
       waitForText(browser, "partitions", "Every replica is in sync.");

@@ -3,6 +3,8 @@ package io.quorumlog.coordinator.api;
 import io.netty.buffer.ByteBufUtil;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.partition.CommitOrder;
+import io.quorumlog.coordinator.partition.CommitOrder.Conflict;
+import io.quorumlog.coordinator.partition.CoordinatorEnvironment;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.coordinator.state.GroupRecord;
@@ -12,8 +14,11 @@ import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.RequestContext;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -28,14 +33,30 @@ import org.jspecify.annotations.Nullable;
  * OffsetCommit. The valid partitions of a request become one record, so they are stored atomically.
  */
 public final class OffsetCommitApi {
+  /** Exceeds TCP's least retransmission timeout, which is 200 ms on Linux. */
+  private static final long CLOSE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
   private final GroupRouter router;
+  private final CoordinatorEnvironment environment;
   private final MetadataView metadata;
   private final int maxMetadataBytes;
 
-  public OffsetCommitApi(GroupRouter router, MetadataView metadata, int maxMetadataBytes) {
+  /** The commits that wait for the end of their connection, by its open time. */
+  private final Map<Long, List<Runnable>> delayedCommits = new HashMap<>();
+
+  /** A request whose partitions have been validated. */
+  private record Commit(
+      OffsetCommitRequestData request,
+      RequestContext context,
+      GroupRecord.CommitOffsets record,
+      OffsetCommitResponseData response) {}
+
+  public OffsetCommitApi(
+      GroupRouter router, CoordinatorEnvironment environment, int maxMetadataBytes) {
     this.router = router;
-    this.metadata = metadata;
+    this.environment = environment;
     this.maxMetadataBytes = maxMetadataBytes;
+    metadata = environment.metadata();
   }
 
   public void commitOffsets(OffsetCommitRequestData request, RequestContext context) {
@@ -46,33 +67,83 @@ public final class OffsetCommitApi {
           .topics()
           .add(collectOffsets(requested, context.getApiVersion(), context.getAccess(), topics));
     }
+    var commit =
+        new Commit(
+            request, context, new GroupRecord.CommitOffsets(request.groupId(), topics), response);
+    List<Runnable> predecessors = delayedCommits.get(context.getConnectionOpenNanos());
+    if (predecessors == null) {
+      writeCommit(commit, false);
+    } else {
+      predecessors.add(() -> writeCommit(commit, request.memberId().isEmpty()));
+    }
+  }
+
+  private void writeCommit(Commit commit, boolean isConnectionLive) {
+    OffsetCommitRequestData request = commit.request();
+    RequestContext context = commit.context();
+    List<TopicOffsets> topics = commit.record().topics();
     CoordinatorShard shard = router.findShard(request.groupId());
     Errors error =
         shard == null
             ? router.getRoutingError(request.groupId())
             : validateMember(shard, request, topics);
     if (shard == null || error != Errors.NONE || topics.isEmpty()) {
-      sendResponse(context, response, error);
+      sendResponse(context, commit.response(), error);
       return;
     }
     if (router.exceedsGroupLimit(shard, request.groupId())) {
-      sendResponse(context, response, Errors.POLICY_VIOLATION);
+      sendResponse(context, commit.response(), Errors.POLICY_VIOLATION);
       return;
     }
-    // The record precedes that of any later generation, whose members therefore read it.
-    if (!shard.writeCommit(
-        new GroupRecord.CommitOffsets(request.groupId(), topics),
+    var source =
         new CommitOrder.Source(
             request.memberId(),
             context.getClientId(),
             context.getClientHost(),
-            context.getConnectionOpenNanos()),
-        writeError -> sendResponse(context, response, writeError))) {
+            context.getConnectionOpenNanos());
+    Conflict conflict = shard.getCommitOrder().findConflict(commit.record(), source);
+    if (conflict != Conflict.NONE && !isConnectionLive) {
+      handleConflict(commit, conflict);
+      return;
+    }
+    // The record precedes that of any later generation, whose members therefore read it.
+    shard.writeCommit(
+        commit.record(),
+        source,
+        writeError -> sendResponse(context, commit.response(), writeError));
+  }
+
+  /**
+   * A commit that may be late is refused by closing its connection, and a live client commits again
+   * on a new one. A non-member that replaces another committer's offset is most likely an
+   * administrator, and librdkafka's administrators share their consumers' default client id and
+   * never retry. These commits are dropped only if the client closes the connection, as one does
+   * that has timed out.
+   */
+  private void handleConflict(Commit commit, Conflict conflict) {
+    RequestContext context = commit.context();
+    environment.runtime().countEvent("coordinator.overtaken_commit");
+    if (!commit.request().memberId().isEmpty()
+        || (conflict == Conflict.POSSIBLY_SAME_COMMITTER
+            && !ClientLibraries.isLibrdkafka(context))) {
       // No error code makes every client reconnect, and a live one would be refused again.
       context.closeConnection(
           "an offset commit of group %s may have been overtaken by one on a newer connection"
-              .formatted(request.groupId()));
+              .formatted(commit.request().groupId()));
+      return;
     }
+    List<Runnable> writes = new ArrayList<>(List.of(() -> writeCommit(commit, true)));
+    delayedCommits.put(context.getConnectionOpenNanos(), writes);
+    environment
+        .loop()
+        .schedule(
+            CLOSE_WAIT_NANOS,
+            () -> {
+              delayedCommits.remove(context.getConnectionOpenNanos());
+              if (context.isConnected()) {
+                writes.forEach(Runnable::run);
+              }
+            });
   }
 
   private static Errors validateMember(

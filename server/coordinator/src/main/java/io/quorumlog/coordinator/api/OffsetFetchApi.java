@@ -78,9 +78,8 @@ public final class OffsetFetchApi {
   private static OffsetFetchResponseGroup adaptError(
       OffsetFetchResponseGroup group, RequestContext context) {
     Errors error = Errors.forCode(group.errorCode());
-    String softwareName = context.getClientSoftwareName();
     return (error == Errors.NOT_COORDINATOR || error == Errors.COORDINATOR_NOT_AVAILABLE)
-            && (softwareName.contains("rdkafka") || softwareName.startsWith("confluent-kafka-"))
+            && ClientLibraries.isLibrdkafka(context)
         ? group.setErrorCode(Errors.KAFKA_STORAGE_ERROR.code())
         : group;
   }

@@ -18,7 +18,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
  * A decoded record of an offsets partition. Each is stored as one uncompressed batch, without a
  * key.
  */
-record LogEntry(long offset, long timestampMillis, int sizeBytes, OffsetsLogRecord record) {
+record LogEntry(long offset, int sizeBytes, OffsetsLogRecord record) {
   private static final WireCodec<OffsetsLogRecord> CODEC =
       WireCodec.forType(OffsetsLogRecord.class);
 
@@ -46,7 +46,6 @@ record LogEntry(long offset, long timestampMillis, int sizeBytes, OffsetsLogReco
       entries.add(
           new LogEntry(
               stored.offset(),
-              stored.timestamp(),
               BatchHeader.SIZE_BYTES + stored.sizeInBytes(),
               CODEC.decodeFully(Unpooled.wrappedBuffer(stored.value()))));
     }

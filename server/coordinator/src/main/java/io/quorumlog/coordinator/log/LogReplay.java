@@ -64,7 +64,7 @@ final class LogReplay {
     if (store == null) {
       deferredEntries.add(entry);
     } else {
-      store.applyRecord(record, entry.offset(), entry.timestampMillis());
+      store.applyRecord(record, entry.offset());
     }
   }
 

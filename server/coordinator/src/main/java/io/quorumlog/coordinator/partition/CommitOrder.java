@@ -21,7 +21,7 @@ import java.util.UUID;
  * it either comes from the same committer or lowers the offset. A commit under an earlier
  * coordinator counts as one from an unknown committer, on a connection as old as this object.
  *
- * <p>The rule can also match a live client, which then has to reconnect once.
+ * <p>The rule can also match a live client. {@code OffsetCommitApi} decides what follows.
  */
 public final class CommitOrder {
   private final GroupStore store;
@@ -42,6 +42,14 @@ public final class CommitOrder {
     }
   }
 
+  /** Who made a commit on a newer connection that a commit would replace. */
+  public enum Conflict {
+    NONE,
+    OTHER_COMMITTER,
+    /** A committer with the same identity, or one under an earlier coordinator. */
+    POSSIBLY_SAME_COMMITTER
+  }
+
   private static final class GroupSources {
     final Map<UUID, Int2ObjectMap<Source>> sourcesByTopic = new HashMap<>();
     int pendingCount;
@@ -52,7 +60,8 @@ public final class CommitOrder {
     earlierCoordinator = new Source("", "", "unknown", nowNanos + 1);
   }
 
-  public boolean isOvertaken(GroupRecord.CommitOffsets commit, Source source) {
+  public Conflict findConflict(GroupRecord.CommitOffsets commit, Source source) {
+    Conflict conflict = Conflict.NONE;
     GroupSources sources = sourcesByGroup.get(commit.groupId());
     for (TopicOffsets topic : commit.topics()) {
       var lastSources = sources == null ? null : sources.sourcesByTopic.get(topic.topicId());
@@ -64,11 +73,14 @@ public final class CommitOrder {
                 : lastSources.getOrDefault(partitionIndex, earlierCoordinator);
         if (source.connectionOpenNanos < last.connectionOpenNanos
             && (source.hasSameCommitter(last) || lowersOffset(commit.groupId(), topic, rowIndex))) {
-          return true;
+          if (source.hasSameCommitter(last) || last.equals(earlierCoordinator)) {
+            return Conflict.POSSIBLY_SAME_COMMITTER;
+          }
+          conflict = Conflict.OTHER_COMMITTER;
         }
       }
     }
-    return false;
+    return conflict;
   }
 
   /** Notes a commit that is being written. {@link #finishCommit} must follow. */

@@ -40,6 +40,7 @@ public final class CoordinatorShard implements GroupHost {
   private final OffsetsLogTrimmer trimmer;
   private final GroupStore store;
   private final CommitOrder commitOrder;
+  private final OffsetRetention retention;
   private final Consumer<Errors> failureHandler;
 
   /** The groups that have members or uncommitted changes. All others are only in {@link #store}. */
@@ -60,6 +61,7 @@ public final class CoordinatorShard implements GroupHost {
     this.failureHandler = failureHandler;
     leaderEpoch = replica.getLeaderEpoch();
     commitOrder = new CommitOrder(store, environment.loop().getNanos());
+    retention = new OffsetRetention(this, environment);
     writer = new OffsetsLogWriter(environment.loop(), replica, reader, environment.logLimits());
     trimmer =
         new OffsetsLogTrimmer(
@@ -155,18 +157,9 @@ public final class CoordinatorShard implements GroupHost {
     return groupIds.stream().map(this::summarizeGroup).filter(Objects::nonNull).toList();
   }
 
-  /**
-   * Writes {@code commit} as {@link OffsetsLogWriter#writeRecord} describes, unless it was
-   * overtaken.
-   *
-   * @return false if it was overtaken, and then {@code callback} is not called
-   */
-  public boolean writeCommit(
+  /** Writes {@code commit} as {@link OffsetsLogWriter#writeRecord} describes. */
+  public void writeCommit(
       GroupRecord.CommitOffsets commit, CommitOrder.Source source, Consumer<Errors> callback) {
-    if (commitOrder.isOvertaken(commit, source)) {
-      environment.runtime().countEvent("coordinator.overtaken_commit");
-      return false;
-    }
     commitOrder.startCommit(commit, source);
     writer.writeRecord(
         commit,
@@ -174,7 +167,6 @@ public final class CoordinatorShard implements GroupHost {
           commitOrder.finishCommit(commit.groupId());
           callback.accept(error);
         });
-    return true;
   }
 
   @Override
@@ -251,7 +243,15 @@ public final class CoordinatorShard implements GroupHost {
         && store.equals(reader.getStore());
   }
 
-  CommitOrder getCommitOrder() {
+  boolean isClosed() {
+    return closed;
+  }
+
+  OffsetRetention getRetention() {
+    return retention;
+  }
+
+  public CommitOrder getCommitOrder() {
     return commitOrder;
   }
 

@@ -7,6 +7,7 @@ import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.Replicas;
+import io.quorumlog.runtime.SliceScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -111,7 +112,8 @@ public final class GroupRouter {
     return shards;
   }
 
-  private @Nullable CoordinatorShard getShard(int partitionIndex) {
+  /** Returns null if this broker cannot answer for the offsets partition now. */
+  public @Nullable CoordinatorShard getShard(int partitionIndex) {
     OffsetsPartition partition = partitionsByIndex.get(partitionIndex);
     return partition == null ? null : partition.getShard();
   }
@@ -122,7 +124,7 @@ public final class GroupRouter {
       attachReplicas();
     }
     if (!delta.deletedTopicIds().isEmpty()) {
-      removeObsoleteOffsets();
+      requestRetentionSweeps(false);
     }
   }
 
@@ -182,17 +184,24 @@ public final class GroupRouter {
         .schedule(
             environment.retentionCheckInterval().toNanos(),
             () -> {
-              removeObsoleteOffsets();
+              requestRetentionSweeps(true);
               scheduleRetentionCheck();
             });
   }
 
-  private void removeObsoleteOffsets() {
-    for (OffsetsPartition partition : partitionsByIndex.values()) {
-      CoordinatorShard shard = partition.getShard();
-      if (shard != null) {
-        OffsetRetention.removeObsoleteOffsets(shard, environment);
-      }
-    }
+  private void requestRetentionSweeps(boolean includesAging) {
+    environment
+        .slices()
+        .<OffsetsPartition>processItems(
+            List.copyOf(partitionsByIndex.values()),
+            partition -> {
+              CoordinatorShard shard = partition.getShard();
+              if (shard == null) {
+                return 0;
+              }
+              shard.getRetention().requestSweep(includesAging);
+              return SliceScheduler.UNITS_PER_SLICE;
+            },
+            () -> {});
   }
 }

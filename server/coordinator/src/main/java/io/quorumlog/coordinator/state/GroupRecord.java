@@ -27,8 +27,8 @@ public sealed interface GroupRecord extends OffsetsLogRecord {
   record DeleteGroup(String groupId) implements GroupRecord {}
 
   /**
-   * Removes a group unless a record after {@code lastActivityOffset} used it. The leader decides
-   * from committed state, so a commit may be in flight.
+   * Removes a group unless a record after {@code lastActivityOffset} used it. Only logs from before
+   * {@link AgeOffsets} contain it.
    */
   @WireTag(6)
   record ExpireGroup(String groupId, long lastActivityOffset) implements GroupRecord {}
@@ -51,6 +51,20 @@ public sealed interface GroupRecord extends OffsetsLogRecord {
       int groupEpoch,
       List<ConsumerMembership.Member> changedMembers,
       List<String> removedMemberIds)
+      implements GroupRecord {}
+
+  /**
+   * Adds {@code elapsedMillis} to the age of each of {@code unusedTopicIds} that has one, starts
+   * the age of the others at 0, and removes the age of all remaining topics. It then removes the
+   * offsets that have reached {@code retentionMillis}, and the group if it has neither offsets nor
+   * members.
+   *
+   * <p>A commit removes its topics' ages, so one that was in flight when the leader wrote this
+   * record is kept.
+   */
+  @WireTag(11)
+  record AgeOffsets(
+      String groupId, List<UUID> unusedTopicIds, long elapsedMillis, long retentionMillis)
       implements GroupRecord {}
 
   /** Sets for how long members have sent no request to any coordinator. 0 means that they have. */

@@ -20,6 +20,10 @@ public final class GroupStore {
     /** Every group, in order of creation. */
     @WireTag(1)
     record Version1(List<StoredGroup.Snapshot> groups) implements Checkpoint {}
+
+    /** Has the ages of unused offsets in place of wall-clock times. */
+    @WireTag(2)
+    record Version2(List<StoredGroup.SnapshotV2> groups) implements Checkpoint {}
   }
 
   /** Restores a store from the result of {@link #encodeCheckpoint}. */
@@ -29,13 +33,16 @@ public final class GroupStore {
       case Checkpoint.Version1(List<StoredGroup.Snapshot> groups) ->
           groups.forEach(
               snapshot -> store.groupsById.put(snapshot.groupId(), new StoredGroup(snapshot)));
+      case Checkpoint.Version2(List<StoredGroup.SnapshotV2> groups) ->
+          groups.forEach(
+              snapshot -> store.groupsById.put(snapshot.groupId(), new StoredGroup(snapshot)));
     }
     return store;
   }
 
   public byte[] encodeCheckpoint() {
     return CHECKPOINT_CODEC.encodeToBytes(
-        new Checkpoint.Version1(
+        new Checkpoint.Version2(
             groupsById.values().stream().map(StoredGroup::createSnapshot).toList()));
   }
 
@@ -51,7 +58,7 @@ public final class GroupStore {
    * Applies the committed record at {@code logOffset}. A removal from a group that no longer exists
    * has no effect.
    */
-  public void applyRecord(GroupRecord record, long logOffset, long timestampMillis) {
+  public void applyRecord(GroupRecord record, long logOffset) {
     StoredGroup group =
         groupsById.computeIfAbsent(
             record.groupId(), groupId -> createsGroup(record) ? new StoredGroup(groupId) : null);
@@ -61,26 +68,32 @@ public final class GroupStore {
     switch (record) {
       case GroupRecord.CommitOffsets commit -> {
         group.putOffsets(commit.topics());
-        group.recordActivity(logOffset, timestampMillis);
+        group.recordActivity(logOffset);
       }
       case GroupRecord.SetMembership change -> {
         group.setMembership(change.membership());
-        group.recordActivity(logOffset, timestampMillis);
+        group.recordActivity(logOffset);
       }
       case GroupRecord.RemoveClassicMembers removal -> {
         if (group.getMembership() instanceof ClassicMembership classic) {
           group.setMembership(classic.removeMembers(removal.memberIds()));
-          group.recordActivity(logOffset, timestampMillis);
+          group.recordActivity(logOffset);
         }
       }
       case GroupRecord.ChangeConsumerMembers change -> {
         group.setMembership(ConsumerMembership.applyChange(group.getMembership(), change));
-        group.recordActivity(logOffset, timestampMillis);
+        group.recordActivity(logOffset);
       }
       case GroupRecord.SetSilences change -> group.setSilences(change.millisByMemberId());
       case GroupRecord.DeleteOffsets deletion -> deletion.partitions().forEach(group::removeOffset);
       case GroupRecord.DeleteTopics deletion -> deletion.topicIds().forEach(group::removeTopic);
       case GroupRecord.DeleteGroup _ -> groupsById.remove(record.groupId());
+      case GroupRecord.AgeOffsets aging -> {
+        group.ageOffsets(aging);
+        if (group.getTopicIds().isEmpty() && !group.getMembership().hasMembers()) {
+          groupsById.remove(record.groupId());
+        }
+      }
       case GroupRecord.ExpireGroup expiry -> {
         if (group.getLastActivityOffset() == expiry.lastActivityOffset()) {
           groupsById.remove(record.groupId());

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,11 +18,18 @@ public final class StoredGroup {
   private final String groupId;
   private final Map<UUID, Int2ObjectMap<CommittedOffset>> offsetsByTopic = new TreeMap<>();
   private final Map<String, Integer> silencesMillis = new TreeMap<>();
-  private Membership membership = ClassicMembership.NONE;
-  private long lastActivityOffset;
-  private long lastActivityMillis;
 
-  /** A group's entry in a checkpoint. */
+  /** For how long each topic has had no commit and no subscriber. A topic in use has no entry. */
+  private final Map<UUID, Long> agesMillis = new TreeMap<>();
+
+  private Membership membership = ClassicMembership.NONE;
+
+  /**
+   * The log offset of the last commit or membership change, for {@link GroupRecord.ExpireGroup}.
+   */
+  private long lastActivityOffset;
+
+  /** A group's entry in a checkpoint of version 1. */
   record Snapshot(
       String groupId,
       Membership membership,
@@ -30,17 +38,35 @@ public final class StoredGroup {
       long lastActivityOffset,
       long lastActivityMillis) {}
 
+  /** A group's entry in a checkpoint of version 2. */
+  record SnapshotV2(
+      String groupId,
+      Membership membership,
+      Map<String, Integer> silencesMillis,
+      List<TopicOffsets> topics,
+      Map<UUID, Long> agesMillis) {}
+
   StoredGroup(String groupId) {
     this.groupId = groupId;
   }
 
   StoredGroup(Snapshot snapshot) {
+    this(
+        new SnapshotV2(
+            snapshot.groupId(),
+            snapshot.membership(),
+            snapshot.silencesMillis(),
+            snapshot.topics(),
+            Map.of()));
+    lastActivityOffset = snapshot.lastActivityOffset();
+  }
+
+  StoredGroup(SnapshotV2 snapshot) {
     this(snapshot.groupId());
     membership = snapshot.membership();
-    lastActivityOffset = snapshot.lastActivityOffset();
-    lastActivityMillis = snapshot.lastActivityMillis();
     silencesMillis.putAll(snapshot.silencesMillis());
     putOffsets(snapshot.topics());
+    agesMillis.putAll(snapshot.agesMillis());
   }
 
   public String getGroupId() {
@@ -51,14 +77,9 @@ public final class StoredGroup {
     return membership;
   }
 
-  /** Returns the log offset of the last commit or membership change. */
-  public long getLastActivityOffset() {
-    return lastActivityOffset;
-  }
-
-  /** Returns the leader's wall-clock time at the last commit or membership change. */
-  public long getLastActivityMillis() {
-    return lastActivityMillis;
+  /** Returns the age of each unused topic, as {@link GroupRecord.AgeOffsets} defines it. */
+  public Map<UUID, Long> getAgesMillis() {
+    return Collections.unmodifiableMap(agesMillis);
   }
 
   /** Returns for how long a member is recorded to have sent no request, or 0. */
@@ -88,6 +109,9 @@ public final class StoredGroup {
   }
 
   void setMembership(Membership membership) {
+    if (this.membership.hasMembers() && !membership.hasMembers()) {
+      agesMillis.clear();
+    }
     this.membership = membership;
     removeSilencesOfFormerMembers();
   }
@@ -97,13 +121,30 @@ public final class StoredGroup {
     silencesMillis.values().removeIf(millis -> millis == 0);
   }
 
-  void recordActivity(long logOffset, long timestampMillis) {
+  long getLastActivityOffset() {
+    return lastActivityOffset;
+  }
+
+  void recordActivity(long logOffset) {
     lastActivityOffset = logOffset;
-    lastActivityMillis = timestampMillis;
+  }
+
+  void ageOffsets(GroupRecord.AgeOffsets aging) {
+    agesMillis.keySet().retainAll(new HashSet<>(aging.unusedTopicIds()));
+    for (UUID topicId : aging.unusedTopicIds()) {
+      if (offsetsByTopic.containsKey(topicId)
+          && agesMillis.compute(
+                  topicId,
+                  (_, ageMillis) -> ageMillis == null ? 0 : ageMillis + aging.elapsedMillis())
+              >= aging.retentionMillis()) {
+        removeTopic(topicId);
+      }
+    }
   }
 
   void putOffsets(List<TopicOffsets> topics) {
     for (TopicOffsets topic : topics) {
+      agesMillis.remove(topic.topicId());
       int[] partitionIndexes = topic.partitionIndexes();
       Int2ObjectMap<CommittedOffset> offsets =
           offsetsByTopic.computeIfAbsent(
@@ -126,9 +167,10 @@ public final class StoredGroup {
 
   void removeTopic(UUID topicId) {
     offsetsByTopic.remove(topicId);
+    agesMillis.remove(topicId);
   }
 
-  Snapshot createSnapshot() {
+  SnapshotV2 createSnapshot() {
     List<TopicOffsets> topics = new ArrayList<>();
     for (UUID topicId : offsetsByTopic.keySet()) {
       int[] partitionIndexes = listPartitionIndexes(topicId);
@@ -140,13 +182,8 @@ public final class StoredGroup {
       }
       topics.add(builder.build());
     }
-    return new Snapshot(
-        groupId,
-        membership,
-        new TreeMap<>(silencesMillis),
-        topics,
-        lastActivityOffset,
-        lastActivityMillis);
+    return new SnapshotV2(
+        groupId, membership, new TreeMap<>(silencesMillis), topics, new TreeMap<>(agesMillis));
   }
 
   private void removeSilencesOfFormerMembers() {

@@ -7,12 +7,16 @@ import java.util.List;
 import java.util.UUID;
 
 /**
- * A broker's answer to any frame on {@link Service#MONITORING}.
+ * One page of a broker's report. Each frame on {@link Service#MONITORING} requests the next page.
  *
- * @param isComplete false if groups are missing, because a coordinator is loading or the report is
- *     full
+ * @param partitions the partitions whose current high watermark this broker knows as their leader
+ * @param completedOffsetsPartitions the offsets partitions whose last group is on this page
  */
-record BrokerReport(List<LedPartition> partitions, List<GroupOffsets> groups, boolean isComplete) {
+record BrokerReport(
+    List<LedPartition> partitions,
+    List<GroupOffsets> groups,
+    List<Integer> completedOffsetsPartitions,
+    boolean isLastPage) {
   static final WireCodec<BrokerReport> CODEC = WireCodec.forType(BrokerReport.class);
 
   record LedPartition(PartitionId partitionId, long startOffset, long highWatermark) {}

@@ -4,14 +4,18 @@ import io.netty.buffer.ByteBuf;
 import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.state.StoredGroup;
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.monitoring.lag.BrokerReport.GroupOffsets;
 import io.quorumlog.monitoring.lag.BrokerReport.LedPartition;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.Service;
+import io.quorumlog.storage.ReadableLog;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 
@@ -20,17 +24,25 @@ import java.util.UUID;
  * loop.
  */
 public final class BrokerReporter implements ConnectionHandler {
-  /** Keeps a report within a few milliseconds of the loop's time. */
-  private static final int MAX_OFFSET_COUNT = 100_000;
+  /** Keeps a page within about a millisecond of the loop's time. */
+  private static final int MAX_PAGE_ROW_COUNT = 10_000;
+
+  /** What a partition, or a group's topic, costs in rows of one offset. */
+  private static final int ENTRY_ROW_COUNT = 10;
 
   private final BrokerNode broker;
-  private final int brokerId;
   private final Connection connection;
+  private final Iterator<PartitionId> remainingPartitions;
+  private final ArrayDeque<StoredGroup> remainingGroups = new ArrayDeque<>();
+
+  /** The offsets partition of {@link #remainingGroups}. */
+  private int offsetsPartitionIndex;
 
   private BrokerReporter(BrokerNode broker, int brokerId, Connection connection) {
     this.broker = broker;
-    this.brokerId = brokerId;
     this.connection = connection;
+    remainingPartitions =
+        broker.getMetadataView().getImage().listPartitionsOfBroker(brokerId).iterator();
   }
 
   public static void serveReports(BrokerNode broker, int brokerId) {
@@ -43,10 +55,7 @@ public final class BrokerReporter implements ConnectionHandler {
   @Override
   public void handleFrame(ByteBuf frame) {
     connection.setReadEnabled(connection.isWritable());
-    List<GroupOffsets> groups = new ArrayList<>();
-    boolean isComplete = collectGroups(groups);
-    connection.sendMessage(
-        BrokerReport.CODEC, new BrokerReport(collectPartitions(), groups, isComplete));
+    connection.sendMessage(BrokerReport.CODEC, collectPage());
   }
 
   @Override
@@ -57,43 +66,60 @@ public final class BrokerReporter implements ConnectionHandler {
   @Override
   public void handleClose(CloseReason reason) {}
 
-  private List<LedPartition> collectPartitions() {
+  private BrokerReport collectPage() {
     List<LedPartition> partitions = new ArrayList<>();
-    for (PartitionId partitionId :
-        broker.getMetadataView().getImage().listPartitionsOfBroker(brokerId)) {
+    List<GroupOffsets> groups = new ArrayList<>();
+    List<Integer> completedIndexes = new ArrayList<>();
+    TopicImage offsetsTopic =
+        broker.getMetadataView().getImage().getTopic(TopicImage.OFFSETS_TOPIC_NAME);
+    int rowCount = 0;
+    while (rowCount < MAX_PAGE_ROW_COUNT && hasRemainingEntries()) {
+      rowCount += ENTRY_ROW_COUNT;
+      if (!remainingGroups.isEmpty()) {
+        rowCount += collectOffsets(remainingGroups.remove(), groups);
+        if (remainingGroups.isEmpty()) {
+          completedIndexes.add(offsetsPartitionIndex);
+        }
+        continue;
+      }
+      PartitionId partitionId = remainingPartitions.next();
       Replica replica = broker.getReplicas().getReplica(partitionId);
-      if (replica != null && replica.isLeader()) {
-        partitions.add(
-            new LedPartition(
-                partitionId,
-                replica.getLog().getStartOffset(),
-                replica.getLog().getHighWatermark()));
+      if (replica != null && replica.isLeader() && replica.isHighWatermarkCurrent()) {
+        ReadableLog log = replica.getLog();
+        partitions.add(new LedPartition(partitionId, log.getStartOffset(), log.getHighWatermark()));
+        if (offsetsTopic != null && offsetsTopic.getId().equals(partitionId.topicId())) {
+          startOffsetsPartition(partitionId.partitionIndex(), completedIndexes);
+        }
       }
     }
-    return partitions;
+    return new BrokerReport(partitions, groups, completedIndexes, !hasRemainingEntries());
   }
 
-  /** Returns whether all groups were added. */
-  private boolean collectGroups(List<GroupOffsets> groups) {
-    List<StoredGroup> storedGroups = broker.getCoordinator().listStoredGroups();
-    if (storedGroups == null) {
-      return false;
-    }
-    int offsetCount = 0;
-    for (StoredGroup group : storedGroups) {
-      for (UUID topicId : group.getTopicIds()) {
-        if (offsetCount >= MAX_OFFSET_COUNT) {
-          return false;
-        }
-        int[] indexes = group.listPartitionIndexes(topicId);
-        long[] offsets =
-            Arrays.stream(indexes)
-                .mapToLong(index -> group.getOffset(topicId, index).offset())
-                .toArray();
-        groups.add(new GroupOffsets(group.getGroupId(), topicId, indexes, offsets));
-        offsetCount += indexes.length;
+  private boolean hasRemainingEntries() {
+    return !remainingGroups.isEmpty() || remainingPartitions.hasNext();
+  }
+
+  private void startOffsetsPartition(int partitionIndex, List<Integer> completedIndexes) {
+    List<StoredGroup> groups = broker.getCoordinator().listStoredGroups(partitionIndex);
+    if (groups != null) {
+      offsetsPartitionIndex = partitionIndex;
+      remainingGroups.addAll(groups);
+      if (groups.isEmpty()) {
+        completedIndexes.add(partitionIndex);
       }
     }
-    return true;
+  }
+
+  /** Returns the number of rows that it added to {@code output}. */
+  private static int collectOffsets(StoredGroup group, List<GroupOffsets> output) {
+    int rowCount = 0;
+    for (UUID topicId : group.getTopicIds()) {
+      int[] indexes = group.listPartitionIndexes(topicId);
+      long[] offsets = new long[indexes.length];
+      Arrays.setAll(offsets, rowIndex -> group.getOffset(topicId, indexes[rowIndex]).offset());
+      output.add(new GroupOffsets(group.getGroupId(), topicId, indexes, offsets));
+      rowCount += ENTRY_ROW_COUNT + indexes.length;
+    }
+    return rowCount;
   }
 }

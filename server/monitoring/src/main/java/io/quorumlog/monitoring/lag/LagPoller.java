@@ -5,6 +5,7 @@ import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.ConnectionHandler.CloseReason;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Service;
 import io.quorumlog.runtime.Timer;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LagPoller {
   private static final long MAX_RESULT_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final EventLoop loop;
   private final List<Consumer<ClusterLag>> callbacks = new ArrayList<>();
@@ -43,14 +44,13 @@ public final class LagPoller {
   }
 
   private final class Poll {
-    private final ClusterImage image;
+    private final LagCalculator calculator;
     private final List<Connection> connections = new ArrayList<>();
-    private final List<BrokerReport> reports = new ArrayList<>();
     private final Timer timeout = loop.schedule(TIMEOUT_NANOS, this::finishPoll);
-    private int failureCount;
+    private int finishedCount;
 
     Poll(ClusterImage image) {
-      this.image = image;
+      calculator = new LagCalculator(image);
       image.getBrokers().stream()
           .filter(broker -> broker.state() != BrokerRegistration.State.FENCED)
           .forEach(this::requestReport);
@@ -66,23 +66,33 @@ public final class LagPoller {
                   new ConnectionHandler() {
                     @Override
                     public void handleFrame(ByteBuf frame) {
-                      reports.add(BrokerReport.CODEC.decodeFully(frame));
-                      connections.get(connectionIndex).close();
-                      finishIfAnswered();
+                      BrokerReport page = BrokerReport.CODEC.decodeFully(frame);
+                      calculator.addPage(broker.brokerId(), page);
+                      if (page.isLastPage()) {
+                        connections.get(connectionIndex).close();
+                        finishedCount++;
+                        finishIfAnswered();
+                      } else {
+                        requestPage(connections.get(connectionIndex));
+                      }
                     }
 
                     @Override
                     public void handleClose(CloseReason reason) {
-                      failureCount++;
+                      finishedCount++;
                       finishIfAnswered();
                     }
                   });
       connections.add(connection);
+      requestPage(connection);
+    }
+
+    private static void requestPage(Connection connection) {
       connection.sendFrame(output -> output.writeByte(0));
     }
 
     private void finishIfAnswered() {
-      if (reports.size() + failureCount == connections.size()) {
+      if (finishedCount == connections.size()) {
         timeout.cancel();
         finishPoll();
       }
@@ -90,7 +100,8 @@ public final class LagPoller {
 
     private void finishPoll() {
       connections.forEach(Connection::close);
-      ClusterLag lag = ClusterLag.combineReports(image, reports, connections.size());
+      ClusterLag lag =
+          calculator.computeLag(connections.size(), result == null ? List.of() : result.groups());
       result = lag;
       resultNanos = loop.getNanos();
       callbacks.forEach(callback -> callback.accept(lag));

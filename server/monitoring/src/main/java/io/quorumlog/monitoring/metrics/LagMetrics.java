@@ -12,19 +12,26 @@ import java.util.Map;
  */
 public final class LagMetrics {
   /** The most series of each metric. Clients choose the names, so their number needs a bound. */
-  static final int MAX_SERIES_COUNT = 20_000;
+  static final int MAX_SERIES_COUNT = 250_000;
 
   private LagMetrics() {}
 
   public static MetricList collectMetrics(ClusterLag lag) {
-    Map<Labels, Long> lags = new HashMap<>();
-    // A partial sum would look like a group that has caught up.
-    lag.groups().stream()
-        .filter(group -> group.unknownPartitionCount() == 0)
-        .limit(MAX_SERIES_COUNT)
-        .forEach(
-            (GroupLag group) ->
-                lags.put(Labels.of("group", group.groupId(), "topic", group.topic()), group.lag()));
+    Map<Labels, Double> lags = new HashMap<>();
+    Map<Labels, Long> lowerBounds = new HashMap<>();
+    Map<Labels, Long> upperBounds = new HashMap<>();
+    for (GroupLag group :
+        lag.groups().subList(0, Math.min(MAX_SERIES_COUNT, lag.groups().size()))) {
+      Labels labels = Labels.of("group", group.groupId(), "topic", group.topic());
+      Long exactLag = group.getLag();
+      lags.put(labels, exactLag == null ? Double.NaN : exactLag);
+      if (exactLag == null) {
+        lowerBounds.put(labels, group.minLag());
+        if (group.maxLag() != null) {
+          upperBounds.put(labels, group.maxLag());
+        }
+      }
+    }
     Map<Labels, Long> endOffsets = new HashMap<>();
     lag.endOffsetSumsByTopic().entrySet().stream()
         .limit(MAX_SERIES_COUNT)
@@ -33,20 +40,32 @@ public final class LagMetrics {
     var metrics = new MetricList();
     metrics.addGauges(
         "group_lag",
-        "Offsets between a group's commits and the high watermarks, summed over a topic's partitions.",
+        "Offsets between a group's commits and the high watermarks, summed over a topic's partitions. NaN if unknown.",
         lags);
+    metrics.addGauges(
+        "group_lag_lower_bound",
+        "Where the lag is unknown: the lag in the reported partitions that have a commit.",
+        lowerBounds);
+    metrics.addGauges(
+        "group_lag_upper_bound",
+        "Where the lag is unknown: the lag if no record of a partition without a commit was consumed.",
+        upperBounds);
     metrics.addCounters(
         "topic_records",
         "Committed records of a topic: the sum of its high watermarks.",
         endOffsets);
     metrics.addGauge(
         "lag_omitted_series",
-        "Series left out because a leader did not report, or because of the limit on series.",
+        "Series left out because of the limit on series.",
         lag.groups().size() - lags.size() + lag.endOffsetSumsByTopic().size() - endOffsets.size());
     metrics.addGauge(
         "lag_incomplete_brokers",
-        "Unfenced brokers that gave no complete report, so that groups may be missing.",
+        "Unfenced brokers that gave no complete report.",
         lag.incompleteBrokerCount());
+    metrics.addGauge(
+        "lag_unavailable_offsets_partitions",
+        "Partitions of the offsets topic that no leader reported, so that groups may be missing.",
+        lag.unavailableOffsetsPartitionCount());
     return metrics;
   }
 }

@@ -143,16 +143,23 @@ function renderTopics({ health, lag }) {
   renderSection("topics", table);
 }
 
+function formatLag({ lag, minLag, maxLag }) {
+  if (lag !== null) return formatCount(lag);
+  if (maxLag !== null) return `unknown (${formatCount(minLag)} to ${formatCount(maxLag)})`;
+  return minLag > 0 ? `unknown (at least ${formatCount(minLag)})` : "unknown";
+}
+
 function renderGroups({ lag }) {
   const rows = filterRows("group-filter", lag.groups, (group) => `${group.groupId} ${group.topic}`);
   renderSection("groups",
-    lag.incompleteBrokerCount > 0 ? createNote(`${lag.incompleteBrokerCount} brokers gave no complete report.`) : "",
-    createTable(rows, "No group has committed offsets.", {
+    lag.unavailableOffsetsPartitionCount > 0
+      ? createNote(`Groups may be missing: ${lag.unavailableOffsetsPartitionCount} partitions of the offsets topic are unavailable.`)
+      : "",
+    createTable(rows, lag.unavailableOffsetsPartitionCount > 0 ? "No group is known." : "No group has committed offsets.", {
       Group: (group) => group.groupId,
-      Topic: (group) =>
-        group.topic + (group.unknownPartitionCount > 0 ? ` (without ${group.unknownPartitionCount} partitions)` : ""),
-      Lag: (group) => group.lag,
-      "Worst partition": (group) => group.maxPartitionLag,
+      Topic: (group) => group.topic,
+      Lag: formatLag,
+      "Worst partition": (group) => (group.lag === null ? "unknown" : formatCount(group.maxPartitionLag)),
     }));
 }
 
