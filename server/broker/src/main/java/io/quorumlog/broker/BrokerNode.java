@@ -2,6 +2,8 @@ package io.quorumlog.broker;
 
 import io.quorumlog.broker.admin.AdminApis;
 import io.quorumlog.broker.admin.AdminSettings;
+import io.quorumlog.broker.load.LoadMeter;
+import io.quorumlog.broker.load.LoadReporter;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.FailoverDelay;
 import io.quorumlog.broker.request.RequestSettings;
@@ -23,6 +25,7 @@ import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.KafkaServer;
 import io.quorumlog.protocol.ProtocolSettings;
+import io.quorumlog.protocol.load.LoadReport;
 import io.quorumlog.raft.Observer;
 import io.quorumlog.raft.RaftObserver;
 import io.quorumlog.raft.RaftSettings;
@@ -68,7 +71,7 @@ public final class BrokerNode implements Node {
               NodeSettings.BROKER_SETTINGS,
               NodeSettings.SECURITY_SETTINGS,
               List.of(SHUTDOWN_HINT_PERIOD),
-              List.of(NETWORK_THREAD_COUNT),
+              List.of(NETWORK_THREAD_COUNT, LoadReport.INTERVAL),
               ProtocolSettings.ALL,
               SecuritySettings.ALL,
               RequestSettings.ALL,
@@ -119,14 +122,18 @@ public final class BrokerNode implements Node {
         new QuorumSession(runtime, loop, settings, identity, metadata, observer);
     // Metadata listeners run in construction order, and all later ones rely on the replicas' roles.
     Replicas replicas = new ReplicaManager(runtime, loop, settings, store, metadata, session);
-    services = new BrokerServices(runtime, loop, settings, metadata, session, replicas, store);
+    services =
+        new BrokerServices(
+            runtime, loop, settings, metadata, session, replicas, store, new LoadMeter());
 
     var failoverDelay =
         new FailoverDelay(loop, settings, metadata, () -> getServer().getConnectionCount());
     List<ApiBinding<?>> bindings =
         new ArrayList<>(PartitionApis.createBindings(services, failoverDelay));
     coordinator = new GroupCoordinator(runtime, loop, settings, metadata, replicas, security);
-    bindings.addAll(coordinator.getApiBindings());
+    coordinator
+        .getApiBindings()
+        .forEach(binding -> bindings.add(services.loadMeter().observeGroups(binding)));
     var adminApis =
         new AdminApis(
             runtime, loop, settings, metadata, session, replicas, failoverDelay, SETTINGS);
@@ -137,6 +144,7 @@ public final class BrokerNode implements Node {
     server.setFeatureDescriber(adminApis::describeFeatures);
     clientGate = new ClientGate(services, server, listeners, security);
     metadata.addListener(new FailoverWarmup(loop, metadata, brokerId)::handleDelta);
+    LoadReporter.startReporting(services, observer);
     session.start(replicas);
   }
 

@@ -1,5 +1,6 @@
 package io.quorumlog.broker;
 
+import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.FailoverDelay;
 import io.quorumlog.broker.security.ClientSecurity;
@@ -53,6 +54,7 @@ final class BrokerFixture {
   final EventLoop loop;
   final SimulatedEventLoop clientLoop;
   final TestClient client;
+  final LoadMeter loadMeter = new LoadMeter();
   long tickIntervalNanos;
   boolean diskNearlyFull;
   boolean quorumReachable = true;
@@ -107,7 +109,8 @@ final class BrokerFixture {
                     "isAcceptingAppends",
                     _ -> acceptingAppends,
                     "addSyncListener",
-                    arguments -> syncListeners.add((Runnable) arguments[0]))));
+                    arguments -> syncListeners.add((Runnable) arguments[0]))),
+            loadMeter);
     var _ =
         new ClientGate(
             services,

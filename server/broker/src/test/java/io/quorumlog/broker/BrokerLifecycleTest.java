@@ -3,6 +3,7 @@ package io.quorumlog.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
@@ -99,7 +100,8 @@ class BrokerLifecycleTest {
             StubProxies.createStub(
                 ControllerSession.class, Map.of("getBrokerEpoch", _ -> brokerEpoch)),
             StubProxies.createStub(Replicas.class, Map.of()),
-            StubProxies.createStub(LogStore.class, Map.of()));
+            StubProxies.createStub(LogStore.class, Map.of()),
+            new LoadMeter());
     ClientGate gate =
         new ClientGate(
             services,

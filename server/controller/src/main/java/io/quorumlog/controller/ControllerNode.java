@@ -11,11 +11,13 @@ import io.quorumlog.controller.leadership.PartitionTracker;
 import io.quorumlog.controller.liveness.BrokerContact;
 import io.quorumlog.controller.liveness.LivenessMonitor;
 import io.quorumlog.controller.liveness.Verdict;
+import io.quorumlog.controller.load.LoadReports;
 import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataLoader;
 import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.protocol.load.LoadReport;
 import io.quorumlog.raft.RaftSettings;
 import io.quorumlog.raft.RaftVoter;
 import io.quorumlog.raft.Voter;
@@ -49,6 +51,7 @@ public final class ControllerNode implements Node {
               SecurityAdministration.SETTINGS,
               RaftSettings.ALL,
               ControllerSettings.ALL,
+              List.<Setting<?>>of(LoadReport.INTERVAL),
               TopicSettings.ALL)
           .flatMap(List::stream)
           .toList();
@@ -58,6 +61,7 @@ public final class ControllerNode implements Node {
   private final int nodeId;
   private final ControllerContext context;
   private final FencingWarmup warmup;
+  private final LoadReports loadReports;
   private ControllerObserver observer = new ControllerObserver() {};
   private @Nullable Leadership leadership;
 
@@ -109,6 +113,7 @@ public final class ControllerNode implements Node {
             stability,
             adminOperations);
     this.warmup = new FencingWarmup(loop, settings);
+    this.loadReports = new LoadReports(runtime.createEventLoop("balancer"), settings);
     loop.getNetwork().serve(Service.CONTROLLER, RequestHandler::new);
   }
 
@@ -144,6 +149,11 @@ public final class ControllerNode implements Node {
   /** Reports the latest heartbeat of each registered broker process, by broker id. */
   public void collectContacts(Consumer<Map<Integer, BrokerContact>> callback) {
     context.liveness().collectContacts(callback);
+  }
+
+  /** Returns the brokers' load reports, which have an event loop of their own. */
+  public LoadReports getLoadReports() {
+    return loadReports;
   }
 
   public Voter getVoter() {

@@ -3,6 +3,7 @@ package io.quorumlog.monitoring;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.ControllerNode;
+import io.quorumlog.controller.load.LoadSummary;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.monitoring.dashboard.ClusterHealth;
 import io.quorumlog.monitoring.dashboard.DashboardView;
@@ -14,6 +15,7 @@ import io.quorumlog.monitoring.lag.ClusterLag;
 import io.quorumlog.monitoring.lag.LagPoller;
 import io.quorumlog.monitoring.metrics.ControllerMetrics;
 import io.quorumlog.monitoring.metrics.LagMetrics;
+import io.quorumlog.monitoring.metrics.LoadMetrics;
 import io.quorumlog.monitoring.metrics.MetricList;
 import io.quorumlog.monitoring.metrics.NodeMetrics;
 import io.quorumlog.raft.QuorumDescription;
@@ -34,6 +36,7 @@ final class ControllerEndpoints {
   private final Settings settings;
   private final LoopReader controllerReader;
   private final LoopReader monitoringReader;
+  private final LoopReader balancerReader;
   private final LagPoller lagPoller;
   private final FailoverHistory history;
 
@@ -44,6 +47,7 @@ final class ControllerEndpoints {
     EventLoop loop = runtime.createEventLoop("monitoring");
     controllerReader = new LoopReader(controller.getLoop());
     monitoringReader = new LoopReader(loop);
+    balancerReader = new LoopReader(controller.getLoadReports().getLoop());
     lagPoller = new LagPoller(loop);
     history = FailoverRecorder.attachHistory(controller, loop);
   }
@@ -52,6 +56,8 @@ final class ControllerEndpoints {
     return Map.of(
         "/metrics", this::exportMetrics,
         "/metrics/lag", () -> LagMetrics.collectMetrics(computeLag(readImage())).createResponse(),
+        "/metrics/load",
+            () -> LoadMetrics.collectMetrics(summarizeLoad(readImage())).createResponse(),
         "/health/live", () -> controllerReader.readValue(() -> Response.ofHealth(null)),
         "/health/ready", this::checkReadiness,
         "/dashboard.json", this::exportDashboard,
@@ -92,6 +98,11 @@ final class ControllerEndpoints {
 
   private QuorumDescription describeQuorum() throws Exception {
     return controllerReader.waitForValue(controller.getVoter()::describeQuorum);
+  }
+
+  private LoadSummary summarizeLoad(ClusterImage image) throws Exception {
+    return LoadSummary.summarizeReports(
+        image, balancerReader.readValue(controller.getLoadReports()::listReports));
   }
 
   private ClusterLag computeLag(ClusterImage image) throws Exception {

@@ -1,10 +1,14 @@
 package io.quorumlog.protocol;
 
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
 
 /** What the requests on one connection have revealed about its client. */
 final class ClientProfile {
   private static final int MAX_SOFTWARE_NAME_LENGTH = 64;
+
+  /** The identity in the last request that asked for it. */
+  @Nullable ClientIdentity identity;
 
   private final ProducerProfile producerProfile = new ProducerProfile();
   private String clientSoftwareName = "";

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** One request's position in its connection's response order. */
@@ -61,6 +62,24 @@ final class ClientRequest implements RequestContext {
   }
 
   @Override
+  public ClientIdentity getClientIdentity() {
+    ClientProfile profile = connection.getProfile();
+    ClientIdentity identity = profile.identity;
+    if (identity == null
+        || !identity.clientId().equals(getClientId())
+        || !identity.principal().equals(getSession().getPrincipal())) {
+      identity = RequestContext.super.getClientIdentity();
+      profile.identity = identity;
+    }
+    return identity;
+  }
+
+  @Override
+  public void countError(Errors error) {
+    statistics.countError(error);
+  }
+
+  @Override
   public long getConnectionOpenNanos() {
     return connection.getOpenNanos();
   }
@@ -99,6 +118,7 @@ final class ClientRequest implements RequestContext {
 
   @Override
   public void sendResponse(ApiMessage response) {
+    ResponseErrors.forEachError(response, statistics::countError);
     sendEncodedResponse(output -> ByteBufWriter.writeMessage(output, response, header.version()));
   }
 

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * One client request in progress. The handler completes it exactly once, at any later time, and the
@@ -16,6 +17,17 @@ public interface RequestContext {
   String getClientId();
 
   String getClientHost();
+
+  /** Returns the same object for a connection's requests, as long as its contents stay equal. */
+  default ClientIdentity getClientIdentity() {
+    return new ClientIdentity(getSession().getPrincipal(), getClientId(), getClientHost());
+  }
+
+  /**
+   * Counts an error code for the metrics. {@link #sendResponse} counts those of its argument, so
+   * only a handler that encodes its response calls this.
+   */
+  default void countError(Errors error) {}
 
   /**
    * Returns when the broker accepted the connection, on its event loop's clock. A later connection

@@ -36,6 +36,11 @@ public interface EventLoop extends Executor {
   /** Returns the time since the Unix epoch, which can jump in either direction. */
   long getWallClockMillis();
 
+  /** Returns the CPU time that this loop's thread has used, or 0 if it is not measured. */
+  default long getCpuNanos() {
+    return 0;
+  }
+
   RandomGenerator getRandom();
 
   /** Returns the source of values that a client must not be able to predict. */

@@ -20,5 +20,7 @@ public enum Service {
   /** Backlog replication, on its own connection so that it cannot delay live traffic. */
   REPLICATION_CATCH_UP,
   /** A controller's requests for a broker's offsets, from which it computes consumer lag. */
-  MONITORING
+  MONITORING,
+  /** A broker's periodic reports of its traffic to a controller. */
+  LOAD_REPORT
 }

@@ -58,6 +58,9 @@ public interface LogStore {
    */
   boolean isDiskFull();
 
+  /** Returns the disk space that was free at the last poll, less what the next checkpoint needs. */
+  long getFreeBytes();
+
   /** Returns how long the running sync has taken so far, or 0. */
   long getSyncStallNanos();
 

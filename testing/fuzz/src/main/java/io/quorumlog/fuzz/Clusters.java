@@ -40,6 +40,7 @@ final class Clusters {
         .setting("max.replicas.per.broker", 400)
         .setting("metadata.log.max.entries.between.snapshots", 8)
         .setting("log.checkpoint.interval.ms", 500)
+        .setting("load.report.interval.ms", 500)
         .setting("log.cache.retention.ms", 0)
         .setting("log.index.interval.bytes", 256);
   }

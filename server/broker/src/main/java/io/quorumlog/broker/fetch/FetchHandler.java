@@ -41,7 +41,8 @@ public final class FetchHandler {
             new FetchScheduler(
                 loop,
                 services.replicas()::getTickIntervalNanos,
-                services.settings().get(RequestSettings.MAX_FETCH_INTERVAL).toNanos()));
+                services.settings().get(RequestSettings.MAX_FETCH_INTERVAL).toNanos()),
+            services.loadMeter());
   }
 
   public ApiBinding<FetchRequestData> getApiBinding() {
@@ -87,6 +88,7 @@ public final class FetchHandler {
   }
 
   private static void refuseFetch(RequestContext context, Errors error) {
+    context.countError(error);
     context.sendEncodedResponse(
         output ->
             FetchResponseEncoder.encodeResponse(

@@ -1,6 +1,8 @@
 package io.quorumlog.broker.fetch;
 
+import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.request.LeaderHint;
+import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.EpochEnd;
@@ -44,5 +46,18 @@ record PartitionResult(
 
   int getRecordBytes() {
     return records == null ? 0 : records.getSizeBytes();
+  }
+
+  /** Counts this result, which is being sent, in the load report or the error metrics. */
+  void recordTraffic(RequestContext context, LoadMeter loadMeter) {
+    if (records != null) {
+      loadMeter.recordRead(
+          context.getClientIdentity(),
+          partition.getPartitionId(),
+          records.getEndOffset() - partition.fetchOffset,
+          records.getSizeBytes());
+    } else if (error != Errors.NONE) {
+      context.countError(error);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.fetch;
 
+import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.FailoverDelay;
 import io.quorumlog.broker.request.LeaderLookup;
@@ -17,7 +18,8 @@ final class PendingFetch extends Deadlines.Entry {
       Deadlines deadlines,
       DiskReadBudget diskReadBudget,
       FailoverDelay failoverDelay,
-      FetchScheduler scheduler) {}
+      FetchScheduler scheduler,
+      LoadMeter loadMeter) {}
 
   private final Shared shared;
   private final FetchSession session;
@@ -170,6 +172,7 @@ final class PendingFetch extends Deadlines.Entry {
     cancelTimeout();
     session.pendingFetch = null;
     shared.scheduler().recordResponse(session, pass.getRecordBytes());
+    pass.results.forEach(result -> result.recordTraffic(context, shared.loadMeter()));
     int throttleMillis =
         context.getSession().chargeFetchedBytes(context.getClientId(), pass.getRecordBytes());
     context.throttleConnection(throttleMillis);

@@ -1,10 +1,12 @@
 package io.quorumlog.broker.fetch;
 
 import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.ReadableLog;
+import java.util.Objects;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +80,11 @@ final class SessionPartition implements Replica.Listener {
               key.findTopic(leaders.getImage()), key.partitionIndex(), currentLeaderEpoch);
     }
     return leader;
+  }
+
+  /** Requires that {@link #findLeader} has returned a replica. */
+  PartitionId getPartitionId() {
+    return Objects.requireNonNull(leader).getPartitionId();
   }
 
   /** Starts listening to the replica that {@link #findLeader} last returned. */

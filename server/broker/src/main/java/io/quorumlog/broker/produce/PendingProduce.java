@@ -22,6 +22,7 @@ final class PendingProduce extends Deadlines.Entry {
   final SequenceGaps sequenceGaps;
   final RequestContext context;
   private final LeaderLookup leaders;
+  private final RefusalLog refusalLog;
   private final int brokerId;
   private final boolean expectsResponse;
   private final List<PartitionAppend> appends = new ArrayList<>(4);
@@ -36,11 +37,13 @@ final class PendingProduce extends Deadlines.Entry {
       RequestContext context,
       LeaderLookup leaders,
       SequenceGaps sequenceGaps,
+      RefusalLog refusalLog,
       int brokerId,
       boolean expectsResponse) {
     this.sequenceGaps = sequenceGaps;
     this.context = context;
     this.leaders = leaders;
+    this.refusalLog = refusalLog;
     this.brokerId = brokerId;
     this.expectsResponse = expectsResponse;
   }
@@ -87,6 +90,11 @@ final class PendingProduce extends Deadlines.Entry {
   private void finishRequest() {
     finished = true;
     cancelTimeout();
+    for (PartitionAppend append : appends) {
+      if (append.error != Errors.NONE) {
+        refusalLog.recordRefusal(context, append);
+      }
+    }
     if (!expectsResponse) {
       finishWithoutResponse();
     } else if (attachLeaderHints()) {

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.produce;
 
+import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.produce.Validation.Invalid;
 import io.quorumlog.broker.produce.Validation.Valid;
 import io.quorumlog.broker.request.BrokerServices;
@@ -47,6 +48,8 @@ public final class ProduceHandler {
 
   private final EventLoop loop;
   private final LogStore store;
+  private final LoadMeter loadMeter;
+  private final RefusalLog refusalLog;
   private final LeaderLookup leaders;
   private final Deadlines deadlines;
   private final SequenceGaps sequenceGaps;
@@ -69,6 +72,8 @@ public final class ProduceHandler {
   public ProduceHandler(BrokerServices services) {
     loop = services.loop();
     store = services.store();
+    loadMeter = services.loadMeter();
+    refusalLog = new RefusalLog(loop);
     leaders = new LeaderLookup(services);
     deadlines = new Deadlines(loop);
     sequenceGaps = new SequenceGaps(loop);
@@ -88,7 +93,8 @@ public final class ProduceHandler {
 
   private void handleProduce(ProduceRequestData request, RequestContext context) {
     PendingProduce pending =
-        new PendingProduce(context, leaders, sequenceGaps, brokerId, request.acks() != 0);
+        new PendingProduce(
+            context, leaders, sequenceGaps, refusalLog, brokerId, request.acks() != 0);
     remainingInlineBytes = inlineDecompressionBytes;
     Access access = context.getAccess();
     int recordBytes = 0;
@@ -234,6 +240,11 @@ public final class ProduceHandler {
       if (usesLogAppendTime) {
         validator.setLogAppendTime(batch, topicRules.getAppendTimeMillis());
       }
+      loadMeter.recordWrite(
+          append.request.context.getClientIdentity(),
+          leader.getPartitionId(),
+          batch.getInt(BatchHeader.RECORD_COUNT),
+          batch.limit());
       append.appendTo(leader, batch, usesLogAppendTime);
     }
   }

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.request;
 
+import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.metadata.MetadataView;
@@ -16,4 +17,5 @@ public record BrokerServices(
     MetadataView metadata,
     ControllerSession session,
     Replicas replicas,
-    LogStore store) {}
+    LogStore store,
+    LoadMeter loadMeter) {}

@@ -59,6 +59,7 @@ public final class BrokerMetrics {
     Map<Labels, DurationHistogram> durations = new HashMap<>();
     Map<Labels, Number> requestBytes = new HashMap<>();
     Map<Labels, Number> responseBytes = new HashMap<>();
+    Map<Labels, Number> errorCounts = new HashMap<>();
     broker
         .getServer()
         .getStatistics()
@@ -69,6 +70,11 @@ public final class BrokerMetrics {
                 durations.put(labels, statistics.durations());
                 requestBytes.put(labels, statistics.requestBytes());
                 responseBytes.put(labels, statistics.responseBytes());
+                statistics
+                    .errorCounts()
+                    .forEach(
+                        (error, count) ->
+                            errorCounts.put(labels.add("error", error.name()), count));
               }
             });
     metrics.addHistograms(
@@ -77,6 +83,10 @@ public final class BrokerMetrics {
         durations);
     metrics.addCounters("request_bytes", "Bytes of client requests.", requestBytes);
     metrics.addCounters("response_bytes", "Bytes of responses to clients.", responseBytes);
+    metrics.addCounters(
+        "request_errors",
+        "Error codes in responses. A response has one for each partition, topic or group that failed.",
+        errorCounts);
   }
 
   private static Map<String, Integer> countReplicas(ClusterImage image, int brokerId) {

@@ -8,6 +8,7 @@ import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.Network;
 import io.quorumlog.runtime.Timer;
 import io.quorumlog.runtime.Worker;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -105,6 +106,11 @@ final class SystemEventLoop implements EventLoop {
   @Override
   public long getWallClockMillis() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public long getCpuNanos() {
+    return Math.max(0, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
   }
 
   @Override

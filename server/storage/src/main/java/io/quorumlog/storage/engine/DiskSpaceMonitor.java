@@ -25,6 +25,7 @@ final class DiskSpaceMonitor {
   private final Disk disk;
   private final Worker worker;
   private final long minFreeBytes;
+  private long freeBytes;
   private final LongSupplier checkpointBacklogBytes;
   private final Runnable onPolled;
   private boolean isFull;
@@ -81,6 +82,10 @@ final class DiskSpaceMonitor {
     isClosed = true;
   }
 
+  long getFreeBytes() {
+    return freeBytes;
+  }
+
   private void pollUsableBytes() {
     if (isClosed) {
       return;
@@ -98,7 +103,7 @@ final class DiskSpaceMonitor {
   private void recordUsableBytes(long usableBytes) {
     boolean wasNearlyFull = isNearlyFull;
     // The next checkpoint copies the WAL before it frees it.
-    long freeBytes = Math.max(0, usableBytes - checkpointBacklogBytes.getAsLong());
+    freeBytes = Math.max(0, usableBytes - checkpointBacklogBytes.getAsLong());
     isNearlyFull = freeBytes < minFreeBytes;
     isFull = freeBytes < minFreeBytes / 4 * 3;
     isPolling = false;

@@ -199,6 +199,11 @@ public final class WalLogStore implements LogStore {
   }
 
   @Override
+  public long getFreeBytes() {
+    return diskSpace.getFreeBytes();
+  }
+
+  @Override
   public long getSyncStallNanos() {
     return wal.getSyncStallNanos();
   }

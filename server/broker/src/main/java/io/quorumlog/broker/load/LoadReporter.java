@@ -1,0 +1,138 @@
+package io.quorumlog.broker.load;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.broker.request.BrokerServices;
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.controllerclient.ControllerSession;
+import io.quorumlog.protocol.load.LoadReport;
+import io.quorumlog.raft.Observer;
+import io.quorumlog.replication.Replica;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.Service;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the traffic of each interval to every controller, on connections of its own, so that a
+ * large report delays no heartbeat.
+ */
+public final class LoadReporter {
+  private final BrokerServices services;
+  private final EventLoop loop;
+  private final int brokerId;
+  private final long intervalNanos;
+  private final Map<Endpoint, ReportLink> links = new LinkedHashMap<>();
+  private long startNanos;
+
+  /** The loop's CPU time at {@link #startNanos}, or 0 if it was not read. */
+  private long startCpuNanos;
+
+  /** The connection to one controller, which answers each report with one frame. */
+  private final class ReportLink implements ConnectionHandler {
+    private @Nullable Connection connection;
+    private boolean hasUnansweredReport;
+
+    void sendReport(Endpoint endpoint, byte[] report) {
+      if (hasUnansweredReport) {
+        // After a network cut, TCP's retransmission backoff would delay reports for minutes.
+        close();
+      }
+      if (connection == null) {
+        connection = loop.getNetwork().connect(endpoint, Service.LOAD_REPORT, this);
+      }
+      hasUnansweredReport = true;
+      connection.sendFrame(output -> output.writeBytes(report));
+    }
+
+    void close() {
+      if (connection != null) {
+        connection.close();
+        connection = null;
+      }
+    }
+
+    @Override
+    public void handleFrame(ByteBuf frame) {
+      hasUnansweredReport = false;
+    }
+
+    @Override
+    public void handleClose(CloseReason reason) {
+      connection = null;
+    }
+  }
+
+  private LoadReporter(BrokerServices services) {
+    this.services = services;
+    loop = services.loop();
+    brokerId = services.settings().get(NodeSettings.NODE_ID);
+    intervalNanos = services.settings().get(LoadReport.INTERVAL).toNanos();
+    startNanos = loop.getNanos();
+  }
+
+  public static void startReporting(BrokerServices services, Observer observer) {
+    var reporter = new LoadReporter(services);
+    observer.watchControllers(controllers -> reporter.setControllers(controllers.values()));
+    // Brokers that start together must not all report at the same instant.
+    long delayNanos = 1 + services.loop().getRandom().nextLong(reporter.intervalNanos);
+    services.loop().schedule(delayNanos, reporter::sendReports);
+  }
+
+  private void setControllers(Collection<Endpoint> endpoints) {
+    for (Endpoint endpoint : List.copyOf(links.keySet())) {
+      if (!endpoints.contains(endpoint)) {
+        Objects.requireNonNull(links.remove(endpoint)).close();
+      }
+    }
+    endpoints.forEach(endpoint -> links.computeIfAbsent(endpoint, _ -> new ReportLink()));
+  }
+
+  private void sendReports() {
+    loop.schedule(intervalNanos, this::sendReports);
+    LoadReport report = buildReport();
+    if (services.session().getBrokerEpoch() != ControllerSession.UNREGISTERED) {
+      byte[] encoded = LoadReport.CODEC.encodeToBytes(report);
+      links.forEach((endpoint, link) -> link.sendReport(endpoint, encoded));
+    }
+  }
+
+  private LoadReport buildReport() {
+    LoadMeter.Interval interval = services.loadMeter().finishInterval();
+    var builder = new ReportBuilder(interval, measureLedPartitions());
+    long nowNanos = loop.getNanos();
+    // An idle broker does not load the classes that read the CPU time.
+    long cpuNanos = interval.partitions.isEmpty() ? 0 : loop.getCpuNanos();
+    var report =
+        new LoadReport(
+            brokerId,
+            Math.max(1, nowNanos - startNanos),
+            cpuNanos == 0 || startCpuNanos == 0 ? 0 : cpuNanos - startCpuNanos,
+            services.store().getFreeBytes(),
+            builder.getTopics(),
+            builder.listClients());
+    startNanos = nowNanos;
+    startCpuNanos = cpuNanos;
+    return report;
+  }
+
+  private Map<PartitionId, Long> measureLedPartitions() {
+    Map<PartitionId, Long> sizes = new LinkedHashMap<>();
+    for (PartitionId partitionId :
+        services.metadata().getImage().listPartitionsOfBroker(brokerId)) {
+      Replica replica = services.replicas().getReplica(partitionId);
+      long sizeBytes = replica != null && replica.isLeader() ? replica.getLog().getSizeBytes() : 0;
+      if (sizeBytes > 0) {
+        sizes.put(partitionId, sizeBytes);
+      }
+    }
+    return sizes;
+  }
+}

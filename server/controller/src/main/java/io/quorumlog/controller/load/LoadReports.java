@@ -1,0 +1,61 @@
+package io.quorumlog.controller.load;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.protocol.load.LoadReport;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.Service;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Keeps the latest {@link LoadReport} of each broker, on the active controller and on standbys. */
+public final class LoadReports {
+  /** A report is discarded after this many intervals without a successor. */
+  private static final int MAX_AGE_INTERVAL_COUNT = 3;
+
+  private record Received(LoadReport report, long receiveNanos) {}
+
+  private final EventLoop loop;
+  private final long maxAgeNanos;
+  private final Map<Integer, Received> reportsByBrokerId = new TreeMap<>();
+
+  public LoadReports(EventLoop loop, Settings settings) {
+    this.loop = loop;
+    maxAgeNanos = MAX_AGE_INTERVAL_COUNT * settings.get(LoadReport.INTERVAL).toNanos();
+    loop.getNetwork().serve(Service.LOAD_REPORT, ReportHandler::new);
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  /** Returns the current reports, by broker id. They are immutable, so any thread may read them. */
+  public List<LoadReport> listReports() {
+    long nowNanos = loop.getNanos();
+    reportsByBrokerId.values().removeIf(received -> nowNanos - received.receiveNanos > maxAgeNanos);
+    return reportsByBrokerId.values().stream().map(Received::report).toList();
+  }
+
+  private final class ReportHandler implements ConnectionHandler {
+    private final Connection connection;
+
+    ReportHandler(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void handleFrame(ByteBuf frame) {
+      LoadReport report = LoadReport.CODEC.decodeFully(frame);
+      reportsByBrokerId.put(report.brokerId(), new Received(report, loop.getNanos()));
+      if (connection.isWritable()) {
+        connection.sendFrame(output -> output.writeByte(0));
+      }
+    }
+
+    @Override
+    public void handleClose(CloseReason reason) {}
+  }
+}
