@@ -2,6 +2,9 @@ package io.quorumlog.common;
 
 /** A TCP address. An IPv6 {@code host} is stored without brackets. */
 public record Endpoint(String host, int port) {
+  /** Stands for an address that is not known yet. Connections to it fail without a lookup. */
+  public static final Endpoint UNKNOWN = new Endpoint("unknown.invalid", 1);
+
   public Endpoint {
     if (host.isEmpty() || port < 1 || port > 65535) {
       throw new IllegalArgumentException(

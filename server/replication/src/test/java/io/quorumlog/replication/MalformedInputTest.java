@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.Varints;
 import io.quorumlog.runtime.Connection;
@@ -30,12 +31,15 @@ class MalformedInputTest {
   private long sessionId;
 
   @Test
-  void refusesWrongClusterBrokerEpochOrReceiver() {
+  void refusesWrongClusterBrokerEpochAddressOrReceiver() {
+    Endpoint endpoint = peerMachine.getInternalEndpoint();
     for (Hello hello :
         List.of(
-            new Hello(new UUID(9, 9), PEER_ID, 3, 1),
-            new Hello(ScriptedController.CLUSTER_ID, PEER_ID, 2, 1),
-            new Hello(ScriptedController.CLUSTER_ID, PEER_ID, 3, 2))) {
+            new Hello(new UUID(9, 9), PEER_ID, 3, endpoint, 1),
+            new Hello(ScriptedController.CLUSTER_ID, PEER_ID, 2, endpoint, 1),
+            // A broker of a restored copy, after it has registered there.
+            new Hello(ScriptedController.CLUSTER_ID, PEER_ID, 4, new Endpoint("copy", 9192), 1),
+            new Hello(ScriptedController.CLUSTER_ID, PEER_ID, 3, endpoint, 2))) {
       assertThat(sendFrames(hello, List.of()).isOpen()).isFalse();
     }
     assertThat(sendFrames(createHello(), List.of()).isOpen()).isTrue();
@@ -79,8 +83,9 @@ class MalformedInputTest {
     return cluster.createPartition(PEER_ID, 1);
   }
 
-  private static Hello createHello() {
-    return new Hello(ScriptedController.CLUSTER_ID, PEER_ID, 3, 1);
+  private Hello createHello() {
+    return new Hello(
+        ScriptedController.CLUSTER_ID, PEER_ID, 3, peerMachine.getInternalEndpoint(), 1);
   }
 
   /** Returns a frame that opens a session at offset 0 and appends {@code batch}. */

@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +26,13 @@ public final class ControllerDirectory {
   private final Supplier<@Nullable UUID> pinnedClusterId;
   private final Supplier<@Nullable VoterSet> storedVoters;
   private final Map<Integer, UUID> clusterIds = new TreeMap<>();
-  private final Map<Integer, VoterSet> reportedVoters = new TreeMap<>();
+  private final Map<Integer, VoterReport> reports = new TreeMap<>();
+  private final ControllerAddresses addresses;
 
+  /** {@code ownEndpoint} is null on a broker. */
   public ControllerDirectory(
       int nodeId,
+      @Nullable Endpoint ownEndpoint,
       SortedMap<Integer, Endpoint> configuredEndpoints,
       Supplier<@Nullable UUID> pinnedClusterId,
       Supplier<@Nullable VoterSet> storedVoters) {
@@ -37,6 +41,11 @@ public final class ControllerDirectory {
     this.configuredVoters = VoterSet.createInitial(configuredEndpoints);
     this.pinnedClusterId = pinnedClusterId;
     this.storedVoters = storedVoters;
+    Map<Integer, Endpoint> knownEndpoints = new TreeMap<>(configuredEndpoints);
+    if (ownEndpoint != null) {
+      knownEndpoints.put(nodeId, ownEndpoint);
+    }
+    addresses = new ControllerAddresses(knownEndpoints);
   }
 
   /**
@@ -52,15 +61,7 @@ public final class ControllerDirectory {
   }
 
   public SortedMap<Integer, Endpoint> getEndpoints(VoterSet voters) {
-    SortedMap<Integer, Endpoint> endpoints = new TreeMap<>();
-    for (VoterSet.Member member : voters.members()) {
-      endpoints.put(
-          member.id(),
-          member.isInitial()
-              ? configuredEndpoints.getOrDefault(member.id(), member.endpoint())
-              : member.endpoint());
-    }
-    return endpoints;
+    return addresses.resolveEndpoints(voters);
   }
 
   /**
@@ -69,35 +70,92 @@ public final class ControllerDirectory {
    */
   public SortedMap<Integer, Endpoint> collectEndpoints() {
     VoterSet voters = getVoters();
-    UUID pinnedId = pinnedClusterId.get();
     SortedMap<Integer, Endpoint> endpoints = new TreeMap<>();
     int ownCount = voters.containsVoter(nodeId) ? 1 : 0;
-    if (countReports(voters, pinnedId) + ownCount < voters.getMajoritySize()) {
+    if (countReports(voters, pinnedClusterId.get()) + ownCount < voters.getMajoritySize()) {
       endpoints.putAll(configuredEndpoints);
     }
-    endpoints.putAll(getEndpoints(voters));
-    reportedVoters.entrySet().stream()
-        .filter(report -> pinnedId == null || hasReported(report.getKey(), pinnedId))
-        .map(Map.Entry::getValue)
-        .filter(reported -> reported.version() >= voters.version())
-        .sorted(Comparator.comparingInt(VoterSet::version))
-        .forEach(reported -> endpoints.putAll(getEndpoints(reported)));
+    endpoints.putAll(collectVoterEndpoints());
     return endpoints;
+  }
+
+  /** Returns the voters of known address, each at the address that it advertises. */
+  public SortedMap<Integer, Endpoint> collectAdvertisedEndpoints() {
+    SortedMap<Integer, Endpoint> endpoints = collectVoterEndpoints();
+    endpoints.values().removeIf(Endpoint.UNKNOWN::equals);
+    endpoints.replaceAll((_, dialed) -> addresses.getAdvertisedEndpoint(dialed));
+    return endpoints;
+  }
+
+  /**
+   * Decides whether a controller that has dialed this one belongs to the same deployment, and if so
+   * records its address. A voter must advertise the address that this node has for it. Any other
+   * controller must agree with this node about the addresses of the voters.
+   *
+   * @param voterEndpoints the sender's {@link #collectAdvertisedEndpoints}
+   */
+  public boolean admitController(
+      int controllerId, Endpoint endpoint, Map<Integer, Endpoint> voterEndpoints) {
+    if (controllerId == nodeId) {
+      return false;
+    }
+    SortedMap<Integer, Endpoint> expected = collectAdvertisedEndpoints();
+    boolean isAdmitted;
+    if (!expected.containsKey(controllerId)) {
+      isAdmitted =
+          voterEndpoints.keySet().stream()
+              .filter(expected::containsKey)
+              .allMatch(id -> Objects.equals(expected.get(id), voterEndpoints.get(id)));
+    } else if (endpoint.equals(collectVoterEndpoints().get(controllerId))) {
+      isAdmitted = true;
+    } else if (endpoint.equals(expected.get(controllerId))) {
+      // This node dials an alias of the sender, and keeps doing so.
+      return true;
+    } else {
+      isAdmitted =
+          !clusterIds.containsKey(controllerId) && isAssignedEndpoint(controllerId, endpoint);
+    }
+    if (isAdmitted) {
+      addresses.confirmEndpoint(controllerId, endpoint);
+    }
+    return isAdmitted;
+  }
+
+  /** Records the address that the process at {@code dialedEndpoint} gives as its own. */
+  public void recordAdvertisedEndpoint(Endpoint dialedEndpoint, Endpoint endpoint) {
+    addresses.recordAdvertisedEndpoint(dialedEndpoint, endpoint);
+  }
+
+  /** Returns this controller's report of {@code voters}, or null for null. */
+  public @Nullable VoterReport createReport(@Nullable VoterSet voters) {
+    if (voters == null) {
+      return null;
+    }
+    SortedMap<Integer, Endpoint> endpoints = getEndpoints(voters);
+    endpoints
+        .entrySet()
+        .removeIf(
+            voter ->
+                !hasReported(voter.getKey(), pinnedClusterId.get())
+                    || !addresses.isConfirmed(voter.getKey(), voter.getValue()));
+    return new VoterReport(voters, endpoints);
   }
 
   /** Records the report of {@code controllerId}; null withdraws it. */
   public void recordClusterId(int controllerId, @Nullable UUID clusterId) {
     clusterIds.compute(controllerId, (_, _) -> clusterId);
+    adoptReportedEndpoints(controllerId);
   }
 
-  /** Records the last voter set in the log of {@code controllerId}; null withdraws it. */
-  public void recordVoters(int controllerId, @Nullable VoterSet voters) {
-    reportedVoters.compute(controllerId, (_, _) -> voters);
+  /** Records the report of {@code controllerId}; null withdraws it. */
+  public void recordVoters(int controllerId, @Nullable VoterReport report) {
+    reports.compute(controllerId, (_, _) -> report);
+    adoptReportedEndpoints(controllerId);
   }
 
   public void removeReports(int controllerId) {
     clusterIds.remove(controllerId);
-    reportedVoters.remove(controllerId);
+    reports.remove(controllerId);
   }
 
   public boolean hasReported(int controllerId, @Nullable UUID clusterId) {
@@ -117,10 +175,10 @@ public final class ControllerDirectory {
   public @Nullable VoterSet findLaterVoters() {
     VoterSet laterVoters = null;
     int version = getVoters().version();
-    for (Map.Entry<Integer, VoterSet> report : reportedVoters.entrySet()) {
-      if (report.getValue().version() > version
+    for (Map.Entry<Integer, VoterReport> report : reports.entrySet()) {
+      if (report.getValue().voters().version() > version
           && hasReported(report.getKey(), pinnedClusterId.get())) {
-        laterVoters = report.getValue();
+        laterVoters = report.getValue().voters();
         version = laterVoters.version();
       }
     }
@@ -138,7 +196,8 @@ public final class ControllerDirectory {
       return majorityId;
     }
     UUID clusterId = clusterIds.values().iterator().next();
-    for (VoterSet reported : reportedVoters.values()) {
+    for (VoterReport report : reports.values()) {
+      VoterSet reported = report.voters();
       // A joining controller may list itself among the voters.
       boolean differsFromConfiguration =
           reported.version() > 0
@@ -166,6 +225,58 @@ public final class ControllerDirectory {
           "data directory %s belongs to cluster id %s, but the controllers in controller.quorum.voters belong to cluster id %s"
               .formatted(disk.getPath(), pinnedId, majorityId));
     }
+  }
+
+  private SortedMap<Integer, Endpoint> collectVoterEndpoints() {
+    SortedMap<Integer, Endpoint> endpoints = new TreeMap<>();
+    streamKnownVoterSets().forEach(voters -> endpoints.putAll(getEndpoints(voters)));
+    return endpoints;
+  }
+
+  /**
+   * Returns whether the configuration or a change of the voters has given the voter this address.
+   */
+  private boolean isAssignedEndpoint(int voterId, Endpoint endpoint) {
+    return endpoint.equals(configuredEndpoints.get(voterId))
+        || streamKnownVoterSets()
+            .flatMap(voters -> voters.members().stream())
+            .anyMatch(member -> member.id() == voterId && member.wasAddedAt(endpoint));
+  }
+
+  /** Returns this node's voter set and the reported ones that are no older, oldest first. */
+  private Stream<VoterSet> streamKnownVoterSets() {
+    VoterSet voters = getVoters();
+    return Stream.concat(
+        Stream.of(voters),
+        reports.entrySet().stream()
+            .filter(report -> isOwnCluster(report.getKey()))
+            .map(report -> report.getValue().voters())
+            .filter(reported -> reported.version() >= voters.version())
+            .sorted(Comparator.comparingInt(VoterSet::version)));
+  }
+
+  /** Takes over the addresses at which {@code reporterId} reaches voters that this node misses. */
+  private void adoptReportedEndpoints(int reporterId) {
+    VoterReport report = reports.get(reporterId);
+    if (report == null || !isOwnCluster(reporterId)) {
+      return;
+    }
+    SortedMap<Integer, Endpoint> dialedEndpoints = getEndpoints(report.voters());
+    for (VoterSet.Member member : report.voters().members()) {
+      Endpoint endpoint = report.connectedEndpoints().get(member.id());
+      if (endpoint != null
+          && member.id() != nodeId
+          && (!clusterIds.containsKey(member.id())
+              || endpoint.equals(dialedEndpoints.get(member.id())))
+          && addresses.mayReplaceConfiguredEndpoint(member, endpoint)) {
+        addresses.confirmEndpoint(member.id(), endpoint);
+      }
+    }
+  }
+
+  private boolean isOwnCluster(int controllerId) {
+    UUID pinnedId = pinnedClusterId.get();
+    return pinnedId == null || hasReported(controllerId, pinnedId);
   }
 
   private @Nullable UUID findMajorityClusterId() {

@@ -32,10 +32,14 @@ public record VoterSet(int version, @Nullable UUID changeId, List<Member> member
    *
    * @param epochSlot the remainder of the epochs in which it may be a candidate. It stays the same
    *     when other voters join or leave.
-   * @param isInitial whether it has been a voter since the cluster was created, in which case
-   *     {@code controller.quorum.voters} overrides {@code endpoint}
+   * @param isInitial whether it has been a voter since the cluster was created
    */
-  public record Member(int id, Endpoint endpoint, int epochSlot, boolean isInitial) {}
+  public record Member(int id, Endpoint endpoint, int epochSlot, boolean isInitial) {
+    /** Returns whether a change of the voters has added this one with {@code candidate}. */
+    boolean wasAddedAt(Endpoint candidate) {
+      return !isInitial && endpoint.equals(candidate);
+    }
+  }
 
   public VoterSet {
     if (members.isEmpty() || members.size() > MAX_SIZE) {

@@ -2,7 +2,7 @@ package io.quorumlog.raft.observer;
 
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
-import io.quorumlog.raft.cluster.VoterSet;
+import io.quorumlog.raft.cluster.VoterReport;
 import io.quorumlog.raft.log.LogEntry;
 import io.quorumlog.raft.log.LogPosition;
 import io.quorumlog.raft.log.SnapshotChunk;
@@ -96,5 +96,5 @@ public sealed interface FetchMessage {
    * status and after each change.
    */
   @WireTag(8)
-  record Voters(VoterSet voters) implements FetchMessage {}
+  record Voters(VoterReport voters) implements FetchMessage {}
 }

@@ -5,7 +5,7 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.raft.RaftSettings;
 import io.quorumlog.raft.cluster.ActiveClock;
-import io.quorumlog.raft.cluster.VoterSet;
+import io.quorumlog.raft.cluster.VoterReport;
 import io.quorumlog.raft.log.CommitListener;
 import io.quorumlog.raft.log.EntryBuffer;
 import io.quorumlog.raft.log.LogEntry;
@@ -71,7 +71,7 @@ public final class FetchServer implements CommitListener {
   private @Nullable UUID clusterId;
   private Snapshot snapshot = Snapshot.EMPTY;
   private @Nullable WitnessQuery witnessQuery;
-  private @Nullable VoterSet voters;
+  private @Nullable VoterReport voters;
 
   /** The epoch of the current leader, or empty without one. */
   private OptionalInt leaderEpoch = OptionalInt.empty();
@@ -184,7 +184,7 @@ public final class FetchServer implements CommitListener {
    * Tells the observers of {@code newVoters} before they commit, since any of them may need
    * witnesses.
    */
-  public void setVoters(@Nullable VoterSet newVoters) {
+  public void setVoters(@Nullable VoterReport newVoters) {
     loop.execute(
         () -> {
           voters = newVoters;
@@ -247,7 +247,7 @@ public final class FetchServer implements CommitListener {
     private @Nullable UUID observerClusterId;
     private Fetch fetch = new Fetch(0, 0, 0);
     private @Nullable WitnessQuery sentWitnessQuery;
-    private @Nullable VoterSet sentVoters;
+    private @Nullable VoterReport sentVoters;
 
     /** Stays the same during a transfer, even if a newer snapshot appears. */
     private @Nullable Snapshot transferredSnapshot;

@@ -10,6 +10,7 @@ import io.quorumlog.raft.cluster.ActiveClock;
 import io.quorumlog.raft.cluster.ControllerDirectory;
 import io.quorumlog.raft.cluster.VoterLink;
 import io.quorumlog.raft.cluster.VoterLinks;
+import io.quorumlog.raft.cluster.VoterReport;
 import io.quorumlog.raft.cluster.VoterSet;
 import io.quorumlog.raft.log.CommitFeed;
 import io.quorumlog.raft.log.LogPosition;
@@ -117,6 +118,7 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
     directory =
         new ControllerDirectory(
             observerId,
+            null,
             settings.get(NodeSettings.VOTERS),
             () -> log.getState().clusterId(),
             log::findLatestVoters);
@@ -192,7 +194,7 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
             && isUsableSource(voterId));
     switch (message) {
       case SourceStatus status -> handleStatus(voterId, status);
-      case FetchMessage.Voters(VoterSet voters) -> {
+      case FetchMessage.Voters(VoterReport voters) -> {
         directory.recordVoters(voterId, voters);
         updateLinks();
       }

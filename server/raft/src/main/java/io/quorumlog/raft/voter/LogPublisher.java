@@ -4,6 +4,7 @@ import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.raft.RaftSettings;
 import io.quorumlog.raft.StateMachine;
+import io.quorumlog.raft.cluster.VoterReport;
 import io.quorumlog.raft.cluster.VoterSet;
 import io.quorumlog.raft.log.CommitFeed;
 import io.quorumlog.raft.log.MetadataLog;
@@ -14,6 +15,7 @@ import io.quorumlog.runtime.EventLoop;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -42,7 +44,8 @@ final class LogPublisher {
   private Consumer<SortedMap<Integer, Endpoint>> voterListener = _ -> {};
   private LongConsumer stableOffsetListener = _ -> {};
   private @Nullable VoterSet publishedVoters;
-  private @Nullable VoterSet announcedVoters;
+  private @Nullable VoterReport announcedVoters;
+  private SortedMap<Integer, Endpoint> publishedEndpoints = new TreeMap<>();
   private long publishedStableOffset;
   private @Nullable DeferredSnapshot deferredSnapshot;
 
@@ -75,7 +78,8 @@ final class LogPublisher {
 
   void watchVoters(Consumer<SortedMap<Integer, Endpoint>> listener) {
     voterListener = listener;
-    listener.accept(context.directory().getEndpoints(context.getVoters()));
+    publishedEndpoints = context.directory().getEndpoints(context.getVoters());
+    listener.accept(publishedEndpoints);
   }
 
   void watchStableOffset(LongConsumer listener) {
@@ -95,10 +99,18 @@ final class LogPublisher {
    */
   void announceVoters() {
     VoterSet laterVoters = context.directory().findLaterVoters();
-    VoterSet voters = laterVoters == null ? log.findLatestVoters() : laterVoters;
+    VoterReport voters =
+        context
+            .directory()
+            .createReport(laterVoters == null ? log.findLatestVoters() : laterVoters);
     if (!Objects.equals(voters, announcedVoters)) {
       announcedVoters = voters;
       fetchServer.setVoters(voters);
+    }
+    SortedMap<Integer, Endpoint> endpoints = context.directory().getEndpoints(context.getVoters());
+    if (!endpoints.equals(publishedEndpoints)) {
+      publishedEndpoints = endpoints;
+      voterListener.accept(endpoints);
     }
   }
 
@@ -114,7 +126,6 @@ final class LogPublisher {
               : ", so this controller has no vote");
       context.transport().updateLinks();
       announceVoters();
-      voterListener.accept(context.directory().getEndpoints(context.getVoters()));
     }
   }
 

@@ -52,7 +52,11 @@ record VoterContext(
                     .equals(stored == null ? List.copyOf(configured.keySet()) : stored.getIds()));
     var directory =
         new ControllerDirectory(
-            identity.nodeId(), configured, () -> log.getState().clusterId(), log::findLatestVoters);
+            identity.nodeId(),
+            ownEndpoint,
+            configured,
+            () -> log.getState().clusterId(),
+            log::findLatestVoters);
     VoterTransport transport =
         new VoterTransport(
             runtime,

@@ -4,12 +4,13 @@ import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
-import io.quorumlog.raft.cluster.VoterSet;
+import io.quorumlog.raft.cluster.VoterReport;
 import io.quorumlog.raft.log.LogEntry;
 import io.quorumlog.raft.log.LogPosition;
 import io.quorumlog.raft.log.SnapshotChunk;
 import io.quorumlog.runtime.Service;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -40,20 +41,24 @@ sealed interface VoterMessage {
 
   /**
    * Opens a connection and keeps it alive. {@code endpoint} lets a controller that does not know
-   * the sender connect back.
+   * the sender connect back, and {@code voterEndpoints} tells a restored copy from its original.
    */
   @WireTag(1)
-  record Ping(Endpoint endpoint) implements VoterMessage {}
+  record Ping(Endpoint endpoint, Map<Integer, Endpoint> voterEndpoints) implements VoterMessage {}
 
   /**
    * Answers a ping.
    *
    * @param ledEpoch the epoch that the sender leads, or 0
-   * @param voters the last voter set in the sender's log
+   * @param voters the last voter set in the sender's log; null also if it refuses the ping
    */
   @WireTag(2)
   record Pong(
-      UUID directoryId, int ledEpoch, @Nullable VoterSet voters, FeatureRange supportedLevels)
+      Endpoint endpoint,
+      UUID directoryId,
+      int ledEpoch,
+      @Nullable VoterReport voters,
+      FeatureRange supportedLevels)
       implements VoterMessage {}
 
   /**

@@ -28,12 +28,17 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The connections between one voter and its peers: an outbound one for its requests and an inbound
- * one for theirs. Messages of another cluster go no further than this class.
+ * one for theirs. Messages of another cluster, or of a copy of this one, go no further than this
+ * class.
  */
 final class VoterTransport implements VoterLink.Listener<Envelope> {
+  private static final Logger LOG = LoggerFactory.getLogger(VoterTransport.class);
+  private static final int REFUSED_PINGS_BEFORE_WARNING = 10;
   private static final int TICKS_PER_LINK_UPDATE = 10;
   private static final int MAX_ANNOUNCEMENT_COUNT = 2 * VoterSet.MAX_SIZE;
 
@@ -186,7 +191,7 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
 
   @Override
   public Envelope createKeepalive() {
-    return createEnvelope(new Ping(ownEndpoint));
+    return createEnvelope(new Ping(ownEndpoint, directory.collectAdvertisedEndpoints()));
   }
 
   /** Only the leader's pongs restart an election timeout. */
@@ -217,6 +222,8 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
     if (response.message() instanceof Pong pong) {
       directoryIds.put(peerId, pong.directoryId());
       supportedLevels.put(peerId, pong.supportedLevels());
+      directory.recordAdvertisedEndpoint(
+          Objects.requireNonNull(links.findEndpoint(peerId)), pong.endpoint());
       directory.recordClusterId(peerId, response.clusterId());
       directory.recordVoters(peerId, pong.voters());
       UUID pinnedId = log.getState().clusterId();
@@ -244,7 +251,7 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
   private void recordAnnouncement(int peerId, Endpoint endpoint) {
     if (announcements.size() < MAX_ANNOUNCEMENT_COUNT || announcements.containsKey(peerId)) {
       announcements.put(peerId, new Announcement(endpoint, clock.getNanos()));
-      if (links.findLink(peerId) == null) {
+      if (!endpoint.equals(links.findEndpoint(peerId))) {
         updateLinks();
       }
     }
@@ -275,6 +282,8 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
   private final class InboundHandler implements ConnectionHandler {
     private final Connection connection;
     private int peerId = -1;
+    private boolean isAdmitted;
+    private long refusedPingCount;
 
     InboundHandler(Connection connection) {
       this.connection = connection;
@@ -284,21 +293,10 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
     public void handleFrame(ByteBuf frame) {
       Envelope request = Envelope.CODEC.decodeFully(frame);
       boolean isPing = request.message() instanceof Ping;
-      if (isPing) {
-        sendResponse(
-            new Pong(
-                identity.directoryId(),
-                listener.getLedEpoch(),
-                log.findLatestVoters(),
-                Objects.requireNonNull(findSupportedLevels(identity.nodeId()))));
+      if (request.message() instanceof Ping ping) {
+        handlePing(request, ping);
       }
-      if (request.message() instanceof Ping(Endpoint endpoint)
-          && request.clusterId() != null
-          && !isForeign(request)) {
-        recordAnnouncement(request.senderId(), endpoint);
-        listener.handleAnnouncement(request.senderId(), request.clusterId());
-      }
-      if (isForeign(request) || links.findLink(request.senderId()) == null) {
+      if (!isAdmitted || isForeign(request) || links.findLink(request.senderId()) == null) {
         runtime.countEvent("raft.foreign_message_dropped");
         return;
       }
@@ -314,6 +312,45 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
     public void handleClose(CloseReason reason) {
       if (inboundHandlers.remove(peerId, this)) {
         detectCrash(peerId);
+      }
+    }
+
+    /** A refused ping is answered too: under an alias, the pong is what admits this node. */
+    private void handlePing(Envelope request, Ping ping) {
+      int senderId = request.senderId();
+      UUID clusterId = request.clusterId();
+      if (!isForeign(request)) {
+        // Each ping is checked, which corrects an address from an outdated report.
+        isAdmitted |= directory.admitController(senderId, ping.endpoint(), ping.voterEndpoints());
+        if (!isAdmitted) {
+          reportRefusal(senderId, ping);
+        }
+      }
+      sendResponse(
+          new Pong(
+              ownEndpoint,
+              identity.directoryId(),
+              listener.getLedEpoch(),
+              directory.createReport(isAdmitted ? log.findLatestVoters() : null),
+              Objects.requireNonNull(findSupportedLevels(identity.nodeId()))));
+      if (clusterId != null && !isForeign(request)) {
+        if (isAdmitted) {
+          recordAnnouncement(senderId, ping.endpoint());
+        }
+        listener.handleAnnouncement(senderId, clusterId);
+      }
+    }
+
+    /** Logs once per connection, and not for the few pings that precede an alias's first pong. */
+    private void reportRefusal(int senderId, Ping ping) {
+      if (++refusedPingCount == REFUSED_PINGS_BEFORE_WARNING) {
+        runtime.countEvent("raft.controller_address_refused");
+        LOG.warn(
+            "Ignoring controller {} at {}, which has the voters {}: this node has {}. It belongs to a copy of this cluster, or controller.quorum.voters is outdated on one side",
+            senderId,
+            ping.endpoint(),
+            ping.voterEndpoints(),
+            directory.collectAdvertisedEndpoints());
       }
     }
 

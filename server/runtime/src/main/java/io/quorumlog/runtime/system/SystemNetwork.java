@@ -56,6 +56,10 @@ record SystemNetwork(SystemEventLoop loop, Transport transport) implements Netwo
   public Connection connect(Endpoint endpoint, Service service, ConnectionHandler handler) {
     SystemConnection connection = new SystemConnection(loop, endpoint.host(), MAX_NODE_FRAME_BYTES);
     connection.setHandler(handler);
+    if (endpoint.equals(Endpoint.UNKNOWN)) {
+      loop.execute(() -> connection.closeAndNotify(CloseReason.ERROR));
+      return connection;
+    }
     boolean isLiteral =
         NetUtil.isValidIpV4Address(endpoint.host()) || NetUtil.isValidIpV6Address(endpoint.host());
     Executor resolver = isLiteral ? Runnable::run : loop.runtime.getResolver();
