@@ -6,11 +6,13 @@ import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
+import io.quorumlog.controllerclient.message.RelayRequest;
 import io.quorumlog.raft.Observer;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.Service;
 import io.quorumlog.runtime.Timer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers requests to the active controller at least once. Pending requests are sent again as soon
- * as another controller is active. Confined to the main loop; the callers bound the pending
- * requests.
+ * as another controller is active, and through a standby while the active one does not answer.
+ * Confined to the main loop; the callers bound the pending requests.
  */
 final class ControllerChannel implements ConnectionHandler {
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -42,7 +44,11 @@ final class ControllerChannel implements ConnectionHandler {
   private final UUID channelId;
   private long nextRequestId;
   private long connectionNumber;
-  private @Nullable ActiveController activeController;
+  private @Nullable ControllerRoute route;
+
+  /** The controller at the other end of {@link #connection}. */
+  private ControllerRoute.@Nullable Hop hop;
+
   private @Nullable Connection connection;
   private @Nullable Timer responseTimer;
 
@@ -98,11 +104,15 @@ final class ControllerChannel implements ConnectionHandler {
   }
 
   /** Called periodically, with the addresses of all controllers that answer heartbeats. */
-  void setControllers(@Nullable ActiveController controller, List<Endpoint> answeringEndpoints) {
-    if (Objects.equals(controller, activeController)) {
-      standbys.setEndpoints(answeringEndpoints, controller == null ? null : controller.endpoint());
+  void setControllers(@Nullable ControllerRoute newRoute, List<Endpoint> connectedEndpoints) {
+    boolean keepsConnection =
+        route == null || newRoute == null
+            ? Objects.equals(route, newRoute)
+            : route.hasSameLeader(newRoute) && (hop == null || newRoute.hops().contains(hop));
+    route = newRoute;
+    if (keepsConnection) {
+      standbys.setEndpoints(connectedEndpoints, hop == null ? null : hop.endpoint());
     } else {
-      activeController = controller;
       timeoutCount = 0;
       closeConnection();
       openConnection();
@@ -125,10 +135,10 @@ final class ControllerChannel implements ConnectionHandler {
           });
       return;
     }
-    if (activeController != null) {
+    if (hop != null) {
       // The caller waits for this offset next, and the observer's source may be the failed
       // predecessor.
-      observer.handleCommitHint(activeController.nodeId(), envelope.commitOffset());
+      observer.handleCommitHint(hop.controllerId(), envelope.commitOffset());
     }
     PendingRequest pending = pendingRequests.remove(envelope.requestId());
     startResponseTimer();
@@ -144,11 +154,20 @@ final class ControllerChannel implements ConnectionHandler {
   }
 
   private void openConnection() {
-    if (connection == null && activeController != null) {
-      connectionNumber++;
-      connection = standbys.takeConnection(activeController.endpoint());
-      pendingRequests.keySet().forEach(this::transmitRequest);
+    if (connection != null || route == null) {
+      return;
     }
+    // Each new connection tries the next relay.
+    hop = route.hops().get((int) (++connectionNumber % route.hops().size()));
+    if (hop.controllerId() == route.leaderId()) {
+      connection = standbys.takeConnection(hop.endpoint());
+    } else {
+      runtime.countEvent("session.relay_opened");
+      connection = loop.getNetwork().connect(hop.endpoint(), Service.RELAY, this);
+      connection.sendMessage(
+          RelayRequest.CODEC, new RelayRequest(route.leaderId(), Service.CONTROLLER));
+    }
+    pendingRequests.keySet().forEach(this::transmitRequest);
   }
 
   private void closeConnection() {
@@ -156,14 +175,14 @@ final class ControllerChannel implements ConnectionHandler {
     if (connection != null) {
       connection.close();
       connection = null;
+      hop = null;
     }
   }
 
   private void transmitRequest(long requestId) {
     PendingRequest pending = pendingRequests.get(requestId);
-    if (pending != null && connection != null && activeController != null) {
-      var origin =
-          new ControllerRequest.Origin(activeController.leaderEpoch(), channelId, connectionNumber);
+    if (pending != null && connection != null && route != null) {
+      var origin = new ControllerRequest.Origin(route.leaderEpoch(), channelId, connectionNumber);
       connection.sendMessage(
           ControllerRequest.Envelope.CODEC,
           new ControllerRequest.Envelope(requestId, origin, pending.request()));

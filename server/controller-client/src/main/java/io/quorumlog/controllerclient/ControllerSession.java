@@ -24,10 +24,16 @@ public interface ControllerSession {
   boolean isQuorumReachable();
 
   /**
-   * Returns how much longer than usual a live broker may be silent, because the cluster is
-   * congested.
+   * Returns how much longer than usual a live broker may be silent, because this broker has itself
+   * been slow recently.
    */
   long getTimeoutExtensionNanos();
+
+  /**
+   * Sends a heartbeat at once, because a replication link has closed. The controller fences a
+   * crashed broker only after a peer has confirmed the crash.
+   */
+  void reportPeerLoss();
 
   /**
    * Proposes ISR changes, and repeats the request across controller failovers until an active

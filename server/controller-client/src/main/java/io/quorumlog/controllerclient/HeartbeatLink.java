@@ -4,22 +4,19 @@ import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.controllerclient.message.ControllerStatus;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
-import io.quorumlog.raft.Voter;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Service;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A broker's heartbeat connection to one controller. Confined to the heartbeat loop. */
 final class HeartbeatLink implements ConnectionHandler {
   private final EventLoop loop;
-  private final int controllerId;
-  private final Endpoint endpoint;
+  private final ControllerRoute.Hop hop;
   private final long responseTimeoutNanos;
-  private final Consumer<HeartbeatLink> statusListener;
+  private final Runnable statusListener;
   private @Nullable Connection connection;
   private @Nullable ControllerStatus status;
   private long lastResponseNanos;
@@ -29,14 +26,10 @@ final class HeartbeatLink implements ConnectionHandler {
   private long unansweredSinceNanos;
 
   HeartbeatLink(
-      EventLoop loop,
-      int controllerId,
-      Endpoint endpoint,
-      long responseTimeoutNanos,
-      Consumer<HeartbeatLink> statusListener) {
+      EventLoop loop, ControllerRoute.Hop hop, long responseTimeoutNanos, Runnable statusListener) {
     this.loop = loop;
-    this.controllerId = controllerId;
-    this.endpoint = endpoint;
+    this.hop = hop;
+    this.lastResponseNanos = loop.getNanos();
     this.responseTimeoutNanos = responseTimeoutNanos;
     this.statusListener = statusListener;
   }
@@ -54,7 +47,7 @@ final class HeartbeatLink implements ConnectionHandler {
       clearConnection();
     }
     if (connection == null) {
-      connection = loop.getNetwork().connect(endpoint, Service.HEARTBEAT, this);
+      connection = loop.getNetwork().connect(hop.endpoint(), Service.HEARTBEAT, this);
     }
     if (unansweredSinceNanos == 0) {
       unansweredSinceNanos = nowNanos;
@@ -67,7 +60,7 @@ final class HeartbeatLink implements ConnectionHandler {
    * it did.
    */
   boolean closeUnlessListed(Map<Integer, Endpoint> controllers) {
-    boolean isObsolete = !endpoint.equals(controllers.get(controllerId));
+    boolean isObsolete = !hop.endpoint().equals(controllers.get(hop.controllerId()));
     if (isObsolete && connection != null) {
       connection.close();
     }
@@ -78,12 +71,8 @@ final class HeartbeatLink implements ConnectionHandler {
     return connection == null && closeNanos > sinceNanos;
   }
 
-  int getControllerId() {
-    return controllerId;
-  }
-
-  Endpoint getEndpoint() {
-    return endpoint;
+  ControllerRoute.Hop getHop() {
+    return hop;
   }
 
   /** Returns the latest status on the current connection. */
@@ -91,17 +80,13 @@ final class HeartbeatLink implements ConnectionHandler {
     return status;
   }
 
-  /** Returns the controller if its latest status says that it is active. */
-  @Nullable ActiveController getActiveClaim() {
-    return status != null && status.leaderId() == controllerId
-        ? new ActiveController(controllerId, status.leaderEpoch(), endpoint)
-        : null;
+  boolean reportsLeader(int leaderId, int leaderEpoch) {
+    return status != null && status.leaderId() == leaderId && status.leaderEpoch() == leaderEpoch;
   }
 
-  boolean hasReportedLeaderSince(long sinceNanos) {
-    return status != null
-        && status.leaderId() != Voter.NO_LEADER
-        && lastResponseNanos >= sinceNanos;
+  /** The creation of this link counts as an answer. */
+  boolean hasAnsweredSince(long sinceNanos) {
+    return lastResponseNanos >= sinceNanos;
   }
 
   @Override
@@ -113,7 +98,7 @@ final class HeartbeatLink implements ConnectionHandler {
     if (previousStatus == null
         || status.leaderEpoch() != previousStatus.leaderEpoch()
         || status.leaderId() != previousStatus.leaderId()) {
-      statusListener.accept(this);
+      statusListener.run();
     }
   }
 
@@ -128,7 +113,7 @@ final class HeartbeatLink implements ConnectionHandler {
     unansweredSinceNanos = 0;
     if (status != null) {
       status = null;
-      statusListener.accept(this);
+      statusListener.run();
     }
   }
 }

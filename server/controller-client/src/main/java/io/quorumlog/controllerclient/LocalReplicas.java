@@ -1,6 +1,8 @@
 package io.quorumlog.controllerclient;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.controllerclient.message.PeerObservation;
+import java.util.List;
 
 /** What a broker's data plane reports to the controllers. */
 public interface LocalReplicas {
@@ -15,11 +17,8 @@ public interface LocalReplicas {
   /** Returns how long the oldest unfinished WAL sync has been running, or 0. */
   long getSyncStallNanos();
 
-  /** Returns the replication peers that were heard within two keep-alive intervals. */
-  int[] getReachablePeerIds();
-
-  /** Returns the replication peers that refuse connections or have stopped answering. */
-  int[] getUnreachablePeerIds();
+  /** Returns an observation of each broker that shares a partition with this one. */
+  List<PeerObservation> listPeerObservations();
 
   /**
    * Describes a replica for an election among unverified candidates. The controller asks only after

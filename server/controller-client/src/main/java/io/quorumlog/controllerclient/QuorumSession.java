@@ -1,11 +1,11 @@
 package io.quorumlog.controllerclient;
 
+import io.quorumlog.common.DelayHistory;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
-import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import io.quorumlog.controllerclient.message.ProbeRequest;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.MetadataDelta;
@@ -46,11 +46,10 @@ public final class QuorumSession implements ControllerSession {
   private final ControllerChannel channel;
   private final Registrar registrar;
   private final MetadataBarrier barrier;
-  private final long stallTimeoutNanos;
-  private final long warmupPeriodNanos;
   private final long shutdownTimeoutNanos;
   private BrokerRegistration.@Nullable State reportedState;
-  private long warmupEndNanos = Long.MAX_VALUE;
+  private long registrationNanos;
+  private Runnable heartbeatTrigger = () -> {};
   private boolean quorumReachable;
   private long timeoutExtensionNanos;
   private boolean stopping;
@@ -72,16 +71,18 @@ public final class QuorumSession implements ControllerSession {
     this.channel = new ControllerChannel(runtime, loop, settings, observer);
     this.registrar = new Registrar(runtime, loop, settings, identity, metadata, channel);
     this.barrier = new MetadataBarrier(loop, metadata, channel);
-    this.stallTimeoutNanos = settings.get(SessionSettings.STALL_TIMEOUT).toNanos();
-    this.warmupPeriodNanos = settings.get(SessionSettings.WARMUP_PERIOD).toNanos();
     this.shutdownTimeoutNanos = settings.get(SessionSettings.SHUTDOWN_TIMEOUT).toNanos();
   }
 
   @Override
   public void start(LocalReplicas localReplicas) {
     Reporter reporter = new Reporter(localReplicas);
-    HeartbeatSender sender =
-        new HeartbeatSender(heartbeatLoop, loop, settings, reporter, reporter.sampleHeartbeat());
+    HeartbeatSender sender = new HeartbeatSender(heartbeatLoop, loop, settings, reporter);
+    heartbeatTrigger =
+        () -> {
+          HeartbeatSender.Sample sample = reporter.takeSample();
+          heartbeatLoop.execute(() -> sender.sendSample(sample));
+        };
     observer.watchControllers(
         controllers -> heartbeatLoop.execute(() -> sender.setControllers(controllers)));
     metadata.addListener(
@@ -89,8 +90,7 @@ public final class QuorumSession implements ControllerSession {
           logFencings(delta);
           reportWitnessCount(delta);
           if (recordStateChange() || isEagerWitness()) {
-            Heartbeat sample = reporter.sampleHeartbeat();
-            heartbeatLoop.execute(() -> sender.sendSample(sample));
+            heartbeatTrigger.run();
           }
         });
     registrar.startRegistration(localReplicas);
@@ -120,6 +120,11 @@ public final class QuorumSession implements ControllerSession {
   @Override
   public boolean isQuorumReachable() {
     return quorumReachable;
+  }
+
+  @Override
+  public void reportPeerLoss() {
+    heartbeatTrigger.run();
   }
 
   @Override
@@ -295,7 +300,7 @@ public final class QuorumSession implements ControllerSession {
     }
     if (reportedState == null) {
       observer.markCaughtUp();
-      warmupEndNanos = loop.getNanos() + warmupPeriodNanos;
+      registrationNanos = loop.getNanos();
     }
     reportedState = registration.state();
     LOG.info(
@@ -307,6 +312,7 @@ public final class QuorumSession implements ControllerSession {
   private final class Reporter implements HeartbeatSender.Source, ProbeHandler.ReplicaDescriber {
     private final LocalReplicas localReplicas;
     private final ReplaceabilityCheck replaceability = new ReplaceabilityCheck(brokerId);
+    private final DelayHistory syncDelays = new DelayHistory();
     private boolean starved;
 
     Reporter(LocalReplicas localReplicas) {
@@ -314,23 +320,29 @@ public final class QuorumSession implements ControllerSession {
     }
 
     @Override
-    public Heartbeat sampleHeartbeat() {
-      return new Heartbeat(
+    public HeartbeatSender.Sample takeSample() {
+      long nowNanos = loop.getNanos();
+      syncDelays.recordDelay(nowNanos, localReplicas.getSyncStallNanos());
+      return new HeartbeatSender.Sample(
+          nowNanos,
           brokerId,
           registrar.getIncarnationId(),
           metadata.getImage().getEndOffset(),
           localReplicas.getSyncedWalPosition(),
           reportedState == BrokerRegistration.State.FENCED && !stopping,
-          loop.getNanos() < warmupEndNanos,
-          localReplicas.getSyncStallNanos() >= stallTimeoutNanos
-              || (starved && replaceability.isReplaceable(metadata.getImage())),
+          reportedState == null ? 0 : nowNanos - registrationNanos,
           localReplicas.getSyncStallNanos(),
-          localReplicas.getReachablePeerIds(),
-          localReplicas.getUnreachablePeerIds());
+          starved && replaceability.isReplaceable(metadata.getImage()),
+          localReplicas.listPeerObservations());
     }
 
     @Override
     public void setStarved(boolean isStarved) {
+      timeoutExtensionNanos =
+          Math.clamp(
+              8 * (syncDelays.getMaxDelayNanos(loop.getNanos()) - 100_000_000),
+              0,
+              TimeUnit.SECONDS.toNanos(8));
       if (isStarved && !starved) {
         LOG.warn(
             "This process is suspended for most of the time; check for CPU throttling, swapping and"
@@ -340,10 +352,9 @@ public final class QuorumSession implements ControllerSession {
     }
 
     @Override
-    public void handleQuorumView(HeartbeatSender.QuorumView view) {
-      quorumReachable = view.reachable();
-      timeoutExtensionNanos = view.timeoutExtensionNanos();
-      channel.setControllers(view.activeController(), view.answeringEndpoints());
+    public void handleQuorumView(QuorumView view) {
+      quorumReachable = view.isQuorumReachable();
+      channel.setControllers(view.route(), view.connectedEndpoints());
       view.commitOffsets().forEach(observer::handleCommitHint);
     }
 

@@ -17,13 +17,7 @@ public final class SessionSettings {
           "broker.stall.timeout.ms",
           2000,
           1,
-          "A broker whose main event loop or WAL sync makes no progress for this long reports it, and is fenced. So does one whose process is suspended for most of the time, if each of its partitions keeps its minimum ISR without it.");
-  public static final Setting<Duration> WARMUP_PERIOD =
-      Setting.ofMillis(
-          "broker.warmup.period.ms",
-          3000,
-          0,
-          "For this long after its registration, a broker is fenced only after broker.warmup.session.timeout.ms of silence.");
+          "A broker whose main event loop or WAL sync makes no progress for this long, or for up to four times as long after recent delays, reports a stall. It is fenced unless most of its peers are slow too. So is one whose process is suspended for most of the time, if each of its partitions keeps its minimum ISR without it.");
   public static final Setting<Duration> RESPONSE_TIMEOUT =
       Setting.ofMillis(
           "controller.response.timeout.ms",
@@ -47,7 +41,6 @@ public final class SessionSettings {
       List.of(
           HEARTBEAT_INTERVAL,
           STALL_TIMEOUT,
-          WARMUP_PERIOD,
           RESPONSE_TIMEOUT,
           DUPLICATE_ID_TIMEOUT,
           SHUTDOWN_TIMEOUT);

@@ -22,10 +22,7 @@ record ControllerConfig(
     return new ControllerConfig(
         new LivenessTimeouts(
             sessionNanos,
-            Math.max(
-                sessionNanos, settings.get(ControllerSettings.WARMUP_SESSION_TIMEOUT).toNanos()),
-            settings.get(ControllerSettings.REACHABLE_SESSION_TIMEOUT).toNanos(),
-            settings.get(ControllerSettings.MAX_SESSION_EXTENSION).toNanos(),
+            Math.max(sessionNanos, settings.get(ControllerSettings.MAX_SESSION_TIMEOUT).toNanos()),
             settings.get(ControllerSettings.STALL_TIMEOUT).toNanos()),
         new Failback(
             settings.get(ControllerSettings.FAILBACK_DELAY).toNanos(),

@@ -9,8 +9,8 @@ import io.quorumlog.controller.admin.TopicAdministration;
 import io.quorumlog.controller.admin.TopicSettings;
 import io.quorumlog.controller.leadership.PartitionTracker;
 import io.quorumlog.controller.liveness.BrokerContact;
+import io.quorumlog.controller.liveness.FencingDecision;
 import io.quorumlog.controller.liveness.LivenessMonitor;
-import io.quorumlog.controller.liveness.Verdict;
 import io.quorumlog.controller.load.LoadReports;
 import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
@@ -222,21 +222,11 @@ public final class ControllerNode implements Node {
 
   private final class LivenessEvents implements LivenessMonitor.Listener {
     @Override
-    public void handleVerdict(Verdict verdict) {
-      if (leadership != null && leadership.getLeaderEpoch() == verdict.leaderEpoch()) {
-        observer.handleFailures(verdict.failures());
-        leadership.handleVerdict(verdict);
+    public void handleDecision(int leaderEpoch, FencingDecision decision, Runnable onCommit) {
+      if (leadership != null && leadership.getLeaderEpoch() == leaderEpoch) {
+        observer.handleFailures(decision.failures());
+        leadership.handleFencingDecision(decision, onCommit);
       }
-    }
-
-    @Override
-    public void handleBetterConnectedStandby(int leaderEpoch, int controllerId) {
-      LOG.warn(
-          "Resigning leaderEpoch={} to controller {}, which hears more brokers",
-          leaderEpoch,
-          controllerId);
-      context.runtime().countEvent("controller.resigned_to_standby");
-      context.voter().resign(leaderEpoch, controllerId);
     }
 
     @Override

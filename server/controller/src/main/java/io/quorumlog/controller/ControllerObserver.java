@@ -1,6 +1,6 @@
 package io.quorumlog.controller;
 
-import io.quorumlog.controller.liveness.Verdict;
+import io.quorumlog.controller.liveness.FencingDecision;
 import io.quorumlog.raft.Voter;
 import java.util.List;
 
@@ -12,6 +12,6 @@ public interface ControllerObserver {
   /** Reports the active controller, or {@link Voter#NO_LEADER}. */
   default void handleLeaderChange(int leaderEpoch, int leaderId) {}
 
-  /** Reports the evidence on which this controller, while active, has decided to fence brokers. */
-  default void handleFailures(List<Verdict.Failure> failures) {}
+  /** Reports the brokers that this controller, while active, has decided to fence. */
+  default void handleFailures(List<FencingDecision.Failure> failures) {}
 }

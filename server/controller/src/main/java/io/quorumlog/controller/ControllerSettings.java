@@ -11,26 +11,13 @@ public final class ControllerSettings {
           "broker.session.timeout.ms",
           350,
           20,
-          "A broker that no controller has heard for this long is fenced. A crashed process is fenced at once.");
-  public static final Setting<Duration> WARMUP_SESSION_TIMEOUT =
+          "A broker whose heartbeats have been on time is fenced when no controller has received one for this long. A crashed process is fenced at once.");
+  public static final Setting<Duration> MAX_SESSION_TIMEOUT =
       Setting.ofMillis(
-          "broker.warmup.session.timeout.ms",
-          1500,
-          20,
-          "The session timeout while a broker or controller has just started, or the controllers have just regained contact with most brokers.");
-  public static final Setting<Duration> REACHABLE_SESSION_TIMEOUT =
-      Setting.ofMillis(
-          "broker.reachable.session.timeout.ms",
+          "broker.session.timeout.max.ms",
           3000,
           20,
-          "The session timeout of a broker that most of its replication peers still hear, while a controller is down or has just lost contact with most brokers.");
-
-  public static final Setting<Duration> MAX_SESSION_EXTENSION =
-      Setting.ofMillis(
-          "broker.session.extension.max.ms",
-          2000,
-          0,
-          "While three or more live brokers are late with their heartbeats, up to this much is added to the session timeouts and to replica.stall.timeout.ms, and up to four times as much to broker.stall.timeout.ms. Slow event loops and syncs extend only the last two. Delays above a quarter of this value raise the limit in proportion, at most fourfold. A silence that starts just after a fencing gets a second session timeout. 0 keeps the timeouts fixed.");
+          "A broker's session timeout is four times the longest recent delay of its heartbeats, but at most this. It also applies to a broker that has just registered, or that only its peers reach.");
   public static final Setting<Duration> STALL_TIMEOUT =
       Setting.ofMillis(
           "controller.stall.timeout.ms",
@@ -74,9 +61,7 @@ public final class ControllerSettings {
   public static final List<Setting<?>> ALL =
       List.of(
           SESSION_TIMEOUT,
-          WARMUP_SESSION_TIMEOUT,
-          REACHABLE_SESSION_TIMEOUT,
-          MAX_SESSION_EXTENSION,
+          MAX_SESSION_TIMEOUT,
           STALL_TIMEOUT,
           FAILBACK_DELAY,
           FAILBACK_BATCH_SIZE,

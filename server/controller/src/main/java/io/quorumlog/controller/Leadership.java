@@ -4,7 +4,7 @@ import io.quorumlog.controller.leadership.BrokerTransitions;
 import io.quorumlog.controller.leadership.IsrChanges;
 import io.quorumlog.controller.leadership.PartitionTracker;
 import io.quorumlog.controller.leadership.Registrations;
-import io.quorumlog.controller.liveness.Verdict;
+import io.quorumlog.controller.liveness.FencingDecision;
 import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -17,6 +17,7 @@ import io.quorumlog.raft.VoterChange;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,9 +33,12 @@ final class Leadership {
 
   /**
    * Keeps a batch below the entry size limit with up to 8,000 replicas on each broker. The rest
-   * follows in the next verdict.
+   * follows in the next decision.
    */
   private static final int MAX_BROKERS_PER_BATCH = 200;
+
+  /** Ranks a suspected broker behind every other candidate for a leadership. */
+  private static final int SUSPECT_LEADER_COUNT = Integer.MAX_VALUE / 2;
 
   private final ControllerContext context;
   private final DecisionPipeline pipeline;
@@ -162,14 +166,18 @@ final class Leadership {
   }
 
   /**
-   * Fences and unfences in one batch. Parts of {@code verdict} that the pending image has overtaken
-   * are skipped.
+   * Fences and unfences in one batch. Parts of {@code decision} that the pending image has
+   * overtaken are skipped.
    */
-  void handleVerdict(Verdict verdict) {
-    BrokerTransitions transitions =
-        new BrokerTransitions(pipeline.getImage(), context.tracker()::getLeaderCount);
+  void handleFencingDecision(FencingDecision decision, Runnable onCommit) {
+    IntUnaryOperator leaderCounts =
+        brokerId ->
+            decision.suspectedBrokerIds().contains(brokerId)
+                ? SUSPECT_LEADER_COUNT
+                : context.tracker().getLeaderCount(brokerId);
+    BrokerTransitions transitions = new BrokerTransitions(pipeline.getImage(), leaderCounts);
     int brokerCount = 0;
-    for (Verdict.Failure failure : verdict.failures()) {
+    for (FencingDecision.Failure failure : decision.failures()) {
       BrokerRegistration broker =
           findIncarnation(failure.broker().brokerId(), failure.broker().brokerEpoch());
       if (broker != null
@@ -179,12 +187,12 @@ final class Leadership {
             "Fencing broker {} with brokerEpoch={}: {}",
             broker.brokerId(),
             broker.brokerEpoch(),
-            failure.evidence());
+            failure.reason());
         context.runtime().countEvent("controller.broker_fenced");
         transitions.changeState(broker, State.FENCED, failure.walPosition());
       }
     }
-    for (BrokerRegistration recovered : verdict.recoveredBrokers()) {
+    for (BrokerRegistration recovered : decision.recoveredBrokers()) {
       BrokerRegistration broker = findIncarnation(recovered.brokerId(), recovered.brokerEpoch());
       if (broker != null
           && broker.state() == State.FENCED
@@ -202,6 +210,8 @@ final class Leadership {
       LOG.info("Following the change of {} brokers: {}", brokerCount, summary);
       pipeline.runAfterCommit(Leadership::logCommit);
     }
+    context.runtime().countEvent("controller.fencing_batch");
+    pipeline.runAfterCommit(onCommit);
   }
 
   private void describeQuorum(Consumer<QuorumDescription> callback) {

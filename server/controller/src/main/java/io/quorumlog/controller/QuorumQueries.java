@@ -15,7 +15,7 @@ final class QuorumQueries {
   private final ControllerContext context;
   private final DecisionPipeline pipeline;
   private List<Consumer<ControllerResponse>> queuedBarriers = new ArrayList<>();
-  private boolean waitingForVerdicts;
+  private boolean isWaitingForDecisions;
 
   QuorumQueries(ControllerContext context, DecisionPipeline pipeline) {
     this.context = context;
@@ -28,7 +28,7 @@ final class QuorumQueries {
    */
   void readCommitOffset(Consumer<ControllerResponse> responder) {
     queuedBarriers.add(responder);
-    if (!waitingForVerdicts) {
+    if (!isWaitingForDecisions) {
       startBarrierRound();
     }
   }
@@ -62,10 +62,10 @@ final class QuorumQueries {
   private void startBarrierRound() {
     List<Consumer<ControllerResponse>> responders = queuedBarriers;
     queuedBarriers = new ArrayList<>();
-    waitingForVerdicts = true;
+    isWaitingForDecisions = true;
     context
         .liveness()
-        .waitForCrashVerdicts(
+        .waitForCrashDecisions(
             () -> {
               if (pipeline.isClosed()) {
                 return;
@@ -74,7 +74,7 @@ final class QuorumQueries {
                   () ->
                       responders.forEach(
                           responder -> responder.accept(new ControllerResponse.Completed())));
-              waitingForVerdicts = false;
+              isWaitingForDecisions = false;
               if (!queuedBarriers.isEmpty()) {
                 startBarrierRound();
               }

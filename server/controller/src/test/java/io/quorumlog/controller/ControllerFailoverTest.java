@@ -132,15 +132,17 @@ class ControllerFailoverTest {
 
   /** Heartbeats that are lost on the way to the active controller still reach the standbys. */
   @Test
-  void resignsInsteadOfFencingBrokerThatOnlyStandbysHear() {
+  void servesBrokerThatReachesOnlyStandbys() {
     var cluster = new ControlPlane(6, 3, 3);
     SimulatedMachine firstLeader = cluster.getActiveMachine();
     cluster.simulator.getNetwork().partition(List.of(firstLeader), cluster.getBrokerMachines(1));
     cluster.runForMillis(6000);
 
     assertThat(cluster.getFencingCount()).isZero();
-    assertThat(cluster.getActiveMachine()).isNotEqualTo(firstLeader);
-    assertThat(cluster.simulator.getEventCount("controller.resigned_to_standby")).isEqualTo(1);
+    List<Boolean> results = cluster.startTopicCreation(cluster.getBroker(1), 3);
+    cluster.waitUntil("the topic is created", 100, () -> !results.isEmpty());
+    assertThat(results).containsExactly(true);
+    assertThat(cluster.getActiveMachine()).isEqualTo(firstLeader);
   }
 
   @Test

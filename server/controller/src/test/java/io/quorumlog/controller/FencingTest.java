@@ -15,11 +15,12 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Broker failures, and the evidence that each one needs. All times are simulated. */
+/** Broker failures, and the observations that each one needs. All times are simulated. */
 class FencingTest {
   @Test
   void movesAllLeadershipsOfCrashedBrokerInOneBatchWithinMilliseconds() {
@@ -73,30 +74,65 @@ class FencingTest {
   }
 
   @Test
-  void extendsSessionOnlyWhileSeveralBrokersAreLate() {
+  void extendsSessionOnlyAfterDelaysOfTheSameBroker() {
     var cluster = new ControlPlane(21, 5, 9);
     delayHeartbeats(cluster, 2, 3, 4);
     cluster.getBroker(1).machine.pause();
-    cluster.runForMillis(900);
-    assertThat(cluster.getFencingCount()).isZero();
-    cluster.waitForState(1, State.FENCED, 1500);
+    cluster.getBroker(2).machine.pause();
+    cluster.waitForState(1, State.FENCED, 410);
+    cluster.runForMillis(100);
+    assertThat(cluster.hasState(2, State.ACTIVE)).isTrue();
+    cluster.waitForState(2, State.FENCED, 400);
 
-    cluster.runForMillis(3000);
-    delayHeartbeats(cluster, 2, 3);
-    cluster.getBroker(5).machine.pause();
-    cluster.waitForState(5, State.FENCED, 410);
+    cluster.runForMillis(10_000);
+    cluster.getBroker(3).machine.pause();
+    cluster.waitForState(3, State.FENCED, 410);
   }
 
   @Test
-  void slowDisksExtendReplicationTimeoutsButNotTheSession() {
+  void slowDisksDoNotExtendTheSession() {
     var cluster = new ControlPlane(23, 5, 9);
-    List.of(2, 3, 4)
+    List.of(1, 2, 3, 4)
         .forEach(id -> cluster.getBroker(id).syncStallNanos = Duration.ofMillis(200).toNanos());
     cluster.runForMillis(500);
-    assertThat(cluster.getBroker(5).getSession().getTimeoutExtensionNanos())
-        .isEqualTo(Duration.ofMillis(800).toNanos());
     cluster.getBroker(1).machine.pause();
     cluster.waitForState(1, State.FENCED, 410);
+  }
+
+  /** The processes of a rack end over 40 ms, or lose power together. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fencesRackInFewBatches(boolean losesPower) {
+    var cluster = new ControlPlane(24, 5, 120);
+    long batchCount = cluster.simulator.getEventCount("controller.fencing_batch");
+
+    for (int brokerId = 1; brokerId <= 40; brokerId++) {
+      if (losesPower) {
+        cluster.getBroker(brokerId).machine.losePower();
+      } else {
+        cluster.getBroker(brokerId).machine.crash();
+        cluster.runForMillis(1);
+      }
+    }
+    cluster.waitUntil("the rack is fenced", 410, () -> cluster.getFencingCount() == 40);
+
+    assertThat(cluster.simulator.getEventCount("controller.fencing_batch") - batchCount)
+        .isBetween(1L, 5L);
+  }
+
+  @Test
+  void choosesNoSuspectedSuccessor() {
+    var cluster = new ControlPlane(25, 3, 6);
+    List<PartitionId> partitionIds =
+        IntStream.range(0, 10).mapToObj(_ -> cluster.createPartition(1, 2, 3)).toList();
+    cluster.getBroker(2).machine.losePower();
+    cluster.runForMillis(200);
+
+    cluster.getBroker(1).machine.crash();
+    cluster.waitForState(1, State.FENCED, 10);
+
+    assertThat(cluster.hasState(2, State.ACTIVE)).isTrue();
+    assertThat(partitionIds).allMatch(id -> cluster.getPartition(id).leaderId() == 3);
   }
 
   @Test
@@ -212,11 +248,13 @@ class FencingTest {
         .getNetwork()
         .partition(cluster.controllerMachines, cluster.getBrokerMachines(1));
 
-    cluster.waitForState(1, State.FENCED, 450);
     cluster.waitUntil(
         "the broker notices the cut",
-        300,
+        700,
         () -> !cluster.getBroker(1).getSession().isQuorumReachable());
+    cluster.runForMillis(2000);
+    assertThat(cluster.getFencingCount()).isZero();
+    cluster.waitForState(1, State.FENCED, 700);
   }
 
   @Test

@@ -6,6 +6,8 @@ import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.controllerclient.LocalReplicas;
 import io.quorumlog.controllerclient.QuorumSession;
+import io.quorumlog.controllerclient.message.Observation;
+import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataLoader;
@@ -22,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,13 +177,13 @@ final class ScriptedBroker implements LocalReplicas {
   }
 
   @Override
-  public int[] getReachablePeerIds() {
-    return reachablePeerIds;
-  }
-
-  @Override
-  public int[] getUnreachablePeerIds() {
-    return unreachablePeerIds;
+  public List<PeerObservation> listPeerObservations() {
+    var alive = new Observation(Observation.Status.ALIVE, 0);
+    var lost = new Observation(Observation.Status.DISCONNECTED, TimeUnit.SECONDS.toNanos(10));
+    return Stream.concat(
+            Arrays.stream(reachablePeerIds).mapToObj(peerId -> new PeerObservation(peerId, alive)),
+            Arrays.stream(unreachablePeerIds).mapToObj(peerId -> new PeerObservation(peerId, lost)))
+        .toList();
   }
 
   @Override

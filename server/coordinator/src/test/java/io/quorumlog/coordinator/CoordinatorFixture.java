@@ -7,6 +7,7 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
+import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.MetadataBatches;
 import io.quorumlog.metadata.MetadataLoader;
@@ -225,13 +226,8 @@ final class CoordinatorFixture {
     }
 
     @Override
-    public int[] getReachablePeerIds() {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public int[] getUnreachablePeerIds() {
-      throw new UnsupportedOperationException();
+    public List<PeerObservation> listPeerObservations() {
+      return List.of();
     }
 
     @Override

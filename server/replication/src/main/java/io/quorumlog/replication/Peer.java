@@ -1,6 +1,8 @@
 package io.quorumlog.replication;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.controllerclient.message.Observation;
+import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
@@ -55,6 +57,7 @@ final class Peer {
     this.brokerId = brokerId;
     // The peer may not know yet that it shares a partition with this broker.
     this.lastHeardNanos = context.clock.getNanos() + context.config.getSetupTimeoutNanos();
+    this.lastFrameLoopNanos = context.loop.getNanos();
     this.lastResponsiveNanos = context.clock.getNanos();
   }
 
@@ -114,14 +117,14 @@ final class Peer {
     return link != null && getSilenceNanos() <= context.config.stallTimeoutNanos();
   }
 
-  /**
-   * Ends before the controllers' session timeout, so that it does not delay the fencing of a failed
-   * broker.
-   */
-  boolean isRecentlyHeard() {
-    return link != null
-        && context.loop.getNanos() - lastFrameLoopNanos
-            <= 2 * context.config.getKeepAliveIntervalNanos();
+  /** Returns what the controllers' failure detector learns of the peer from this broker. */
+  PeerObservation getObservation() {
+    Observation.Status status =
+        link == null
+            ? Observation.Status.DISCONNECTED
+            : isUnreachable() ? Observation.Status.SILENT : Observation.Status.ALIVE;
+    return new PeerObservation(
+        brokerId, new Observation(status, context.loop.getNanos() - lastFrameLoopNanos));
   }
 
   boolean isUnreachable() {
@@ -161,7 +164,7 @@ final class Peer {
             ? context.config.getIdleKeepAliveIntervalNanos()
                 - context.config.getKeepAliveIntervalNanos()
             : 0;
-    lastFrameLoopNanos = context.loop.getNanos() + creditNanos;
+    lastFrameLoopNanos = context.loop.getNanos();
     lastHeardNanos = context.clock.getNanos() + creditNanos;
   }
 
@@ -218,6 +221,7 @@ final class Peer {
     LOG.info("Lost the replication link to broker {}: {}", brokerId, reason);
     context.runtime.countEvent("replication.link_lost");
     disconnect();
+    context.controllerSession.reportPeerLoss();
     if (dialNanos != context.clock.getNanos()) {
       dialIfDisconnected();
     }

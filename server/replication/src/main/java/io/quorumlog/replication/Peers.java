@@ -1,5 +1,6 @@
 package io.quorumlog.replication;
 
+import io.quorumlog.controllerclient.message.PeerObservation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
@@ -130,6 +131,10 @@ final class Peers {
 
   int getPeerCount() {
     return peersById.size();
+  }
+
+  List<PeerObservation> listObservations() {
+    return peersById.values().stream().map(Peer::getObservation).toList();
   }
 
   int[] selectIds(Predicate<Peer> condition) {

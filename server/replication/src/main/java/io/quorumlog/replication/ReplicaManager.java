@@ -3,6 +3,7 @@ package io.quorumlog.replication;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
+import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataView;
@@ -115,13 +116,8 @@ public final class ReplicaManager implements Replicas {
   }
 
   @Override
-  public int[] getReachablePeerIds() {
-    return context.peers.selectIds(Peer::isRecentlyHeard);
-  }
-
-  @Override
-  public int[] getUnreachablePeerIds() {
-    return context.peers.selectIds(Peer::isUnreachable);
+  public List<PeerObservation> listPeerObservations() {
+    return context.peers.listObservations();
   }
 
   @Override

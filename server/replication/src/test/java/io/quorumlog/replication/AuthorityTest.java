@@ -3,6 +3,8 @@ package io.quorumlog.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.controllerclient.message.Observation;
+import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.metadata.MetadataRecord;
 import java.time.Duration;
 import java.util.List;
@@ -34,8 +36,8 @@ class AuthorityTest {
     cluster.runMillis(10_000);
     assertThat(append.isDone()).isFalse();
     assertThat(cluster.getBroker(1).isLeader(partition)).isTrue();
-    assertThat(cluster.getBroker(1).replicas().getReachablePeerIds()).containsExactly(2);
-    assertThat(cluster.getBroker(1).replicas().getUnreachablePeerIds()).containsExactly(3);
+    assertThat(listLivePeerIds(1)).containsExactly(2);
+    assertThat(cluster.getBroker(1).replicas().listPeerObservations()).hasSize(2);
 
     cluster.simulator.getNetwork().heal();
     assertThat(append.waitForResult().error()).isEqualTo(Errors.NONE);
@@ -64,7 +66,7 @@ class AuthorityTest {
     deposed.session().setQuorumReachable(false);
     cluster.controller.fenceBroker(1);
     cluster.runMillis(1_000);
-    assertThat(deposed.replicas().getReachablePeerIds()).containsExactly(2, 3);
+    assertThat(listLivePeerIds(1)).containsExactly(2, 3);
     assertThat(deposed.replicas().isIsolated()).isTrue();
 
     deposed.session().setMetadataHeld(false);
@@ -112,7 +114,7 @@ class AuthorityTest {
     Runnable register = cluster.startUnregistered(1);
     cluster.runMillis(2_000);
     assertThat(cluster.getBroker(1).replicas().getReplica(partition)).isNull();
-    assertThat(cluster.getBroker(2).replicas().getReachablePeerIds()).containsExactly(3);
+    assertThat(listLivePeerIds(2)).containsExactly(3);
 
     register.run();
     cluster.assertReplicasHold(partition, 10);
@@ -134,5 +136,12 @@ class AuthorityTest {
     register.run();
     cluster.runMillis(100);
     assertThat(cluster.getBroker(3).store().listPartitions()).containsExactly(partition);
+  }
+
+  private List<Integer> listLivePeerIds(int brokerId) {
+    return cluster.getBroker(brokerId).replicas().listPeerObservations().stream()
+        .filter(peer -> peer.observation().status() == Observation.Status.ALIVE)
+        .map(PeerObservation::brokerId)
+        .toList();
   }
 }

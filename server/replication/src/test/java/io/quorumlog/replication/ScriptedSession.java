@@ -85,6 +85,9 @@ final class ScriptedSession implements ControllerSession {
   }
 
   @Override
+  public void reportPeerLoss() {}
+
+  @Override
   public boolean isQuorumReachable() {
     return quorumReachable;
   }

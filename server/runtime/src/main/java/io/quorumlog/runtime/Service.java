@@ -22,5 +22,7 @@ public enum Service {
   /** A controller's requests for a broker's offsets, from which it computes consumer lag. */
   MONITORING,
   /** A broker's periodic reports of its traffic to a controller. */
-  LOAD_REPORT
+  LOAD_REPORT,
+  /** A connection that a controller passes on, between two nodes that cannot reach each other. */
+  RELAY
 }

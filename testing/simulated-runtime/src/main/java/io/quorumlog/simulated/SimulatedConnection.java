@@ -181,7 +181,8 @@ final class SimulatedConnection implements Connection {
   }
 
   private boolean bindListener(Segment.Connect request) {
-    SimulatedProcess process = machine.getProcess();
+    SimulatedProcess process =
+        simulator.getNetwork().isRejected(remoteHost, machine) ? null : machine.getProcess();
     if (process != null) {
       binding =
           request.service() == null

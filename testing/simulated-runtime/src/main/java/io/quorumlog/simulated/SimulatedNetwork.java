@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ public final class SimulatedNetwork {
   private final RandomGenerator random;
   private final Map<String, SimulatedMachine> machines;
   private final BitSet blockedLinks = new BitSet();
+  private final BitSet rejectedLinks = new BitSet();
   private final List<SegmentStream> heldStreams = new ArrayList<>();
   private long minDelayNanos = 50_000;
   private long maxDelayNanos = 250_000;
@@ -129,9 +131,26 @@ public final class SimulatedNetwork {
     partition(List.of(machine), machines.values());
   }
 
-  /** Unblocks every link. */
+  /**
+   * Resets the connections between every machine of {@code left} and every other machine of {@code
+   * right}, and refuses new ones, as a firewall's REJECT rule does.
+   */
+  public void reject(Collection<SimulatedMachine> left, Collection<SimulatedMachine> right) {
+    for (SimulatedMachine first : left) {
+      for (SimulatedMachine second : right) {
+        if (!first.equals(second)) {
+          rejectedLinks.set(getLinkIndex(first, second));
+          rejectedLinks.set(getLinkIndex(second, first));
+          resetConnections(first, second);
+        }
+      }
+    }
+  }
+
+  /** Unblocks every link, and ends every rejection. */
   public void heal() {
     blockedLinks.clear();
+    rejectedLinks.clear();
     retransmitHeldSegments();
   }
 
@@ -183,6 +202,10 @@ public final class SimulatedNetwork {
 
   boolean isReachable(SimulatedMachine source, SimulatedMachine target) {
     return target.isPowered() && !blockedLinks.get(getLinkIndex(source, target));
+  }
+
+  boolean isRejected(String sourceHost, SimulatedMachine target) {
+    return rejectedLinks.get(getLinkIndex(Objects.requireNonNull(findMachine(sourceHost)), target));
   }
 
   void reportSend(Service service, byte[] frame) {

@@ -16,10 +16,8 @@ public sealed interface LivenessMessage {
    * @param appliedOffset the end offset of the broker's metadata image
    * @param requestsUnfencing whether that image shows this incarnation fenced, and it is not
    *     stopping
-   * @param warmingUp whether the process started so recently that long pauses are expected
    * @param stalled whether the main event loop or a WAL sync has exceeded the stall timeout, or the
    *     process is starved of CPU time and its partitions can do without it
-   * @param workDelayNanos for how long the main event loop or a WAL sync has made no progress
    */
   @WireTag(1)
   record Heartbeat(
@@ -28,14 +26,29 @@ public sealed interface LivenessMessage {
       long appliedOffset,
       long walPosition,
       boolean requestsUnfencing,
-      boolean warmingUp,
       boolean stalled,
-      long workDelayNanos,
-      int[] reachablePeerIds,
-      int[] unreachablePeerIds)
+      Timing timing,
+      List<PeerObservation> peers)
       implements LivenessMessage {}
 
-  /** The active controller's query to a standby, which answers with a {@link SilenceReport}. */
+  /**
+   * The durations in a {@link Heartbeat}.
+   *
+   * @param intervalNanos the next heartbeat to the same controller is due after this long
+   * @param registeredNanos how long ago the process applied its registration, or 0
+   * @param sampleAgeNanos how long ago the main event loop made the peer observations
+   * @param workDelayNanos the longest recent delay of the process, its main event loop or a WAL
+   *     sync, including one that has not ended
+   */
+  record Timing(
+      long intervalNanos, long registeredNanos, long sampleAgeNanos, long workDelayNanos) {}
+
+  /**
+   * The active controller's query about the processes whose heartbeats it lacks. A standby answers
+   * with a {@link StandbyReport}.
+   *
+   * @param queryNanos the time of sending, on the active controller's clock
+   */
   @WireTag(2)
-  record QuerySilence(List<UUID> incarnationIds) implements LivenessMessage {}
+  record Query(long queryNanos, List<UUID> incarnationIds) implements LivenessMessage {}
 }

@@ -3,16 +3,16 @@ package io.quorumlog.controller.liveness;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 
 /**
- * The latest heartbeat of one broker process.
+ * The latest heartbeat of one broker process, received directly or through a standby.
  *
- * @param silenceNanos the observed time since it arrived
- * @param heard whether it is recent and its connection is open
+ * @param silenceNanos the time since it arrived
+ * @param isAlive whether this controller, or a standby that it has asked, observes the broker alive
  * @param stallReportNanos for how long the heartbeats have reported a stall
  */
 public record BrokerContact(
-    Heartbeat heartbeat, long silenceNanos, boolean heard, long stallReportNanos) {
-  /** Returns whether the broker is heard and makes progress. */
+    Heartbeat heartbeat, long silenceNanos, boolean isAlive, long stallReportNanos) {
+  /** Returns whether the broker is alive and makes progress. */
   public boolean isHealthy() {
-    return heard && !heartbeat.stalled();
+    return isAlive && !heartbeat.stalled();
   }
 }

@@ -1,9 +1,11 @@
 package io.quorumlog.controller.liveness;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.Endpoint;
 import io.quorumlog.controllerclient.LocalReplicas;
 import io.quorumlog.controllerclient.message.ProbeRequest;
 import io.quorumlog.controllerclient.message.ProbeResponse;
+import io.quorumlog.controllerclient.message.RelayRequest;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
@@ -13,6 +15,7 @@ import io.quorumlog.runtime.Timer;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request to a broker's {@link Service#BROKER_PROBE}, on a connection of its own. Usable on any
@@ -24,8 +27,8 @@ public final class BrokerProbe implements ConnectionHandler {
     /** The registered process answered. */
     record Answered(List<LocalReplicas.ReplicaPosition> positions) implements Result {}
 
-    /** The port is closed or belongs to another process, so the registered one has ended. */
-    record ProcessEnded() implements Result {}
+    /** The port refused the connection, or belongs to another process. */
+    record Refused() implements Result {}
 
     /** The connection was lost or timed out, which proves nothing. */
     record Inconclusive() implements Result {}
@@ -37,11 +40,20 @@ public final class BrokerProbe implements ConnectionHandler {
   private final Timer timer;
 
   private BrokerProbe(
-      EventLoop loop, BrokerRegistration broker, long timeoutNanos, Consumer<Result> callback) {
+      EventLoop loop,
+      BrokerRegistration broker,
+      @Nullable Endpoint relay,
+      long timeoutNanos,
+      Consumer<Result> callback) {
     this.incarnationId = broker.incarnationId();
     this.callback = callback;
-    this.connection =
-        loop.getNetwork().connect(broker.internalEndpoint(), Service.BROKER_PROBE, this);
+    if (relay == null) {
+      connection = loop.getNetwork().connect(broker.internalEndpoint(), Service.BROKER_PROBE, this);
+    } else {
+      connection = loop.getNetwork().connect(relay, Service.RELAY, this);
+      connection.sendMessage(
+          RelayRequest.CODEC, new RelayRequest(broker.brokerId(), Service.BROKER_PROBE));
+    }
     this.timer = loop.schedule(timeoutNanos, () -> completeProbe(new Result.Inconclusive()));
   }
 
@@ -52,7 +64,22 @@ public final class BrokerProbe implements ConnectionHandler {
       ProbeRequest request,
       long timeoutNanos,
       Consumer<Result> callback) {
-    new BrokerProbe(loop, broker, timeoutNanos, callback)
+    sendProbe(loop, broker, null, request, timeoutNanos, callback);
+  }
+
+  /**
+   * Calls {@code callback} exactly once, in a later task.
+   *
+   * @param relay the controller that passes the probe on, or null to send it directly
+   */
+  static void sendProbe(
+      EventLoop loop,
+      BrokerRegistration broker,
+      @Nullable Endpoint relay,
+      ProbeRequest request,
+      long timeoutNanos,
+      Consumer<Result> callback) {
+    new BrokerProbe(loop, broker, relay, timeoutNanos, callback)
         .connection.sendMessage(ProbeRequest.CODEC, request);
   }
 
@@ -62,13 +89,12 @@ public final class BrokerProbe implements ConnectionHandler {
     completeProbe(
         response.incarnationId().equals(incarnationId)
             ? new Result.Answered(response.positions())
-            : new Result.ProcessEnded());
+            : new Result.Refused());
   }
 
   @Override
   public void handleClose(CloseReason reason) {
-    completeProbe(
-        reason == CloseReason.REFUSED ? new Result.ProcessEnded() : new Result.Inconclusive());
+    completeProbe(reason == CloseReason.REFUSED ? new Result.Refused() : new Result.Inconclusive());
   }
 
   private void completeProbe(Result result) {

@@ -10,36 +10,27 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Finds out whether a broker without a heartbeat connection has crashed, by connecting to its port.
- */
+/** Finds out whether the port of a broker without a heartbeat connection refuses connections. */
 final class CrashDetector {
   private static final ProbeRequest IDENTITY_REQUEST = new ProbeRequest(0, List.of());
 
   /**
-   * A dying process can still accept a connection and then reset it, so the first attempts follow
-   * each other closely.
+   * A dying process can still accept a connection and then reset it, so the first retry follows
+   * closely. The delay doubles up to two ticks.
    */
-  private static final int FAST_ATTEMPT_COUNT = 4;
+  private static final long FIRST_RETRY_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
-  private static final long FAST_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
-  private static final class Investigation {
-    final long startNanos;
-    int attemptCount;
-    boolean decided;
-    boolean crashed;
-
-    Investigation(long startNanos) {
-      this.startNanos = startNanos;
-    }
+  private static final class ProbeState {
+    long retryDelayNanos = FIRST_RETRY_DELAY_NANOS;
+    BrokerProbe.@Nullable Result lastResult;
   }
 
   private final EventLoop loop;
   private final LivenessTimeouts timeouts;
   private final Runnable resultListener;
-  private final Map<UUID, Investigation> investigations = new LinkedHashMap<>();
+  private final Map<UUID, ProbeState> probes = new LinkedHashMap<>();
 
   CrashDetector(EventLoop loop, LivenessTimeouts timeouts, Runnable resultListener) {
     this.loop = loop;
@@ -47,61 +38,47 @@ final class CrashDetector {
     this.resultListener = resultListener;
   }
 
-  /** Probes exactly {@code disconnectedBrokers} from now on, until each is found crashed. */
+  /** Probes exactly {@code disconnectedBrokers} from now on, until each refuses a connection. */
   void setDisconnectedBrokers(List<BrokerRegistration> disconnectedBrokers) {
     Set<UUID> incarnationIds = new HashSet<>();
     for (BrokerRegistration broker : disconnectedBrokers) {
       incarnationIds.add(broker.incarnationId());
-      if (!investigations.containsKey(broker.incarnationId())) {
-        Investigation investigation = new Investigation(loop.getNanos());
-        investigations.put(broker.incarnationId(), investigation);
-        probeBroker(broker, investigation);
+      if (!probes.containsKey(broker.incarnationId())) {
+        ProbeState state = new ProbeState();
+        probes.put(broker.incarnationId(), state);
+        probeBroker(broker, state);
       }
     }
-    investigations.keySet().retainAll(incarnationIds);
+    probes.keySet().retainAll(incarnationIds);
   }
 
-  boolean hasCrashed(UUID incarnationId) {
-    Investigation investigation = investigations.get(incarnationId);
-    return investigation != null && investigation.crashed;
+  boolean hasRefused(UUID incarnationId) {
+    ProbeState state = probes.get(incarnationId);
+    return state != null && state.lastResult instanceof BrokerProbe.Result.Refused;
   }
 
-  /**
-   * Returns whether a broker that disconnected in the last {@code windowNanos} has neither answered
-   * nor refused yet.
-   */
-  boolean hasUndecidedProbe(long windowNanos) {
-    long sinceNanos = loop.getNanos() - windowNanos;
-    for (Investigation investigation : investigations.values()) {
-      if (!investigation.decided && investigation.startNanos > sinceNanos) {
-        return true;
-      }
-    }
-    return false;
+  boolean hasAnswered(UUID incarnationId) {
+    ProbeState state = probes.get(incarnationId);
+    return state != null && state.lastResult instanceof BrokerProbe.Result.Answered;
   }
 
-  private void probeBroker(BrokerRegistration broker, Investigation investigation) {
-    if (!investigation.equals(investigations.get(broker.incarnationId()))) {
+  private void probeBroker(BrokerRegistration broker, ProbeState state) {
+    if (!state.equals(probes.get(broker.incarnationId()))) {
       return;
     }
-    investigation.attemptCount++;
     BrokerProbe.sendProbe(
         loop,
         broker,
+        null,
         IDENTITY_REQUEST,
         timeouts.sessionNanos(),
         result -> {
-          investigation.crashed = result instanceof BrokerProbe.Result.ProcessEnded;
-          boolean conclusive = !(result instanceof BrokerProbe.Result.Inconclusive);
-          investigation.decided |= conclusive;
-          if (!investigation.crashed) {
-            loop.schedule(
-                investigation.attemptCount < FAST_ATTEMPT_COUNT
-                    ? FAST_RETRY_DELAY_NANOS
-                    : 2 * timeouts.getTickNanos(),
-                () -> probeBroker(broker, investigation));
+          state.lastResult = result;
+          if (!(result instanceof BrokerProbe.Result.Refused)) {
+            loop.schedule(state.retryDelayNanos, () -> probeBroker(broker, state));
+            state.retryDelayNanos = 2 * Math.min(state.retryDelayNanos, timeouts.getTickNanos());
           }
-          if (conclusive) {
+          if (!(result instanceof BrokerProbe.Result.Inconclusive)) {
             resultListener.run();
           }
         });

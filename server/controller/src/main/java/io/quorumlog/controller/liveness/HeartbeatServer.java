@@ -5,28 +5,28 @@ import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.controllerclient.message.ControllerStatus;
 import io.quorumlog.controllerclient.message.LivenessMessage;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
-import io.quorumlog.controllerclient.message.LivenessMessage.QuerySilence;
-import io.quorumlog.controllerclient.message.SilenceReport;
-import io.quorumlog.metadata.BrokerRegistration;
-import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.controllerclient.message.LivenessMessage.Query;
+import io.quorumlog.controllerclient.message.Observation;
+import io.quorumlog.controllerclient.message.StandbyReport;
 import io.quorumlog.raft.Voter;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.PauseAwareClock;
 import io.quorumlog.runtime.Service;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves {@link Service#HEARTBEAT}: records heartbeats by incarnation and answers with this
- * controller's status.
+ * Serves {@link Service#HEARTBEAT}: answers brokers' heartbeats with this controller's status, and
+ * the active controller's queries with this controller's observations.
  */
 final class HeartbeatServer {
   /**
@@ -42,47 +42,24 @@ final class HeartbeatServer {
 
   /** Learns of the events that should not wait for the next tick. */
   interface Listener {
-    void handleUnfencingRequest();
-
-    /** See {@link SilenceReport#isFleetStable}. */
-    boolean isFleetStable();
-
-    void handleAppliedOffset(long appliedOffset);
+    /** Reports {@code heartbeat}, and the one before it on the same connection. */
+    void handleHeartbeat(Heartbeat heartbeat, @Nullable Heartbeat previous);
 
     /** Reports that the last heartbeat connection of a process has closed. */
     void handleDisconnect();
   }
 
-  private static final class Incarnation {
-    Heartbeat heartbeat;
-    long arrivalNanos;
-    long lastProgressNanos;
-    int connectionCount;
-
-    Incarnation(Heartbeat heartbeat) {
-      this.heartbeat = heartbeat;
-    }
-  }
-
-  private final ObservedClock clock;
-  private final LivenessTimeouts timeouts;
+  private final PauseAwareClock clock;
+  private final HeartbeatTable table;
   private final Listener listener;
-  private final CongestionEstimator congestion;
-
-  /** Heartbeats have their own thread, and can be punctual while main loops and disks are not. */
-  private final CongestionEstimator workCongestion;
-
-  private final Map<UUID, Incarnation> incarnations = new LinkedHashMap<>();
   private final Set<InboundLink> links = new LinkedHashSet<>();
   private boolean isActive;
-  private ControllerStatus status = new ControllerStatus(0, Voter.NO_LEADER, 0, 0);
+  private ControllerStatus status = new ControllerStatus(0, Voter.NO_LEADER, 0);
 
-  HeartbeatServer(ObservedClock clock, LivenessTimeouts timeouts, Listener listener) {
+  HeartbeatServer(PauseAwareClock clock, HeartbeatTable table, Listener listener) {
     this.clock = clock;
-    this.timeouts = timeouts;
+    this.table = table;
     this.listener = listener;
-    this.workCongestion = new CongestionEstimator(clock, timeouts);
-    this.congestion = new CongestionEstimator(clock, timeouts);
   }
 
   ConnectionHandler acceptConnection(Connection connection) {
@@ -94,111 +71,35 @@ final class HeartbeatServer {
   /** Pushes the new leader to every broker, so that none has to poll for it. */
   void setLeader(int leaderEpoch, int leaderId, boolean isActive) {
     this.isActive = isActive;
-    status =
-        new ControllerStatus(
-            leaderEpoch, leaderId, status.commitOffset(), status.timeoutExtensionNanos());
+    status = new ControllerStatus(leaderEpoch, leaderId, status.commitOffset());
     for (InboundLink link : links) {
-      if (link.incarnation != null) {
+      if (link.lastHeartbeat != null) {
         link.sendStatus();
       }
     }
   }
 
   void setCommitOffset(long commitOffset) {
-    status =
-        new ControllerStatus(
-            status.leaderEpoch(), status.leaderId(), commitOffset, getWorkTimeoutExtensionNanos());
+    status = new ControllerStatus(status.leaderEpoch(), status.leaderId(), commitOffset);
   }
 
-  void updateTimeoutExtension() {
-    congestion.updateExtension();
-    workCongestion.updateExtension();
-    setCommitOffset(status.commitOffset());
-  }
-
-  /** Returns the extension of the timeouts that depend on a main loop or a disk. */
-  long getWorkTimeoutExtensionNanos() {
-    return Math.max(congestion.getExtensionNanos(), workCongestion.getExtensionNanos());
-  }
-
-  long getTimeoutExtensionNanos() {
-    return congestion.getExtensionNanos();
-  }
-
-  /** Returns null if no heartbeat of {@code incarnationId} has arrived. */
-  @Nullable BrokerContact getContact(UUID incarnationId) {
-    Incarnation incarnation = incarnations.get(incarnationId);
-    return incarnation == null ? null : describeContact(incarnation, clock.getNanos());
-  }
-
-  /** Returns the contacts of the registered incarnations, by broker id. */
-  Map<Integer, BrokerContact> collectContacts(ClusterImage image) {
-    long nowNanos = clock.getNanos();
-    Map<Integer, BrokerContact> contacts = new HashMap<>();
-    for (BrokerRegistration broker : image.getBrokers()) {
-      Incarnation incarnation = incarnations.get(broker.incarnationId());
-      if (incarnation != null) {
-        contacts.put(broker.brokerId(), describeContact(incarnation, nowNanos));
+  /** Answers the latest query again, because an observation has changed. */
+  void repeatReports() {
+    for (InboundLink link : links) {
+      if (link.lastQuery != null && !link.lastQuery.incarnationIds().isEmpty()) {
+        link.sendReport(link.lastQuery);
       }
     }
-    return contacts;
   }
 
-  /** Returns the time since the last heartbeat, or since start-up if there was none. */
-  long getSilenceNanos(UUID incarnationId) {
-    Incarnation incarnation = incarnations.get(incarnationId);
-    return clock.getNanos() - (incarnation == null ? 0 : incarnation.arrivalNanos);
-  }
-
-  boolean isConnected(UUID incarnationId) {
-    Incarnation incarnation = incarnations.get(incarnationId);
-    return incarnation != null && incarnation.connectionCount > 0;
-  }
-
-  /** Returns the broker ids of all heard processes, registered or not. */
-  Set<Integer> collectHeardBrokerIds() {
-    long nowNanos = clock.getNanos();
-    Set<Integer> brokerIds = new HashSet<>();
-    for (Incarnation incarnation : incarnations.values()) {
-      if (isHeard(incarnation, nowNanos)) {
-        brokerIds.add(incarnation.heartbeat.brokerId());
-      }
-    }
-    return brokerIds;
-  }
-
-  Set<Integer> collectLiveBrokerIds(long periodNanos) {
-    long nowNanos = clock.getNanos();
-    Set<Integer> brokerIds = new HashSet<>();
-    for (Incarnation incarnation : incarnations.values()) {
-      if (!incarnation.heartbeat.stalled() && nowNanos - incarnation.arrivalNanos < periodNanos) {
-        brokerIds.add(incarnation.heartbeat.brokerId());
-      }
-    }
-    return brokerIds;
-  }
-
-  /**
-   * Closes connections whose peer vanished, and forgets processes that are neither connected nor
-   * registered.
-   */
-  void removeStaleEntries(ClusterImage image) {
-    long nowNanos = clock.getNanos();
+  /** Closes the connections whose peer has vanished. */
+  void closeIdleConnections() {
     for (InboundLink link : List.copyOf(links)) {
-      if (nowNanos - link.lastFrameNanos > IDLE_CONNECTION_TIMEOUT_NANOS) {
+      if (clock.hasElapsed(link.lastFrameNanos, IDLE_CONNECTION_TIMEOUT_NANOS)) {
         link.connection.close();
         link.handleClose(ConnectionHandler.CloseReason.ERROR);
       }
     }
-    incarnations
-        .values()
-        .removeIf(
-            incarnation -> {
-              BrokerRegistration broker = image.getBroker(incarnation.heartbeat.brokerId());
-              return incarnation.connectionCount == 0
-                  && (broker == null
-                      || !broker.incarnationId().equals(incarnation.heartbeat.incarnationId()));
-            });
   }
 
   /** A burst of commits would otherwise wake every broker once per controller and heartbeat. */
@@ -209,22 +110,10 @@ final class HeartbeatServer {
     return hasNewCommitOffset ? HEARTBEATS_PER_STATUS : HEARTBEATS_PER_STANDBY_STATUS;
   }
 
-  private BrokerContact describeContact(Incarnation incarnation, long nowNanos) {
-    return new BrokerContact(
-        incarnation.heartbeat,
-        nowNanos - incarnation.arrivalNanos,
-        isHeard(incarnation, nowNanos),
-        incarnation.arrivalNanos - incarnation.lastProgressNanos);
-  }
-
-  private boolean isHeard(Incarnation incarnation, long nowNanos) {
-    return incarnation.connectionCount > 0
-        && nowNanos - incarnation.arrivalNanos < timeouts.getSuspicionNanos();
-  }
-
   private final class InboundLink implements ConnectionHandler {
     private final Connection connection;
-    private @Nullable Incarnation incarnation;
+    private @Nullable Heartbeat lastHeartbeat;
+    private @Nullable Query lastQuery;
     private long sentCommitOffset = -1;
     private int unansweredCount;
     private long lastFrameNanos = clock.getNanos();
@@ -235,59 +124,56 @@ final class HeartbeatServer {
 
     @Override
     public void handleFrame(ByteBuf frame) {
-      long previousFrameNanos = lastFrameNanos;
       lastFrameNanos = clock.getNanos();
-      if (incarnation != null) {
-        congestion.recordGap(incarnation.heartbeat.brokerId(), lastFrameNanos - previousFrameNanos);
-      }
       switch (LivenessMessage.CODEC.decodeFully(frame)) {
         case Heartbeat heartbeat -> recordHeartbeat(heartbeat);
-        case QuerySilence query -> answerQuery(query);
+        case Query query -> {
+          lastQuery = query;
+          sendReport(query);
+        }
       }
     }
 
     @Override
     public void handleClose(CloseReason reason) {
       links.remove(this);
-      if (incarnation != null && --incarnation.connectionCount == 0) {
+      if (lastHeartbeat != null && table.recordDisconnect(lastHeartbeat.incarnationId())) {
         listener.handleDisconnect();
       }
     }
 
     private void recordHeartbeat(Heartbeat heartbeat) {
-      if (incarnation == null) {
-        incarnation =
-            incarnations.computeIfAbsent(
-                heartbeat.incarnationId(), _ -> new Incarnation(heartbeat));
-        incarnation.connectionCount++;
-      } else if (!incarnation.heartbeat.incarnationId().equals(heartbeat.incarnationId())) {
+      Heartbeat previous = lastHeartbeat;
+      if (previous == null) {
+        table.recordConnect(heartbeat);
+      } else if (!previous.incarnationId().equals(heartbeat.incarnationId())) {
         throw new MalformedMessageException(
             "incarnationId changed from %s to %s on one connection"
-                .formatted(incarnation.heartbeat.incarnationId(), heartbeat.incarnationId()));
+                .formatted(previous.incarnationId(), heartbeat.incarnationId()));
       }
-      if (heartbeat.requestsUnfencing() && !incarnation.heartbeat.requestsUnfencing()) {
-        listener.handleUnfencingRequest();
-      }
-      workCongestion.recordGap(heartbeat.brokerId(), heartbeat.workDelayNanos());
-      incarnation.heartbeat = heartbeat;
-      incarnation.arrivalNanos = lastFrameNanos;
-      if (!heartbeat.stalled()) {
-        incarnation.lastProgressNanos = lastFrameNanos;
-      }
-      listener.handleAppliedOffset(heartbeat.appliedOffset());
-      if (++unansweredCount >= getHeartbeatsPerStatus(status.commitOffset() != sentCommitOffset)) {
+      lastHeartbeat = heartbeat;
+      table.recordHeartbeat(heartbeat, previous);
+      listener.handleHeartbeat(heartbeat, previous);
+      if (++unansweredCount >= getHeartbeatsPerStatus(status.commitOffset() != sentCommitOffset)
+          || previous == null) {
         sendStatus();
       }
     }
 
-    private void answerQuery(QuerySilence query) {
-      Map<UUID, Long> silences = new LinkedHashMap<>();
-      query
-          .incarnationIds()
-          .forEach(incarnationId -> silences.put(incarnationId, getSilenceNanos(incarnationId)));
-      connection.sendMessage(
-          SilenceReport.CODEC,
-          new SilenceReport(silences, collectHeardBrokerIds().size(), listener.isFleetStable()));
+    private void sendReport(Query query) {
+      Map<UUID, Observation> observations = new LinkedHashMap<>();
+      List<Heartbeat> heartbeats = new ArrayList<>();
+      for (UUID incarnationId : query.incarnationIds()) {
+        Observation observation = table.observeProcess(incarnationId);
+        observations.put(incarnationId, observation);
+        if (observation.status() == Observation.Status.ALIVE) {
+          heartbeats.add(Objects.requireNonNull(table.getHeartbeat(incarnationId)));
+        }
+      }
+      if (connection.isWritable()) {
+        connection.sendMessage(
+            StandbyReport.CODEC, new StandbyReport(query.queryNanos(), observations, heartbeats));
+      }
     }
 
     private void sendStatus() {

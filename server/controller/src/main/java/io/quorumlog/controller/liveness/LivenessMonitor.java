@@ -1,46 +1,45 @@
 package io.quorumlog.controller.liveness;
 
 import io.quorumlog.common.Endpoint;
-import io.quorumlog.controllerclient.message.SilenceReport;
+import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
+import io.quorumlog.controllerclient.message.Observation.Status;
+import io.quorumlog.controllerclient.message.ProbeRequest;
+import io.quorumlog.controllerclient.message.RelayRequest;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.Network;
+import io.quorumlog.runtime.PauseAwareClock;
 import io.quorumlog.runtime.Service;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the liveness checks on the heartbeat loop and hands their verdicts to the controller loop.
- * The public methods are called on the controller loop, where all callbacks but {@link
- * Listener#handleControllerStall} run too.
+ * Runs the {@link FailureDetector} on the heartbeat loop and hands its decisions to the controller
+ * loop, one at a time. The public methods are called on the controller loop, where all callbacks
+ * but {@link Listener#handleControllerStall} run too.
  */
 public final class LivenessMonitor {
-  /**
-   * A crash waits this long for the probes of brokers that disconnected with it, so that they share
-   * a batch.
-   */
-  private static final long CRASH_BATCH_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
-  /** How long a metadata barrier waits for the verdict on a disconnected broker. */
+  /** How long a metadata barrier waits for the decision on a disconnected broker. */
   private static final int CRASH_WAIT_TICK_COUNT = 4;
 
   private static final int TICKS_PER_CLEANUP = 200;
 
   /** The controller's side. */
   public interface Listener {
-    /** A verdict is repeated until the committed image reflects it. */
-    void handleVerdict(Verdict verdict);
-
-    /** Reports that a standby hears far more brokers than this controller. */
-    void handleBetterConnectedStandby(int leaderEpoch, int controllerId);
+    /**
+     * Applies a decision that is valid only in {@code leaderEpoch}. The next one follows {@code
+     * onCommit} or a leader change, so brokers that fail meanwhile share a batch.
+     */
+    void handleDecision(int leaderEpoch, FencingDecision decision, Runnable onCommit);
 
     /** Reports, on the heartbeat loop, that the controller loop makes no progress. */
     void handleControllerStall(int leaderEpoch);
@@ -51,26 +50,29 @@ public final class LivenessMonitor {
   private final int nodeId;
   private final LivenessTimeouts timeouts;
   private final Listener listener;
-  private final ObservedClock clock;
-  private final HeartbeatServer heartbeats;
+  private final PauseAwareClock clock;
+  private final HeartbeatTable table;
+  private final HeartbeatServer server;
+  private final Standbys standbys;
   private final CrashDetector crashDetector;
-  private final FencingPolicy policy;
+  private final FailureDetector detector;
+  private final ProbeRouter probeRouter;
   private final LoopWatchdog watchdog;
   private final WitnessBarrier witnessBarrier;
-  private final List<StandbyLink> standbys = new ArrayList<>();
   private final List<Runnable> crashWaiters = new ArrayList<>();
-
-  /** For each fenced broker, an offset that it must have applied to be unfenced. */
-  private final Map<Integer, Long> fencingOffsets = new TreeMap<>();
-
-  private ClusterImage image;
-  private List<BrokerRegistration> unfencedBrokers = List.of();
+  private Map<Integer, Endpoint> otherVoters = Map.of();
   private int leaderEpoch;
-  private boolean active;
-  private boolean evaluationScheduled;
-  private int undeliveredVerdictCount;
+  private boolean isActive;
+  private boolean isEvaluationScheduled;
+  private boolean isDecisionInFlight;
   private long tickCount;
-  private long firstWaiterTickCount;
+  private long lastDisconnectNanos = PauseAwareClock.NEVER;
+  private long firstWaiterNanos = PauseAwareClock.NEVER;
+
+  private long lastFencingNanos = PauseAwareClock.NEVER;
+
+  /** Until when the failures that are already decided may wait for others. */
+  private long holdEndNanos = PauseAwareClock.NEVER;
 
   public LivenessMonitor(
       EventLoop loop,
@@ -83,34 +85,32 @@ public final class LivenessMonitor {
     this.controllerLoop = controllerLoop;
     this.nodeId = nodeId;
     this.timeouts = timeouts;
-    this.image = image;
     this.listener = listener;
-    this.clock = new ObservedClock(loop, timeouts.getTickNanos());
-    this.heartbeats = new HeartbeatServer(clock, timeouts, new HeartbeatEvents());
-    this.witnessBarrier = new WitnessBarrier(heartbeats);
-    this.crashDetector = new CrashDetector(loop, timeouts, this::handleProbeResult);
-    this.policy =
-        new FencingPolicy(clock, timeouts, () -> standbys.size() + 1, heartbeats, crashDetector);
+    Network network = loop.getNetwork();
+    this.clock = new PauseAwareClock(loop, timeouts.getTickNanos());
+    this.table = new HeartbeatTable(clock, timeouts);
+    this.server = new HeartbeatServer(clock, table, new HeartbeatEvents());
+    this.standbys = new Standbys(network, clock, timeouts, table, this::scheduleEvaluation);
+    this.crashDetector = new CrashDetector(loop, timeouts, this::scheduleEvaluation);
+    this.detector = new FailureDetector(clock, timeouts, table, standbys, crashDetector, image);
+    this.probeRouter = new ProbeRouter(loop, table, standbys);
     this.watchdog = new LoopWatchdog(loop, controllerLoop, clock, timeouts.controllerStallNanos());
+    this.witnessBarrier = new WitnessBarrier(table);
 
-    loop.getNetwork().serve(Service.HEARTBEAT, heartbeats::acceptConnection);
+    network.serve(Service.HEARTBEAT, server::acceptConnection);
+    network.serve(
+        Service.RELAY, connection -> new RelayConnection(network, this::findTarget, connection));
     loop.schedule(timeouts.getTickNanos(), this::runTick);
   }
 
-  /** Replaces the voters, whose majority must confirm the silence of a broker. */
+  /** Replaces the voters, a majority of which must agree on each failure. */
   public void setVoters(Map<Integer, Endpoint> voters) {
+    Map<Integer, Endpoint> others = new TreeMap<>(voters);
+    others.remove(nodeId);
     loop.execute(
         () -> {
-          standbys.forEach(StandbyLink::closeConnection);
-          standbys.clear();
-          voters.forEach(
-              (controllerId, endpoint) -> {
-                if (controllerId != nodeId) {
-                  standbys.add(
-                      new StandbyLink(
-                          loop, controllerId, endpoint, timeouts, this::scheduleEvaluation));
-                }
-              });
+          otherVoters = others;
+          standbys.setEndpoints(others.values());
         });
   }
 
@@ -122,26 +122,29 @@ public final class LivenessMonitor {
   /** Follows the committed image. */
   public void handleDelta(MetadataDelta delta) {
     recordProgress();
-    loop.execute(() -> applyDelta(delta));
+    loop.execute(
+        () -> {
+          detector.applyDelta(delta);
+          server.setCommitOffset(delta.image().getEndOffset());
+          witnessBarrier.releaseWaiters(detector.getUnfencedBrokers());
+        });
   }
 
   /** Directs the brokers' requests to this controller, which is about to become active. */
   public void announceVictory(int wonEpoch) {
-    loop.execute(() -> heartbeats.setLeader(wonEpoch, nodeId, true));
+    loop.execute(() -> server.setLeader(wonEpoch, nodeId, true));
   }
 
   public void handleLeaderChange(int newLeaderEpoch, int leaderId) {
     loop.execute(
         () -> {
           leaderEpoch = newLeaderEpoch;
-          active = leaderId == nodeId;
+          isActive = leaderId == nodeId;
+          isDecisionInFlight = false;
           witnessBarrier.discardWaiters();
-          heartbeats.setLeader(newLeaderEpoch, leaderId, active);
-          standbys.forEach(StandbyLink::closeConnection);
-          probeDisconnectedBrokers();
-          if (active) {
-            queryStandbys();
-          }
+          server.setLeader(newLeaderEpoch, leaderId, isActive);
+          standbys.closeConnections();
+          crashDetector.setDisconnectedBrokers(List.of());
           scheduleEvaluation();
         });
   }
@@ -150,7 +153,13 @@ public final class LivenessMonitor {
   public void collectContacts(Consumer<Map<Integer, BrokerContact>> callback) {
     loop.execute(
         () -> {
-          Map<Integer, BrokerContact> contacts = heartbeats.collectContacts(image);
+          Map<Integer, BrokerContact> contacts = new HashMap<>();
+          for (BrokerRegistration broker : detector.getImage().getBrokers()) {
+            BrokerContact contact = detector.getContact(broker);
+            if (contact != null) {
+              contacts.put(broker.brokerId(), contact);
+            }
+          }
           controllerLoop.execute(() -> callback.accept(contacts));
         });
   }
@@ -162,23 +171,45 @@ public final class LivenessMonitor {
   public void collectLiveBrokerIds(long periodNanos, Consumer<Set<Integer>> callback) {
     loop.execute(
         () -> {
-          Set<Integer> brokerIds = heartbeats.collectLiveBrokerIds(periodNanos);
+          Set<Integer> brokerIds =
+              table.listRecentHeartbeats(periodNanos).stream()
+                  .filter(heartbeat -> !heartbeat.stalled())
+                  .map(Heartbeat::brokerId)
+                  .collect(Collectors.toSet());
           controllerLoop.execute(() -> callback.accept(brokerIds));
         });
   }
 
+  /** Probes {@code broker}, through a standby if necessary, and calls back exactly once. */
+  public void sendProbe(
+      BrokerRegistration broker,
+      ProbeRequest request,
+      long timeoutNanos,
+      Consumer<BrokerProbe.Result> callback) {
+    loop.execute(
+        () ->
+            probeRouter.sendProbe(
+                broker,
+                request,
+                timeoutNanos,
+                result -> controllerLoop.execute(() -> callback.accept(result))));
+  }
+
   /**
-   * Calls back after the verdicts on brokers that have just disconnected, or within a bounded time.
+   * Calls back after the decisions on brokers that have just disconnected, or within a bounded
+   * time.
    */
-  public void waitForCrashVerdicts(Runnable callback) {
+  public void waitForCrashDecisions(Runnable callback) {
     loop.execute(
         () -> {
           if (crashWaiters.isEmpty()) {
-            firstWaiterTickCount = tickCount;
+            firstWaiterNanos = clock.getNanos();
           }
           crashWaiters.add(callback);
-          if (!evaluationScheduled) {
-            releaseWaitersIfDecided();
+          if (hasRecentDisconnect()) {
+            scheduleEvaluation();
+          } else {
+            releaseWaiters();
           }
         });
   }
@@ -190,165 +221,132 @@ public final class LivenessMonitor {
   public void waitForWitnesses(long endOffset, Runnable callback) {
     loop.execute(
         () -> {
-          if (active) {
+          if (isActive) {
             witnessBarrier.addWaiter(endOffset, () -> controllerLoop.execute(callback));
-            witnessBarrier.releaseWaiters(unfencedBrokers);
+            witnessBarrier.releaseWaiters(detector.getUnfencedBrokers());
           }
         });
   }
 
-  private void applyDelta(MetadataDelta delta) {
-    image = delta.image();
-    heartbeats.setCommitOffset(image.getEndOffset());
-    if (delta.changedBrokerIds().isEmpty()) {
-      return;
+  private @Nullable Endpoint findTarget(RelayRequest request) {
+    if (request.service() == Service.CONTROLLER) {
+      return otherVoters.get(request.nodeId());
     }
-    for (int brokerId : delta.changedBrokerIds()) {
-      BrokerRegistration broker = image.getBroker(brokerId);
-      if (broker != null && broker.state() == BrokerRegistration.State.FENCED) {
-        fencingOffsets.put(brokerId, image.getEndOffset());
-      } else {
-        fencingOffsets.remove(brokerId);
-      }
-    }
-    int previousUnfencedCount = unfencedBrokers.size();
-    unfencedBrokers =
-        image.getBrokers().stream()
-            .filter(broker -> broker.state() != BrokerRegistration.State.FENCED)
-            .toList();
-    if (unfencedBrokers.size() < previousUnfencedCount) {
-      policy.recordFencing();
-    }
-    witnessBarrier.releaseWaiters(unfencedBrokers);
+    BrokerRegistration broker = detector.getImage().getBroker(request.nodeId());
+    return request.service() == Service.BROKER_PROBE && broker != null
+        ? broker.internalEndpoint()
+        : null;
   }
 
   private void runTick() {
     loop.scheduleAligned(timeouts.getTickNanos(), this::runTick);
-    clock.recordTick();
-    heartbeats.updateTimeoutExtension();
-    if (active && watchdog.detectStall()) {
+    clock.recordTick(timeouts.getTickNanos());
+    if (++tickCount % TICKS_PER_CLEANUP == 0) {
+      server.closeIdleConnections();
+      table.removeStaleEntries(detector.getImage());
+    }
+    if (!isActive) {
+      detector.observeFleet();
+      releaseWaiters();
+      return;
+    }
+    if (watchdog.detectStall()) {
       listener.handleControllerStall(leaderEpoch);
     }
-    if (++tickCount % TICKS_PER_CLEANUP == 0) {
-      heartbeats.removeStaleEntries(image);
-    }
-    if (active) {
-      probeDisconnectedBrokers();
-      queryStandbys();
-    }
-    if (active && undeliveredVerdictCount == 0) {
-      evaluateBrokers();
-    } else {
-      policy.observeFleet(new FleetSurvey(unfencedBrokers, heartbeats));
-    }
-    if (firstWaiterTickCount < tickCount - CRASH_WAIT_TICK_COUNT) {
-      releaseWaiters();
-    } else if (!evaluationScheduled) {
-      releaseWaitersIfDecided();
-    }
+    evaluateBrokers();
   }
 
-  private void probeDisconnectedBrokers() {
-    crashDetector.setDisconnectedBrokers(
-        active
-            ? unfencedBrokers.stream()
-                .filter(broker -> !heartbeats.isConnected(broker.incarnationId()))
-                .toList()
-            : List.of());
+  private long getCrashWaitNanos() {
+    return CRASH_WAIT_TICK_COUNT * timeouts.getTickNanos();
   }
 
-  private void queryStandbys() {
-    List<UUID> suspectIncarnationIds =
-        unfencedBrokers.stream()
-            .map(BrokerRegistration::incarnationId)
-            .filter(
-                incarnationId ->
-                    heartbeats.getSilenceNanos(incarnationId) >= timeouts.getSuspicionNanos())
-            .toList();
-    int heardBrokerCount = heartbeats.collectHeardBrokerIds().size();
-    int decisionEpoch = leaderEpoch;
-    for (StandbyLink standby : standbys) {
-      standby.querySilence(suspectIncarnationIds);
-      if (standby.trackAdvantage(heardBrokerCount)) {
-        controllerLoop.execute(
-            () -> listener.handleBetterConnectedStandby(decisionEpoch, standby.getControllerId()));
-        standbys.forEach(StandbyLink::closeConnection);
-        return;
-      }
-    }
+  private boolean hasRecentDisconnect() {
+    return lastDisconnectNanos > clock.getNanos() - getCrashWaitNanos();
   }
 
-  private void handleProbeResult() {
-    if (crashDetector.hasUndecidedProbe(CRASH_BATCH_WINDOW_NANOS)) {
-      loop.schedule(CRASH_BATCH_WINDOW_NANOS, this::scheduleEvaluation);
-    } else {
-      scheduleEvaluation();
-    }
-  }
-
+  /** The events of one loop iteration share an evaluation. */
   private void scheduleEvaluation() {
-    if (evaluationScheduled) {
-      return;
+    if (!isEvaluationScheduled) {
+      isEvaluationScheduled = true;
+      loop.execute(
+          () -> {
+            isEvaluationScheduled = false;
+            if (isActive) {
+              evaluateBrokers();
+            } else {
+              server.repeatReports();
+            }
+          });
     }
-    evaluationScheduled = true;
-    loop.execute(this::runScheduledEvaluation);
-  }
-
-  /** Brokers that fail while a verdict is being planned share the next one. */
-  private void runScheduledEvaluation() {
-    if (!evaluationScheduled || (active && undeliveredVerdictCount > 0)) {
-      return;
-    }
-    evaluationScheduled = false;
-    if (active) {
-      evaluateBrokers();
-    }
-    releaseWaitersIfDecided();
   }
 
   private void evaluateBrokers() {
-    List<SilenceReport> reports =
-        standbys.stream().map(StandbyLink::getRecentReport).filter(Objects::nonNull).toList();
-    Verdict verdict =
-        new Verdict(
-            leaderEpoch, policy.findFailures(unfencedBrokers, reports), findRecoveredBrokers());
-    if (verdict.failures().isEmpty() && verdict.recoveredBrokers().isEmpty()) {
-      return;
-    }
-    undeliveredVerdictCount++;
-    controllerLoop.execute(
-        () -> {
-          listener.handleVerdict(verdict);
-          recordProgress();
-          loop.execute(
-              () -> {
-                undeliveredVerdictCount--;
-                runScheduledEvaluation();
-              });
-        });
-  }
-
-  private List<BrokerRegistration> findRecoveredBrokers() {
-    List<BrokerRegistration> recoveredBrokers = new ArrayList<>();
-    fencingOffsets.forEach(
-        (brokerId, fencingOffset) -> {
-          BrokerRegistration broker = Objects.requireNonNull(image.getBroker(brokerId));
-          BrokerContact contact = heartbeats.getContact(broker.incarnationId());
-          // The offset excludes heartbeats that were sent before the fencing.
-          if (contact != null
-              && contact.isHealthy()
-              && contact.heartbeat().requestsUnfencing()
-              && contact.heartbeat().appliedOffset() >= fencingOffset) {
-            recoveredBrokers.add(broker);
-          }
-        });
-    return recoveredBrokers;
-  }
-
-  private void releaseWaitersIfDecided() {
-    if (!crashDetector.hasUndecidedProbe(CRASH_WAIT_TICK_COUNT * timeouts.getTickNanos())) {
+    crashDetector.setDisconnectedBrokers(
+        detector.getUnfencedBrokers().stream()
+            .filter(
+                broker ->
+                    table.observeProcess(broker.incarnationId()).status() == Status.DISCONNECTED)
+            .toList());
+    standbys.sendQueries(detector.getImage());
+    witnessBarrier.releaseWaiters(detector.getUnfencedBrokers());
+    boolean isSettled = !isDecisionInFlight && decideBatch();
+    if (isSettled || clock.hasElapsed(firstWaiterNanos, getCrashWaitNanos())) {
       releaseWaiters();
     }
+  }
+
+  /** Returns whether every broker that has just disconnected is decided. */
+  private boolean decideBatch() {
+    FailureDetector.Evaluation evaluation = detector.evaluateBrokers(getCrashWaitNanos());
+    FencingDecision decision = evaluation.decision();
+    if (decision.failures().isEmpty()) {
+      holdEndNanos = PauseAwareClock.NEVER;
+    } else if (holdBatch(evaluation.awaitsReports())) {
+      return false;
+    }
+    if (!decision.isEmpty()) {
+      submitDecision(decision);
+    }
+    return !evaluation.awaitsReports();
+  }
+
+  /**
+   * Returns whether a batch of failures should wait, so that the brokers of one machine or rack
+   * share it. Batches are half a tick apart, and missing reports are awaited for one tick.
+   */
+  private boolean holdBatch(boolean awaitsReports) {
+    long nowNanos = clock.getNanos();
+    long nextBatchNanos = lastFencingNanos + timeouts.getTickNanos() / 2;
+    if (holdEndNanos == PauseAwareClock.NEVER) {
+      holdEndNanos = nowNanos + timeouts.getTickNanos();
+      loop.schedule(timeouts.getTickNanos(), this::scheduleEvaluation);
+      if (nowNanos < nextBatchNanos) {
+        loop.schedule(nextBatchNanos - nowNanos, this::scheduleEvaluation);
+      }
+    }
+    if (nowNanos < nextBatchNanos || (awaitsReports && nowNanos < holdEndNanos)) {
+      return true;
+    }
+    holdEndNanos = PauseAwareClock.NEVER;
+    lastFencingNanos = nowNanos;
+    return false;
+  }
+
+  private void submitDecision(FencingDecision decision) {
+    isDecisionInFlight = true;
+    int decisionEpoch = leaderEpoch;
+    Runnable completeDecision =
+        () -> {
+          if (leaderEpoch == decisionEpoch) {
+            isDecisionInFlight = false;
+            scheduleEvaluation();
+          }
+        };
+    controllerLoop.execute(
+        () -> {
+          listener.handleDecision(decisionEpoch, decision, () -> loop.execute(completeDecision));
+          recordProgress();
+        });
   }
 
   private void releaseWaiters() {
@@ -358,27 +356,28 @@ public final class LivenessMonitor {
 
   private final class HeartbeatEvents implements HeartbeatServer.Listener {
     @Override
-    public void handleUnfencingRequest() {
-      if (active) {
+    public void handleHeartbeat(Heartbeat heartbeat, @Nullable Heartbeat previous) {
+      if (!isActive) {
+        return;
+      }
+      if (witnessBarrier.isWaitingFor(heartbeat.appliedOffset())) {
+        witnessBarrier.releaseWaiters(detector.getUnfencedBrokers());
+      }
+      if ((heartbeat.requestsUnfencing() && (previous == null || !previous.requestsUnfencing()))
+          || (hasRecentDisconnect() && reportsLostLink(heartbeat))) {
         scheduleEvaluation();
       }
     }
 
     @Override
-    public void handleAppliedOffset(long appliedOffset) {
-      if (witnessBarrier.isWaitingFor(appliedOffset)) {
-        witnessBarrier.releaseWaiters(unfencedBrokers);
-      }
-    }
-
-    @Override
-    public boolean isFleetStable() {
-      return policy.isFleetStable();
-    }
-
-    @Override
     public void handleDisconnect() {
-      probeDisconnectedBrokers();
+      lastDisconnectNanos = clock.getNanos();
+      scheduleEvaluation();
+    }
+
+    private static boolean reportsLostLink(Heartbeat heartbeat) {
+      return heartbeat.peers().stream()
+          .anyMatch(peer -> peer.observation().status() == Status.DISCONNECTED);
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.quorumlog.controller.liveness;
 
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.PauseAwareClock;
 
 /**
  * Detects, from the heartbeat loop, that the controller loop makes no progress. Raft has its own
@@ -9,13 +10,13 @@ import io.quorumlog.runtime.EventLoop;
 final class LoopWatchdog {
   private final EventLoop loop;
   private final EventLoop watchedLoop;
-  private final ObservedClock clock;
+  private final PauseAwareClock clock;
   private final long timeoutNanos;
   private volatile boolean hasProgressed;
   private boolean probePending;
   private long timeoutStartNanos;
 
-  LoopWatchdog(EventLoop loop, EventLoop watchedLoop, ObservedClock clock, long timeoutNanos) {
+  LoopWatchdog(EventLoop loop, EventLoop watchedLoop, PauseAwareClock clock, long timeoutNanos) {
     this.loop = loop;
     this.watchedLoop = watchedLoop;
     this.clock = clock;

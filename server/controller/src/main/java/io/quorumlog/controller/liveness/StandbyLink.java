@@ -3,92 +3,94 @@ package io.quorumlog.controller.liveness;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.controllerclient.message.LivenessMessage;
-import io.quorumlog.controllerclient.message.SilenceReport;
+import io.quorumlog.controllerclient.message.Observation;
+import io.quorumlog.controllerclient.message.StandbyReport;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
-import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.Network;
+import io.quorumlog.runtime.PauseAwareClock;
 import io.quorumlog.runtime.Service;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The active controller's connection to one standby, which it asks about silent brokers. */
+/** The active controller's connection to one standby, which it asks for observations. */
 final class StandbyLink implements ConnectionHandler {
-  private final EventLoop loop;
-  private final int controllerId;
+  private final Network network;
+  private final PauseAwareClock clock;
   private final Endpoint endpoint;
   private final LivenessTimeouts timeouts;
-  private final Runnable reportListener;
+  private final Consumer<StandbyReport> reportListener;
   private @Nullable Connection connection;
-  private @Nullable SilenceReport report;
-  private boolean queryOutstanding;
-  private long queryNanos;
+  private @Nullable StandbyReport report;
+  private Set<UUID> queriedIds = Set.of();
+  private long queryNanos = PauseAwareClock.NEVER;
 
-  /** When the query that {@link #report} answers was sent. The report is no older than this. */
-  private long reportNanos;
-
-  /** Since when the standby has heard far more brokers than this controller, or 0. */
-  private long advantageSinceNanos;
+  /** When the oldest unanswered query was sent. */
+  private long unansweredSinceNanos = PauseAwareClock.NEVER;
 
   StandbyLink(
-      EventLoop loop,
-      int controllerId,
+      Network network,
+      PauseAwareClock clock,
       Endpoint endpoint,
       LivenessTimeouts timeouts,
-      Runnable reportListener) {
-    this.loop = loop;
-    this.controllerId = controllerId;
+      Consumer<StandbyReport> reportListener) {
+    this.network = network;
+    this.clock = clock;
     this.endpoint = endpoint;
     this.timeouts = timeouts;
     this.reportListener = reportListener;
   }
 
-  int getControllerId() {
-    return controllerId;
+  Endpoint getEndpoint() {
+    return endpoint;
   }
 
   /**
-   * Sends a query, unless one is outstanding or there are no suspects and the last one is recent.
+   * Asks about {@code incarnationIds}: at once if one of them is new, and otherwise if the last
+   * query has been answered and is older than {@code periodNanos}.
    */
-  void querySilence(List<UUID> suspectIncarnationIds) {
-    long elapsedNanos = loop.getNanos() - queryNanos;
-    if (queryOutstanding && elapsedNanos > timeouts.warmupNanos()) {
+  void sendQuery(Set<UUID> incarnationIds, long periodNanos) {
+    // After a network cut, a new connection is faster than TCP's retransmission backoff.
+    if (clock.hasElapsed(unansweredSinceNanos, timeouts.maxSessionNanos() / 2)) {
       closeConnection();
     }
-    if (queryOutstanding
-        || (suspectIncarnationIds.isEmpty() && elapsedNanos < timeouts.getSuspicionNanos())) {
+    boolean isDue =
+        unansweredSinceNanos == PauseAwareClock.NEVER
+            && (queryNanos == PauseAwareClock.NEVER || clock.hasElapsed(queryNanos, periodNanos));
+    if (!isDue && queriedIds.containsAll(incarnationIds)) {
       return;
     }
     if (connection == null) {
-      connection = loop.getNetwork().connect(endpoint, Service.HEARTBEAT, this);
+      connection = network.connect(endpoint, Service.HEARTBEAT, this);
+    }
+    queriedIds = incarnationIds;
+    queryNanos = clock.getNanos();
+    if (unansweredSinceNanos == PauseAwareClock.NEVER) {
+      unansweredSinceNanos = queryNanos;
     }
     connection.sendMessage(
-        LivenessMessage.CODEC, new LivenessMessage.QuerySilence(suspectIncarnationIds));
-    queryOutstanding = true;
-    queryNanos = loop.getNanos();
+        LivenessMessage.CODEC, new LivenessMessage.Query(queryNanos, List.copyOf(incarnationIds)));
   }
 
-  /** Returns the latest report, unless it is too old to be evidence. */
-  @Nullable SilenceReport getRecentReport() {
-    return loop.getNanos() - reportNanos < timeouts.sessionNanos() ? report : null;
+  /** Returns whether the standby has answered a query of the last session timeout. */
+  boolean isResponsive() {
+    return report != null && !clock.hasElapsed(report.queryNanos(), timeouts.sessionNanos());
   }
 
-  /**
-   * Returns whether the standby has heard over a tenth more brokers than {@code ownHeardCount} in
-   * all calls for a while.
-   */
-  boolean trackAdvantage(int ownHeardCount) {
-    SilenceReport recentReport = getRecentReport();
-    if (recentReport == null
-        || recentReport.heardBrokerCount() <= ownHeardCount + ownHeardCount / 10) {
-      advantageSinceNanos = 0;
-    } else if (advantageSinceNanos == 0) {
-      advantageSinceNanos = loop.getNanos();
-    } else if (loop.getNanos() - advantageSinceNanos > timeouts.warmupNanos()) {
-      advantageSinceNanos = 0;
-      return true;
+  /** Returns the standby's observation, or null if it has not reported one recently. */
+  @Nullable Observation getObservation(UUID incarnationId) {
+    if (report == null || !isResponsive()) {
+      return null;
     }
-    return false;
+    Observation observation = report.observations().get(incarnationId);
+    // Queries about a suspect are one tick apart. Longer silence needs a new report.
+    return observation == null
+        ? null
+        : observation.addAge(
+            Math.min(clock.getNanos() - report.queryNanos(), timeouts.getTickNanos()));
   }
 
   void closeConnection() {
@@ -97,18 +99,14 @@ final class StandbyLink implements ConnectionHandler {
     }
     connection = null;
     report = null;
-    queryOutstanding = false;
-    advantageSinceNanos = 0;
+    unansweredSinceNanos = PauseAwareClock.NEVER;
   }
 
   @Override
   public void handleFrame(ByteBuf frame) {
-    report = SilenceReport.CODEC.decodeFully(frame);
-    reportNanos = queryNanos;
-    queryOutstanding = false;
-    if (!report.silenceNanosByIncarnationId().isEmpty()) {
-      reportListener.run();
-    }
+    report = StandbyReport.CODEC.decodeFully(frame);
+    unansweredSinceNanos = report.queryNanos() == queryNanos ? PauseAwareClock.NEVER : queryNanos;
+    reportListener.accept(report);
   }
 
   @Override

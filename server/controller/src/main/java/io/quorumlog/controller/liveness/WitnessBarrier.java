@@ -14,12 +14,12 @@ final class WitnessBarrier {
 
   private record Waiter(long endOffset, Runnable callback) {}
 
-  private final HeartbeatServer heartbeats;
+  private final HeartbeatTable heartbeats;
 
   /** In offset order, and bounded by the open requests of one leadership. */
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
-  WitnessBarrier(HeartbeatServer heartbeats) {
+  WitnessBarrier(HeartbeatTable heartbeats) {
     this.heartbeats = heartbeats;
   }
 
@@ -47,8 +47,8 @@ final class WitnessBarrier {
   private int countHolders(List<BrokerRegistration> witnesses, long endOffset) {
     int holderCount = 0;
     for (BrokerRegistration witness : witnesses) {
-      BrokerContact contact = heartbeats.getContact(witness.incarnationId());
-      if (contact != null && contact.heartbeat().appliedOffset() >= endOffset) {
+      var heartbeat = heartbeats.getHeartbeat(witness.incarnationId());
+      if (heartbeat != null && heartbeat.appliedOffset() >= endOffset) {
         holderCount++;
       }
     }

@@ -1,5 +1,6 @@
 /**
- * Heartbeats, and the evidence on which brokers are fenced and unfenced.
+ * The failure detector. {@code HeartbeatTable}, {@code Standbys} and {@code CrashDetector} hold
+ * observations, {@code FailureDetector} collects them, and {@code FencingRule} decides.
  *
  * <p>Owns: each broker process's latest heartbeat. None of it is in the log; every controller
  * receives the heartbeats itself, so a new active controller already has them.

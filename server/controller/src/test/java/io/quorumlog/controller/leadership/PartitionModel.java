@@ -8,6 +8,7 @@ import io.quorumlog.common.Uuids;
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.controllerclient.message.ControllerRequest;
+import io.quorumlog.controllerclient.message.LivenessMessage;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
@@ -263,10 +264,8 @@ final class PartitionModel {
                             broker.getDisk().walPosition(),
                             false,
                             false,
-                            false,
-                            0,
-                            new int[0],
-                            new int[0])));
+                            new LivenessMessage.Timing(0, 0, 0, 0),
+                            List.of())));
     applyRecords(PositionCheckpoint.planBatch(image, tracker, heartbeats, 0));
   }
 

@@ -3,6 +3,7 @@ package io.quorumlog.controller.liveness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.PauseAwareClock;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
 import java.time.Duration;
@@ -18,7 +19,7 @@ class LoopWatchdogTest {
     SimulatedMachine machine = simulator.addMachine("controller");
     var runtime = Objects.requireNonNull(machine.start(process -> process));
     EventLoop loop = runtime.createEventLoop("heartbeat");
-    var clock = new ObservedClock(loop, TICK.toNanos());
+    var clock = new PauseAwareClock(loop, TICK.toNanos());
     var watchdog =
         new LoopWatchdog(
             loop, runtime.createEventLoop("watched"), clock, TICK.multipliedBy(10).toNanos());
@@ -27,7 +28,7 @@ class LoopWatchdogTest {
     int tickCount = 0;
     for (; !watchdog.detectStall() && tickCount < 1000; tickCount++) {
       simulator.runFor(TICK);
-      clock.recordTick();
+      clock.recordTick(TICK.toNanos());
       if (tickCount < 100 && tickCount % 5 == 4) {
         watchdog.recordProgress();
       }

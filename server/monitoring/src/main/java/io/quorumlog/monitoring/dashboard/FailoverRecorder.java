@@ -3,7 +3,7 @@ package io.quorumlog.monitoring.dashboard;
 import io.quorumlog.controller.ControllerNode;
 import io.quorumlog.controller.ControllerObserver;
 import io.quorumlog.controller.liveness.BrokerContact;
-import io.quorumlog.controller.liveness.Verdict;
+import io.quorumlog.controller.liveness.FencingDecision;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.runtime.EventLoop;
 import java.util.List;
@@ -38,12 +38,12 @@ public final class FailoverRecorder implements ControllerObserver {
   }
 
   @Override
-  public void handleFailures(List<Verdict.Failure> failures) {
+  public void handleFailures(List<FencingDecision.Failure> failures) {
     long nanos = loop.getNanos();
     loop.execute(
         () ->
             failures.forEach(
-                failure -> history.handleDecision(failure.broker(), failure.evidence(), nanos)));
+                failure -> history.handleDecision(failure.broker(), failure.reason(), nanos)));
   }
 
   private void handleDelta(MetadataDelta delta) {
@@ -65,7 +65,7 @@ public final class FailoverRecorder implements ControllerObserver {
               () -> {
                 for (BrokerLoss loss : losses) {
                   BrokerContact contact = contacts.get(loss.getBrokerId());
-                  if (contact != null && !contact.heard()) {
+                  if (contact != null && !contact.isAlive()) {
                     loss.setLastHeartbeatNanos(nanos - contact.silenceNanos());
                   }
                 }

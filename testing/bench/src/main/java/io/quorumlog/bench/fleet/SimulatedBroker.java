@@ -25,6 +25,11 @@ import org.jspecify.annotations.Nullable;
  * has no client listener, so clients never learn of it. Confined to its loop.
  */
 final class SimulatedBroker {
+  /** The timing of a broker that registered long ago and has no delays. */
+  private static final LivenessMessage.Timing TIMING =
+      new LivenessMessage.Timing(
+          TimeUnit.MILLISECONDS.toNanos(50), TimeUnit.HOURS.toNanos(1), 0, 0);
+
   /** A sender that falls further behind its schedule skips intervals, and reports a lower rate. */
   private static final long MAX_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -99,11 +104,9 @@ final class SimulatedBroker {
               endOffset,
               /* walPosition= */ 0,
               /* requestsUnfencing= */ isRegistered,
-              /* warmingUp= */ false,
               /* stalled= */ false,
-              /* workDelayNanos= */ 0,
-              new int[0],
-              new int[0]);
+              TIMING,
+              List.of());
       heartbeats.sendMessage(LivenessMessage.CODEC, heartbeat);
     }
 

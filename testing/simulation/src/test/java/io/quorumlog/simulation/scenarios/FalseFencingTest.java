@@ -103,9 +103,12 @@ class FalseFencingTest {
     scenario.waitForLeaderOtherThan(1);
   }
 
-  /** The work of one failover must not cause the next. */
+  /** The work of a failover must not get a broker fenced whose machine is already busy. */
   @Test
-  void toleratesLongerPauseThatStartsDuringFailover() {
+  void toleratesLongerPauseOfBrokerThatHasBeenLate() {
+    scenario.getMachine(1).pause();
+    scenario.runForMillis(200);
+    scenario.getMachine(1).resume();
     scenario.crashAndFence(5);
     scenario.runForMillis(100);
 

@@ -1,0 +1,76 @@
+package io.quorumlog.controllerclient;
+
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.controllerclient.message.ControllerStatus;
+import io.quorumlog.raft.Voter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the controllers' latest answers to a broker's heartbeats say.
+ *
+ * @param route null while no active controller is known
+ * @param isQuorumReachable whether a controller that knows a leader has answered recently
+ * @param commitOffsets by controller id
+ */
+record QuorumView(
+    @Nullable ControllerRoute route,
+    List<Endpoint> connectedEndpoints,
+    boolean isQuorumReachable,
+    Map<Integer, Long> commitOffsets) {
+  static final QuorumView EMPTY = new QuorumView(null, List.of(), false, Map.of());
+
+  /** A link counts as responsive if its controller has answered since {@code sinceNanos}. */
+  static QuorumView computeView(List<HeartbeatLink> links, long sinceNanos) {
+    ControllerRoute route = null;
+    List<Endpoint> connectedEndpoints = new ArrayList<>();
+    boolean isQuorumReachable = false;
+    Map<Integer, Long> commitOffsets = new TreeMap<>();
+    for (HeartbeatLink link : links) {
+      ControllerStatus status = link.getStatus();
+      if (status == null) {
+        continue;
+      }
+      connectedEndpoints.add(link.getHop().endpoint());
+      if (link.hasAnsweredSince(sinceNanos)) {
+        commitOffsets.put(link.getHop().controllerId(), status.commitOffset());
+        isQuorumReachable |= status.leaderId() != Voter.NO_LEADER;
+      }
+      if (status.leaderId() != Voter.NO_LEADER
+          && (route == null || status.leaderEpoch() > route.leaderEpoch())) {
+        ControllerRoute candidate = findRoute(links, status, sinceNanos);
+        route = candidate == null ? route : candidate;
+      }
+    }
+    return new QuorumView(route, connectedEndpoints, isQuorumReachable, commitOffsets);
+  }
+
+  /**
+   * Prefers the leader that {@code status} names. The relays wait until that leader has been silent
+   * since {@code sinceNanos}, so a controller crash does not make every broker connect to one.
+   */
+  private static @Nullable ControllerRoute findRoute(
+      List<HeartbeatLink> links, ControllerStatus status, long sinceNanos) {
+    List<ControllerRoute.Hop> hops = new ArrayList<>();
+    List<ControllerRoute.Hop> relays = new ArrayList<>();
+    boolean isLeaderResponsive = false;
+    for (HeartbeatLink link : links) {
+      boolean isLeader = link.getHop().controllerId() == status.leaderId();
+      boolean isResponsive = link.hasAnsweredSince(sinceNanos);
+      isLeaderResponsive |= isLeader && isResponsive;
+      if (link.reportsLeader(status.leaderId(), status.leaderEpoch())
+          && (isLeader || isResponsive)) {
+        (isLeader ? hops : relays).add(link.getHop());
+      }
+    }
+    if (!isLeaderResponsive && !relays.isEmpty()) {
+      hops = relays;
+    }
+    return hops.isEmpty()
+        ? null
+        : new ControllerRoute(status.leaderId(), status.leaderEpoch(), hops);
+  }
+}

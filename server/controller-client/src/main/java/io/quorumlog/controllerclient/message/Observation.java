@@ -1,0 +1,23 @@
+package io.quorumlog.controllerclient.message;
+
+/**
+ * What one observer, a controller or a replication peer, knows about one broker.
+ *
+ * @param silenceNanos the time since the observer last received anything from that broker
+ */
+public record Observation(Status status, long silenceNanos) {
+  /** The state of the connection between the observer and the broker. */
+  public enum Status {
+    /** It is open, and no message is overdue. */
+    ALIVE,
+    /** It is open, and a message is overdue. */
+    SILENT,
+    /** It is closed, or was never opened. */
+    DISCONNECTED
+  }
+
+  /** Returns this observation as it stands {@code ageNanos} later, if nothing has arrived. */
+  public Observation addAge(long ageNanos) {
+    return new Observation(status, silenceNanos + ageNanos);
+  }
+}

@@ -1,0 +1,248 @@
+package io.quorumlog.controller.liveness;
+
+import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
+import io.quorumlog.controllerclient.message.Observation;
+import io.quorumlog.controllerclient.message.Observation.Status;
+import io.quorumlog.controllerclient.message.PeerObservation;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.BrokerRegistration.State;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.runtime.PauseAwareClock;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the observations of each suspected broker, and applies the {@link FencingRule}. */
+final class FailureDetector {
+  /**
+   * The result of one pass over the brokers.
+   *
+   * @param awaitsReports whether reports on a broker that has just disconnected are still due
+   */
+  record Evaluation(FencingDecision decision, boolean awaitsReports) {}
+
+  private final PauseAwareClock clock;
+  private final LivenessTimeouts timeouts;
+  private final HeartbeatTable table;
+  private final Standbys standbys;
+  private final CrashDetector crashDetector;
+
+  /** For each fenced broker, an offset that it must have applied to be unfenced. */
+  private final Map<Integer, Long> fencingOffsets = new TreeMap<>();
+
+  private ClusterImage image;
+  private List<BrokerRegistration> unfencedBrokers = List.of();
+
+  /** The last times at which at most half of the unfenced brokers, and no broker, was alive. */
+  private long lastMinorityAliveNanos;
+
+  private long lastNoneAliveNanos;
+
+  FailureDetector(
+      PauseAwareClock clock,
+      LivenessTimeouts timeouts,
+      HeartbeatTable table,
+      Standbys standbys,
+      CrashDetector crashDetector,
+      ClusterImage image) {
+    this.clock = clock;
+    this.timeouts = timeouts;
+    this.table = table;
+    this.standbys = standbys;
+    this.crashDetector = crashDetector;
+    this.image = image;
+  }
+
+  ClusterImage getImage() {
+    return image;
+  }
+
+  List<BrokerRegistration> getUnfencedBrokers() {
+    return unfencedBrokers;
+  }
+
+  void applyDelta(MetadataDelta delta) {
+    image = delta.image();
+    if (delta.changedBrokerIds().isEmpty()) {
+      return;
+    }
+    for (int brokerId : delta.changedBrokerIds()) {
+      BrokerRegistration broker = image.getBroker(brokerId);
+      if (broker != null && broker.state() == State.FENCED) {
+        fencingOffsets.put(brokerId, image.getEndOffset());
+      } else {
+        fencingOffsets.remove(brokerId);
+      }
+    }
+    unfencedBrokers =
+        image.getBrokers().stream().filter(broker -> broker.state() != State.FENCED).toList();
+  }
+
+  /** Returns null if no heartbeat of the registered incarnation has arrived. */
+  @Nullable BrokerContact getContact(BrokerRegistration broker) {
+    return table.getContact(broker.incarnationId(), isAlive(broker));
+  }
+
+  /** Tracks the contact with the fleet. Standbys do so too, because they may take over. */
+  void observeFleet() {
+    int aliveCount = 0;
+    for (BrokerRegistration broker : unfencedBrokers) {
+      aliveCount += isAlive(broker) ? 1 : 0;
+    }
+    if (2 * aliveCount <= unfencedBrokers.size() && !unfencedBrokers.isEmpty()) {
+      lastMinorityAliveNanos = clock.getNanos();
+    }
+    if (aliveCount == 0 && unfencedBrokers.size() > 1 && table.listLiveHeartbeats().isEmpty()) {
+      lastNoneAliveNanos = clock.getNanos();
+    }
+  }
+
+  /** Reports on a broker are awaited for {@code reportTimeoutNanos} after it has disconnected. */
+  Evaluation evaluateBrokers(long reportTimeoutNanos) {
+    observeFleet();
+    var fleet =
+        new FencingRule.Fleet(
+            standbys.getVoterCount(),
+            timeouts.maxSessionNanos(),
+            clock.hasElapsed(lastMinorityAliveNanos, timeouts.maxSessionNanos()),
+            clock.hasElapsed(lastNoneAliveNanos, timeouts.maxSessionNanos()));
+    Map<Integer, List<Observation>> peerObservations = collectPeerObservations();
+    Set<Integer> suspectedBrokerIds = new HashSet<>(peerObservations.keySet());
+    List<FencingDecision.Failure> failures = new ArrayList<>();
+    boolean awaitsReports = false;
+    for (BrokerRegistration broker : unfencedBrokers) {
+      List<Observation> peers = peerObservations.get(broker.brokerId());
+      if (peers == null) {
+        continue;
+      }
+      FencingRule.BrokerReports reports = collectReports(broker, peers);
+      String reason = FencingRule.findFailure(reports, fleet);
+      if (reason != null) {
+        Heartbeat heartbeat = table.getHeartbeat(broker.incarnationId());
+        failures.add(
+            new FencingDecision.Failure(
+                broker, heartbeat == null ? 0 : heartbeat.walPosition(), reason));
+        suspectedBrokerIds.remove(broker.brokerId());
+      }
+      awaitsReports |=
+          table.hasJustDisconnected(broker.incarnationId(), reportTimeoutNanos)
+              && !crashDetector.hasAnswered(broker.incarnationId())
+              && (reason == null || lacksReports(reports));
+    }
+    return new Evaluation(
+        new FencingDecision(failures, findRecoveredBrokers(), suspectedBrokerIds), awaitsReports);
+  }
+
+  private boolean isAlive(BrokerRegistration broker) {
+    return table.observeProcess(broker.incarnationId()).status() == Status.ALIVE
+        || standbys.findObserver(broker.incarnationId()) != null;
+  }
+
+  /**
+   * Returns, for each unfenced broker that this controller does not observe alive or that reports a
+   * stall, the observations of its healthy peers.
+   */
+  private Map<Integer, List<Observation>> collectPeerObservations() {
+    Map<Integer, List<Observation>> observations = new HashMap<>();
+    for (BrokerRegistration broker : unfencedBrokers) {
+      BrokerContact contact = getContact(broker);
+      if (contact == null
+          || !contact.isHealthy()
+          || table.hasJustDisconnected(broker.incarnationId(), timeouts.getTickNanos())) {
+        observations.put(broker.brokerId(), new ArrayList<>());
+      }
+    }
+    if (observations.isEmpty()) {
+      return observations;
+    }
+    for (BrokerRegistration observer : image.getBrokers()) {
+      BrokerContact contact = getContact(observer);
+      if (contact != null && contact.isHealthy()) {
+        long ageNanos = contact.silenceNanos() + contact.heartbeat().timing().sampleAgeNanos();
+        for (PeerObservation peer : contact.heartbeat().peers()) {
+          List<Observation> peers = observations.get(peer.brokerId());
+          if (peers != null) {
+            peers.add(peer.observation().addAge(ageNanos));
+          }
+        }
+      }
+    }
+    return observations;
+  }
+
+  private FencingRule.BrokerReports collectReports(
+      BrokerRegistration broker, List<Observation> peers) {
+    UUID incarnationId = broker.incarnationId();
+    List<Observation> controllers = standbys.collectObservations(incarnationId);
+    controllers.add(table.observeProcess(incarnationId));
+    return new FencingRule.BrokerReports(
+        controllers,
+        peers,
+        crashDetector.hasRefused(incarnationId),
+        broker.state() == State.SHUTTING_DOWN || hasLiveSuccessor(broker),
+        table.getSessionTimeoutNanos(incarnationId),
+        findStall(broker));
+  }
+
+  private boolean hasLiveSuccessor(BrokerRegistration broker) {
+    return table.listLiveHeartbeats().stream()
+        .anyMatch(
+            heartbeat ->
+                heartbeat.brokerId() == broker.brokerId()
+                    && !heartbeat.incarnationId().equals(broker.incarnationId()));
+  }
+
+  private FencingRule.@Nullable Stall findStall(BrokerRegistration broker) {
+    BrokerContact contact = getContact(broker);
+    // The delay lets the reports of other brokers with the same cause arrive.
+    if (contact == null || contact.stallReportNanos() < timeouts.getSuspicionNanos()) {
+      return null;
+    }
+    Set<Integer> peerIds = new HashSet<>();
+    contact.heartbeat().peers().forEach(peer -> peerIds.add(peer.brokerId()));
+    long[] delaysNanos =
+        unfencedBrokers.stream()
+            .filter(other -> other.brokerId() != broker.brokerId())
+            .filter(other -> peerIds.isEmpty() || peerIds.contains(other.brokerId()))
+            .map(this::getContact)
+            .filter(other -> other != null && other.silenceNanos() < timeouts.maxSessionNanos())
+            .mapToLong(other -> Objects.requireNonNull(other).heartbeat().timing().workDelayNanos())
+            .sorted()
+            .toArray();
+    return delaysNanos.length == 0
+        ? null
+        : new FencingRule.Stall(
+            contact.heartbeat().timing().workDelayNanos(), delaysNanos[delaysNanos.length / 2]);
+  }
+
+  /** A missing standby could contradict, and a peer's report comes with its ISR proposals. */
+  private boolean lacksReports(FencingRule.BrokerReports reports) {
+    return reports.controllers().size() <= standbys.countResponsive()
+        || reports.peers().stream().anyMatch(peer -> peer.status() == Status.ALIVE);
+  }
+
+  private List<BrokerRegistration> findRecoveredBrokers() {
+    List<BrokerRegistration> recoveredBrokers = new ArrayList<>();
+    fencingOffsets.forEach(
+        (brokerId, fencingOffset) -> {
+          BrokerRegistration broker = Objects.requireNonNull(image.getBroker(brokerId));
+          BrokerContact contact = getContact(broker);
+          // The offset excludes heartbeats that were sent before the fencing.
+          if (contact != null
+              && contact.isHealthy()
+              && contact.heartbeat().requestsUnfencing()
+              && contact.heartbeat().appliedOffset() >= fencingOffset) {
+            recoveredBrokers.add(broker);
+          }
+        });
+    return recoveredBrokers;
+  }
+}

@@ -1,0 +1,29 @@
+package io.quorumlog.controller.liveness;
+
+import io.quorumlog.metadata.BrokerRegistration;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The brokers to fence and to unfence in one batch.
+ *
+ * @param recoveredBrokers fenced brokers that are healthy and have applied their fencing
+ * @param suspectedBrokerIds unfenced brokers that are not healthy but have not failed yet. They
+ *     should not become leaders where there is a choice.
+ */
+public record FencingDecision(
+    List<Failure> failures,
+    List<BrokerRegistration> recoveredBrokers,
+    Set<Integer> suspectedBrokerIds) {
+  /**
+   * A broker to fence.
+   *
+   * @param walPosition the last synced WAL position that it reported
+   * @param reason for the operator's log
+   */
+  public record Failure(BrokerRegistration broker, long walPosition, String reason) {}
+
+  boolean isEmpty() {
+    return failures.isEmpty() && recoveredBrokers.isEmpty();
+  }
+}

@@ -1,0 +1,124 @@
+package io.quorumlog.controller.liveness;
+
+import io.quorumlog.controllerclient.message.Observation;
+import io.quorumlog.controllerclient.message.Observation.Status;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pure function that decides whether a broker has failed. docs/failure-detection.md states the
+ * same rule for operators.
+ */
+final class FencingRule {
+  /** A stall counts only if it is this many times as long as the delays of comparable brokers. */
+  private static final int STALL_PER_SHARED_DELAY = 8;
+
+  /**
+   * What is known about one unfenced broker.
+   *
+   * @param controllers the observation of each controller that has reported, this one included
+   * @param peers the observation of each live replication peer
+   * @param refusesConnections whether its port has refused this controller, or belongs to another
+   *     process
+   * @param hasAnnouncedExit whether it has asked to shut down, or a live process claims its id
+   * @param sessionTimeoutNanos derived from the broker's own heartbeats
+   * @param stall null unless its heartbeats report one
+   */
+  record BrokerReports(
+      List<Observation> controllers,
+      List<Observation> peers,
+      boolean refusesConnections,
+      boolean hasAnnouncedExit,
+      long sessionTimeoutNanos,
+      @Nullable Stall stall) {}
+
+  /**
+   * A stall that a broker reports.
+   *
+   * @param sharedDelayNanos the median work delay of its peers, or of all brokers if it has none
+   */
+  record Stall(long delayNanos, long sharedDelayNanos) {}
+
+  /**
+   * The controllers' contact with the brokers as a whole. Without it, the fault may be theirs.
+   *
+   * @param reachesMostBrokers whether most unfenced brokers have been alive throughout the maximum
+   *     session timeout
+   * @param reachesAnyBroker the same for at least one broker, or true if only one is unfenced
+   */
+  record Fleet(
+      int voterCount,
+      long maxSessionTimeoutNanos,
+      boolean reachesMostBrokers,
+      boolean reachesAnyBroker) {}
+
+  private FencingRule() {}
+
+  /** Returns the reason to fence the broker, or null if it stays unfenced. */
+  static @Nullable String findFailure(BrokerReports broker, Fleet fleet) {
+    if (countStatus(broker.controllers(), Status.ALIVE) > 0) {
+      Stall stall = broker.stall();
+      return stall != null && stall.delayNanos() > STALL_PER_SHARED_DELAY * stall.sharedDelayNanos()
+          ? "it reports a stalled event loop or disk"
+          : null;
+    }
+    if (2 * broker.controllers().size() <= fleet.voterCount()) {
+      return null;
+    }
+    // A firewall that rejects connections looks like a crash to a controller, but not to a peer.
+    if (broker.refusesConnections()
+        && 2 * countStatus(broker.controllers(), Status.DISCONNECTED) > fleet.voterCount()
+        && (broker.hasAnnouncedExit()
+            || countStatus(broker.peers(), Status.DISCONNECTED) > 0
+            || (broker.peers().isEmpty() && fleet.reachesAnyBroker()))) {
+      return "its connections closed and its process no longer listens on its internal port";
+    }
+    long silenceNanos =
+        broker.controllers().stream().mapToLong(Observation::silenceNanos).min().orElseThrow();
+    if (silenceNanos < broker.sessionTimeoutNanos()) {
+      return null;
+    }
+    int peerBalance = computePeerBalance(broker);
+    if (peerBalance < 0) {
+      return describeSilence(silenceNanos, "and most of its peers cannot reach it");
+    }
+    if (peerBalance == 0 && broker.hasAnnouncedExit()) {
+      return describeSilence(silenceNanos, "and it was shutting down or has a successor");
+    }
+    if (!fleet.reachesMostBrokers()) {
+      return null;
+    }
+    if (peerBalance == 0) {
+      return describeSilence(silenceNanos, "while most brokers are alive");
+    }
+    return silenceNanos < fleet.maxSessionTimeoutNanos()
+        ? null
+        : describeSilence(silenceNanos, "although its peers reach it");
+  }
+
+  /**
+   * Returns the number of peers that have received a frame within the session timeout, minus the
+   * number that miss one. A peer with an idle link, on which no frame is due, abstains.
+   */
+  private static int computePeerBalance(BrokerReports broker) {
+    int balance = 0;
+    for (Observation peer : broker.peers()) {
+      if (peer.silenceNanos() < broker.sessionTimeoutNanos()) {
+        balance += peer.status() == Status.DISCONNECTED ? 0 : 1;
+      } else if (peer.status() != Status.ALIVE) {
+        balance--;
+      }
+    }
+    return balance;
+  }
+
+  private static long countStatus(List<Observation> observations, Status status) {
+    return observations.stream().filter(observation -> observation.status() == status).count();
+  }
+
+  private static String describeSilence(long silenceNanos, String detail) {
+    return "no controller has received a heartbeat for %d ms %s"
+        .formatted(TimeUnit.NANOSECONDS.toMillis(silenceNanos), detail);
+  }
+}

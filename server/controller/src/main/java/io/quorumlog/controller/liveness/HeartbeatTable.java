@@ -1,0 +1,181 @@
+package io.quorumlog.controller.liveness;
+
+import io.quorumlog.common.DelayHistory;
+import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
+import io.quorumlog.controllerclient.message.Observation;
+import io.quorumlog.controllerclient.message.Observation.Status;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.runtime.PauseAwareClock;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The latest heartbeat and the recent delays of each broker process, by incarnation id. */
+final class HeartbeatTable {
+  private static final class Entry {
+    final DelayHistory delays = new DelayHistory();
+    int connectionCount;
+    long disconnectNanos = PauseAwareClock.NEVER;
+
+    /** When the latest heartbeat arrived on a connection to this controller, or 0. */
+    long directArrivalNanos;
+
+    /** The latest heartbeat, which a standby may have relayed, and its arrival time. */
+    Heartbeat heartbeat;
+
+    long arrivalNanos;
+
+    /** The arrival time of the latest heartbeat that reported no stall. */
+    long lastProgressNanos;
+
+    Entry(Heartbeat heartbeat) {
+      this.heartbeat = heartbeat;
+    }
+
+    void setHeartbeat(Heartbeat latest, long latestArrivalNanos) {
+      heartbeat = latest;
+      arrivalNanos = latestArrivalNanos;
+      if (!latest.stalled()) {
+        lastProgressNanos = latestArrivalNanos;
+      }
+    }
+  }
+
+  private final PauseAwareClock clock;
+  private final LivenessTimeouts timeouts;
+  private final Map<UUID, Entry> entries = new LinkedHashMap<>();
+
+  HeartbeatTable(PauseAwareClock clock, LivenessTimeouts timeouts) {
+    this.clock = clock;
+    this.timeouts = timeouts;
+  }
+
+  /** Records a new connection, whose first message is {@code heartbeat}. */
+  void recordConnect(Heartbeat heartbeat) {
+    getOrCreateEntry(heartbeat).connectionCount++;
+  }
+
+  /** Returns whether the process has no connection left. */
+  boolean recordDisconnect(UUID incarnationId) {
+    Entry entry = Objects.requireNonNull(entries.get(incarnationId));
+    entry.disconnectNanos = clock.getNanos();
+    return --entry.connectionCount == 0;
+  }
+
+  /** Records a heartbeat from a connection, on which the previous one was {@code previous}. */
+  void recordHeartbeat(Heartbeat heartbeat, @Nullable Heartbeat previous) {
+    Entry entry = getOrCreateEntry(heartbeat);
+    long nowNanos = clock.getNanos();
+    long gapNanos = nowNanos - entry.directArrivalNanos;
+    // A longer gap, or one between two connections, was an outage and predicts no delay.
+    if (previous != null && gapNanos < timeouts.maxSessionNanos()) {
+      entry.delays.recordDelay(nowNanos, gapNanos - previous.timing().intervalNanos());
+    }
+    entry.directArrivalNanos = nowNanos;
+    entry.setHeartbeat(heartbeat, nowNanos);
+  }
+
+  /** Records a heartbeat that a standby received at {@code arrivalNanos} or later. */
+  void recordRelayedHeartbeat(Heartbeat heartbeat, long arrivalNanos) {
+    Entry entry = getOrCreateEntry(heartbeat);
+    if (arrivalNanos > entry.arrivalNanos
+        && heartbeat.appliedOffset() >= entry.heartbeat.appliedOffset()) {
+      entry.setHeartbeat(heartbeat, arrivalNanos);
+    }
+  }
+
+  /** Returns this controller's own observation. Without a heartbeat, silence began at start-up. */
+  Observation observeProcess(UUID incarnationId) {
+    Entry entry = entries.get(incarnationId);
+    return entry == null
+        ? new Observation(Status.DISCONNECTED, clock.getNanos())
+        : observeEntry(entry);
+  }
+
+  /**
+   * Returns the latest heartbeat, or null if there has been none.
+   *
+   * @param isAlive the combined observation of all controllers
+   */
+  @Nullable BrokerContact getContact(UUID incarnationId, boolean isAlive) {
+    Entry entry = entries.get(incarnationId);
+    return entry == null
+        ? null
+        : new BrokerContact(
+            entry.heartbeat,
+            clock.getNanos() - entry.arrivalNanos,
+            isAlive,
+            entry.arrivalNanos - entry.lastProgressNanos);
+  }
+
+  @Nullable Heartbeat getHeartbeat(UUID incarnationId) {
+    Entry entry = entries.get(incarnationId);
+    return entry == null ? null : entry.heartbeat;
+  }
+
+  /** A process that has only just registered has no history yet, and its code is not compiled. */
+  long getSessionTimeoutNanos(UUID incarnationId) {
+    Entry entry = entries.get(incarnationId);
+    if (entry == null) {
+      return timeouts.sessionNanos();
+    }
+    return entry.heartbeat.timing().registeredNanos() < timeouts.maxSessionNanos()
+        ? timeouts.maxSessionNanos()
+        : entry.delays.getTimeoutNanos(
+            clock.getNanos(), timeouts.sessionNanos(), timeouts.maxSessionNanos());
+  }
+
+  /** Returns whether the last connection of the process closed within {@code periodNanos}. */
+  boolean hasJustDisconnected(UUID incarnationId, long periodNanos) {
+    Entry entry = entries.get(incarnationId);
+    return entry != null
+        && entry.connectionCount == 0
+        && entry.disconnectNanos > clock.getNanos() - periodNanos;
+  }
+
+  /** Returns the heartbeats of the processes, registered or not, that are observed alive here. */
+  List<Heartbeat> listLiveHeartbeats() {
+    return entries.values().stream()
+        .filter(entry -> observeEntry(entry).status() == Status.ALIVE)
+        .map(entry -> entry.heartbeat)
+        .toList();
+  }
+
+  /** Returns the heartbeats, of any process, that arrived within {@code periodNanos}. */
+  List<Heartbeat> listRecentHeartbeats(long periodNanos) {
+    return entries.values().stream()
+        .filter(entry -> !clock.hasElapsed(entry.arrivalNanos, periodNanos))
+        .map(entry -> entry.heartbeat)
+        .toList();
+  }
+
+  /** Forgets the processes that are neither connected nor registered in {@code image}. */
+  void removeStaleEntries(ClusterImage image) {
+    entries
+        .values()
+        .removeIf(
+            entry -> {
+              BrokerRegistration broker = image.getBroker(entry.heartbeat.brokerId());
+              return entry.connectionCount == 0
+                  && (broker == null
+                      || !broker.incarnationId().equals(entry.heartbeat.incarnationId()));
+            });
+  }
+
+  private Entry getOrCreateEntry(Heartbeat heartbeat) {
+    return entries.computeIfAbsent(heartbeat.incarnationId(), _ -> new Entry(heartbeat));
+  }
+
+  private Observation observeEntry(Entry entry) {
+    long silenceNanos = clock.getNanos() - entry.directArrivalNanos;
+    if (entry.connectionCount == 0) {
+      return new Observation(Status.DISCONNECTED, silenceNanos);
+    }
+    return new Observation(
+        silenceNanos < timeouts.getSuspicionNanos() ? Status.ALIVE : Status.SILENT, silenceNanos);
+  }
+}

@@ -1,0 +1,117 @@
+package io.quorumlog.controller.liveness;
+
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
+import io.quorumlog.controllerclient.message.Observation;
+import io.quorumlog.controllerclient.message.Observation.Status;
+import io.quorumlog.controllerclient.message.StandbyReport;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.runtime.Network;
+import io.quorumlog.runtime.PauseAwareClock;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The other voters' observations of the brokers whose heartbeats the active controller lacks. The
+ * heartbeats that they relay enter the {@link HeartbeatTable}.
+ */
+final class Standbys {
+  private final Network network;
+  private final PauseAwareClock clock;
+  private final LivenessTimeouts timeouts;
+  private final HeartbeatTable table;
+  private final Runnable reportListener;
+  private List<StandbyLink> links = List.of();
+
+  Standbys(
+      Network network,
+      PauseAwareClock clock,
+      LivenessTimeouts timeouts,
+      HeartbeatTable table,
+      Runnable reportListener) {
+    this.network = network;
+    this.clock = clock;
+    this.timeouts = timeouts;
+    this.table = table;
+    this.reportListener = reportListener;
+  }
+
+  void setEndpoints(Collection<Endpoint> endpoints) {
+    closeConnections();
+    links =
+        endpoints.stream()
+            .map(endpoint -> new StandbyLink(network, clock, endpoint, timeouts, this::applyReport))
+            .toList();
+  }
+
+  int getVoterCount() {
+    return links.size() + 1;
+  }
+
+  void closeConnections() {
+    links.forEach(StandbyLink::closeConnection);
+  }
+
+  /** Asks about every registered broker that is not observed alive here. */
+  void sendQueries(ClusterImage image) {
+    Set<UUID> incarnationIds = new LinkedHashSet<>();
+    boolean hasSuspect = false;
+    for (BrokerRegistration broker : image.getBrokers()) {
+      if (table.observeProcess(broker.incarnationId()).status() != Status.ALIVE) {
+        incarnationIds.add(broker.incarnationId());
+        hasSuspect |= broker.state() != BrokerRegistration.State.FENCED;
+      }
+    }
+    long periodNanos = hasSuspect ? timeouts.getTickNanos() / 2 : timeouts.getSuspicionNanos();
+    links.forEach(link -> link.sendQuery(incarnationIds, periodNanos));
+  }
+
+  long countResponsive() {
+    return links.stream().filter(StandbyLink::isResponsive).count();
+  }
+
+  /** Returns the recent observations of {@code incarnationId}, in a mutable list. */
+  List<Observation> collectObservations(UUID incarnationId) {
+    List<Observation> observations = new ArrayList<>();
+    for (StandbyLink link : links) {
+      Observation observation = link.getObservation(incarnationId);
+      if (observation != null) {
+        observations.add(observation);
+      }
+    }
+    return observations;
+  }
+
+  /** Returns the address of a standby that observes {@code incarnationId} alive, or null. */
+  @Nullable Endpoint findObserver(UUID incarnationId) {
+    for (StandbyLink link : links) {
+      Observation observation = link.getObservation(incarnationId);
+      if (observation != null && observation.status() == Status.ALIVE) {
+        return link.getEndpoint();
+      }
+    }
+    return null;
+  }
+
+  List<Endpoint> listResponsiveEndpoints() {
+    return links.stream().filter(StandbyLink::isResponsive).map(StandbyLink::getEndpoint).toList();
+  }
+
+  private void applyReport(StandbyReport report) {
+    for (Heartbeat heartbeat : report.heartbeats()) {
+      Observation observation = report.observations().get(heartbeat.incarnationId());
+      if (observation != null) {
+        table.recordRelayedHeartbeat(heartbeat, report.queryNanos() - observation.silenceNanos());
+      }
+    }
+    if (!report.observations().isEmpty()) {
+      reportListener.run();
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.client.AdminRequests;
+import io.quorumlog.simulation.client.Outcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Links between brokers and some of the controllers fail, and stay down. */
+class PartialCutTest {
+  /** What a firewall does with the packets of a link. */
+  enum Cut {
+    DROP,
+    REJECT
+  }
+
+  private final Scenario scenario = new Scenario(Scenario.createBuilder().brokerCount(12));
+  private final PartitionState initialState = scenario.getState();
+  private final ClusterNode active = scenario.waitForActiveController();
+
+  /** No controller reaches every broker, so a change of the active one would not help. */
+  @ParameterizedTest
+  @EnumSource
+  void shrinksIsrOfLeaderThatReachesOnlyStandbys(Cut cut) {
+    List<SimulatedMachine> controllers = listControllersActiveFirst();
+    cutLinks(cut, listBrokers(1), controllers.subList(0, 3));
+    cutLinks(cut, listBrokers(4), controllers.subList(3, 5));
+    scenario.runForMillis(5000);
+    scenario.produceValues("before");
+
+    scenario.getMachine(2).crash();
+
+    waitUntilWritable(Duration.ofMillis(500));
+    assertThat(scenario.getState().leaderId()).isEqualTo(1);
+    assertThat(scenario.getEventCount("controller.broker_fenced")).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void registersAndUnfencesBrokerThatReachesOnlyStandbys(Cut cut) {
+    scenario.crashAndFence(1);
+    cutLinks(cut, listBrokers(1), listControllersActiveFirst().subList(0, 4));
+
+    scenario.startBrokers(1);
+
+    scenario.simulator.waitUntil(
+        "broker 1 is in sync", Duration.ofSeconds(3), () -> scenario.getState().isInSync(1));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void acknowledgesChangeWithinOneSecondOfCutBetweenActiveControllerAndBrokers(Cut cut) {
+    cutLinks(cut, List.of(active.getMachine()), listAllBrokers());
+
+    List<Outcome<String>> outcomes = new ArrayList<>();
+    for (int brokerId = 1; brokerId <= 12; brokerId++) {
+      var topic = new CreatableTopic().setName("topic-" + brokerId).setNumPartitions(1);
+      new AdminRequests(scenario.client, brokerId)
+          .createTopic(topic.setReplicationFactor((short) 3), outcomes::add);
+    }
+
+    scenario.simulator.waitUntil(
+        "every broker has answered", Duration.ofMillis(999), () -> outcomes.size() == 12);
+    assertThat(outcomes).allMatch(Outcome::isSuccess);
+    scenario.runForMillis(10_000);
+    assertNobodyWasFenced();
+
+    scenario.getMachine(1).losePower();
+    waitUntilWritable(Duration.ofMillis(600));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "1, 12", "3, 3", "4, 12", "5, 12"})
+  void fencesNobodyWhenControllersRejectLiveBrokers(int controllerCount, int brokerCount) {
+    cutLinks(
+        Cut.REJECT,
+        listControllersActiveFirst().subList(0, controllerCount),
+        listAllBrokers().subList(0, brokerCount));
+    for (String value : Scenario.createValues("during", 20)) {
+      scenario.runForMillis(500);
+      scenario.produceValues(value);
+    }
+    scenario.network.heal();
+    scenario.runForMillis(5000);
+
+    assertNobodyWasFenced();
+  }
+
+  /** Its peers contradict the controllers, so the refused connections do not count as a crash. */
+  @Test
+  void fencesBrokerThatAllControllersRejectOnlyAfterMaximumSessionTimeout() {
+    cutLinks(Cut.REJECT, scenario.getControllerMachines(), listBrokers(1));
+    for (String value : Scenario.createValues("during", 25)) {
+      scenario.produceValues(value);
+      scenario.runForMillis(100);
+    }
+    assertNobodyWasFenced();
+
+    scenario.runForMillis(600);
+    assertThat(scenario.cluster.isFenced(1)).isTrue();
+    waitUntilWritable(Duration.ofMillis(100));
+  }
+
+  @Test
+  void fencesSilentBrokerOnTimeWhileOtherBrokersAreLate() {
+    List<SimulatedMachine> lateBrokers = listBrokers(7, 8, 9, 10);
+    for (int round = 0; round < 3; round++) {
+      lateBrokers.forEach(SimulatedMachine::pause);
+      scenario.runForMillis(250);
+      lateBrokers.forEach(SimulatedMachine::resume);
+      scenario.runForMillis(1000);
+    }
+    scenario.produceValues("before");
+
+    scenario.getMachine(1).losePower();
+
+    waitUntilWritable(Duration.ofMillis(450));
+    assertThat(scenario.getEventCount("controller.broker_fenced")).isOne();
+  }
+
+  private void cutLinks(Cut cut, List<SimulatedMachine> left, List<SimulatedMachine> right) {
+    if (cut == Cut.DROP) {
+      scenario.network.partition(left, right);
+    } else {
+      scenario.network.reject(left, right);
+    }
+  }
+
+  /** Sends a record to the committed leader every 20 ms, until one is acknowledged. */
+  private void waitUntilWritable(Duration timeout) {
+    List<Outcome<Long>> outcomes = new ArrayList<>();
+    Consumer<Outcome<Long>> callback = outcomes::add;
+    long deadlineNanos = scenario.simulator.getNanos() + timeout.toNanos();
+    while (outcomes.stream().noneMatch(Outcome::isSuccess)) {
+      assertThat(scenario.simulator.getNanos())
+          .as("time without an acknowledgement in %s", scenario.getState())
+          .isLessThan(deadlineNanos);
+      int leaderId = scenario.getState().leaderId();
+      if (leaderId != PartitionState.NO_LEADER) {
+        var batch = scenario.createBatch("probe-" + scenario.simulator.getNanos(), null);
+        scenario.client.produceBatch(leaderId, batch, false, callback);
+      }
+      scenario.runForMillis(20);
+    }
+  }
+
+  private List<SimulatedMachine> listControllersActiveFirst() {
+    List<SimulatedMachine> controllers = new ArrayList<>(scenario.getControllerMachines());
+    controllers.remove(active.getMachine());
+    controllers.addFirst(active.getMachine());
+    return controllers;
+  }
+
+  private List<SimulatedMachine> listBrokers(int... brokerIds) {
+    return Arrays.stream(brokerIds).mapToObj(scenario::getMachine).toList();
+  }
+
+  private List<SimulatedMachine> listAllBrokers() {
+    return listBrokers(IntStream.rangeClosed(1, 12).toArray());
+  }
+
+  private void assertNobodyWasFenced() {
+    assertThat(scenario.getEventCount("controller.broker_fenced")).isZero();
+    assertThat(scenario.getState()).isEqualTo(initialState);
+  }
+}
