@@ -108,7 +108,7 @@ final class ControllerChannel implements ConnectionHandler {
     boolean keepsConnection =
         route == null || newRoute == null
             ? Objects.equals(route, newRoute)
-            : route.hasSameLeader(newRoute) && (hop == null || newRoute.hops().contains(hop));
+            : (route.hasSameLeader(newRoute) && (hop == null || newRoute.hops().contains(hop)));
     route = newRoute;
     if (keepsConnection) {
       standbys.setEndpoints(connectedEndpoints, hop == null ? null : hop.endpoint());
