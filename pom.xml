@@ -28,6 +28,7 @@
     <module>server/coordinator</module>
     <module>server/broker</module>
     <module>server/monitoring</module>
+    <module>server/node</module>
     <module>tools/launcher</module>
     <module>tools/operations</module>
     <module>tools/dump</module>
@@ -114,6 +115,11 @@
       <dependency>
         <groupId>io.quorumlog</groupId>
         <artifactId>quorumlog-monitoring</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.quorumlog</groupId>
+        <artifactId>quorumlog-node</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,15 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.quorumlog</groupId>
-      <artifactId>quorumlog-broker</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.quorumlog</groupId>
-      <artifactId>quorumlog-controller</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.quorumlog</groupId>
-      <artifactId>quorumlog-monitoring</artifactId>
+      <artifactId>quorumlog-node</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

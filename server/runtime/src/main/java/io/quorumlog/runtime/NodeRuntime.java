@@ -1,5 +1,7 @@
 package io.quorumlog.runtime;
 
+import org.jspecify.annotations.Nullable;
+
 /** The environment of one node process. Every method is thread-safe. */
 public interface NodeRuntime {
   /** Starts a thread that runs tasks, timers and network callbacks. */
@@ -7,6 +9,11 @@ public interface NodeRuntime {
 
   /** Returns the node's data directory. */
   Disk getDisk();
+
+  /** Returns null if this process cannot change its log levels. */
+  default @Nullable LogLevels findLogLevels() {
+    return null;
+  }
 
   default MemoryBudget getMemoryBudget() {
     return MemoryBudget.LARGE;

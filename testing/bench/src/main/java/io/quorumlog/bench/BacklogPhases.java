@@ -14,7 +14,7 @@ import io.quorumlog.bench.workload.Workload;
 import io.quorumlog.launcher.BrokerConnection;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.Directories;
-import io.quorumlog.launcher.NodeRole;
+import io.quorumlog.node.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

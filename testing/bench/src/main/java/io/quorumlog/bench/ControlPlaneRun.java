@@ -17,7 +17,7 @@ import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.Directories;
 import io.quorumlog.launcher.NodeProbe;
-import io.quorumlog.launcher.NodeRole;
+import io.quorumlog.node.NodeRole;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;

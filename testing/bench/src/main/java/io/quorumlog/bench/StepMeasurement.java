@@ -10,7 +10,7 @@ import io.quorumlog.bench.report.Latencies;
 import io.quorumlog.bench.report.ResourceUsage;
 import io.quorumlog.bench.report.StepResult;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
-import io.quorumlog.launcher.NodeRole;
+import io.quorumlog.node.NodeRole;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;

@@ -11,12 +11,19 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.jar.JarFile;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +40,7 @@ class ArchitectureTest {
           .that()
           .resideOutsideOfPackages(
               "io.quorumlog.cli..",
+              "io.quorumlog.node..",
               "io.quorumlog.launcher..",
               "io.quorumlog.monitoring..",
               "io.quorumlog.operations..",
@@ -74,10 +82,42 @@ class ArchitectureTest {
     "replication, common runtime metadata controllerclient storage",
     "coordinator, common runtime metadata storage replication protocol",
     "broker, common runtime raft metadata controllerclient storage replication protocol coordinator",
-    "monitoring, common runtime raft metadata storage replication protocol coordinator broker controller"
+    "monitoring, common runtime raft metadata storage replication protocol coordinator broker controller",
+    "node, common runtime metadata broker controller monitoring"
   })
   void dependsOnlyOnAllowedModules(String module, String allowedModules) {
     createModuleRule(module, allowedModules).check(PRODUCT);
+  }
+
+  /** Also covers a server module that is added without a row above. */
+  @Test
+  void keepsToolsAndTestingOutOfServer() throws IOException {
+    createPackageRule(listPackages("server"), listPackages("tools", "testing")).check(PRODUCT);
+    assertThat(
+            createPackageRule(listPackages("tools"), listPackages("server"))
+                .evaluate(PRODUCT)
+                .hasViolation())
+        .isTrue();
+  }
+
+  @Test
+  void putsOnlyServerModulesOnClassPathOfNode() throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("../../tools/cli/target/lib"));
+        var jar =
+            new JarFile(
+                files
+                    .filter(file -> file.getFileName().toString().startsWith("quorumlog-node-"))
+                    .findFirst()
+                    .orElseThrow()
+                    .toFile())) {
+      assertThat(jar.getManifest().getMainAttributes().getValue("Class-Path").split(" "))
+          .filteredOn(name -> name.startsWith("quorumlog-"))
+          .isNotEmpty()
+          .allSatisfy(
+              name ->
+                  assertThat(Path.of("../../server", name.replaceAll("^quorumlog-|-\\d.*", "")))
+                      .isDirectory());
+    }
   }
 
   @Test
@@ -107,6 +147,28 @@ class ArchitectureTest {
                 .evaluate(new ClassFileImporter().importClasses(Clients.class))
                 .hasViolation())
         .isTrue();
+  }
+
+  private static ArchRule createPackageRule(String[] sourcePackages, String[] forbiddenPackages) {
+    return noClasses()
+        .that()
+        .resideInAnyPackage(sourcePackages)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(forbiddenPackages);
+  }
+
+  /** Returns the top-level packages of the modules in the {@code groups} of the checkout. */
+  private static String[] listPackages(String... groups) throws IOException {
+    List<String> packages = new ArrayList<>();
+    for (String group : groups) {
+      try (Stream<Path> paths = Files.walk(Path.of("../..", group), 7)) {
+        paths
+            .filter(path -> path.getParent().endsWith("src/main/java/io/quorumlog"))
+            .forEach(path -> packages.add("io.quorumlog." + path.getFileName() + ".."));
+      }
+    }
+    return packages.toArray(String[]::new);
   }
 
   private static ArchRule createModuleRule(String module, String allowedModules) {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.cli.demo.GroupReader;
 import io.quorumlog.cli.demo.RecordStream;
-import io.quorumlog.launcher.NodeRole;
 import io.quorumlog.launcher.TemporaryCluster;
+import io.quorumlog.node.NodeRole;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.quorumlog.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.launcher.BrokerConnection;
-import io.quorumlog.launcher.NodeRole;
+import io.quorumlog.node.NodeRole;
 import java.io.Writer;
 import java.time.Duration;
 import java.util.HashSet;

@@ -7,7 +7,7 @@ import io.quorumlog.launcher.ClusterMembership;
 import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.launcher.JsonFiles;
 import io.quorumlog.launcher.NodeProbe;
-import io.quorumlog.launcher.NodeRole;
+import io.quorumlog.node.NodeRole;
 import io.quorumlog.operations.ConnectionOptions;
 import java.io.IOException;
 import java.time.Duration;
@@ -61,7 +61,7 @@ final class ClusterCommand {
       @Parameters(paramLabel = "NODE_ID", description = "An id that 'cluster status' lists.")
           int nodeId)
       throws IOException {
-    NodeProcess.spawnNode(option.getDirectory(), nodeId);
+    NodeSpawner.spawnNode(option.getDirectory(), nodeId);
   }
 
   @Command(name = "stop-node", description = "Stops one node with a controlled shutdown.")

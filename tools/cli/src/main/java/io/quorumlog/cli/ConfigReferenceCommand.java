@@ -1,8 +1,8 @@
 package io.quorumlog.cli;
 
 import io.quorumlog.common.config.Setting;
-import io.quorumlog.launcher.NodeRole;
 import io.quorumlog.metadata.BrokerConfigs;
+import io.quorumlog.node.NodeRole;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.function.Predicate;

@@ -1,73 +1,35 @@
 package io.quorumlog.cli;
 
-import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterDirectory;
-import io.quorumlog.launcher.NodeRole;
+import io.quorumlog.node.ProcessEnvironment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 
-/** The entry point of every Quorumlog process. */
+/** The entry point of every command that is not a node. */
 public final class Main {
+  private static final List<String> START_NODE_PREFIX = List.of("cluster", "start-node", "--dir");
+
   private Main() {}
 
   public static void main(String[] arguments) {
-    int exitStatus;
-    try {
-      exitStatus = runCommand(arguments);
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      exitStatus = reportFailure(e);
-    }
-    LoggingConfigurator.flushLogs();
-    System.exit(exitStatus);
+    ProcessEnvironment.runMain(() -> runCommand(arguments));
   }
 
   /**
-   * The commands that restart a node skip picocli in their plain form. It builds its model by
-   * reflection, from class files that are too old for the AOT cache, and a restart would pay for
-   * that twice (journal/restart-time.md).
+   * The plain form of {@code cluster start-node} skips picocli, which would delay each restart
+   * (journal/restart-time.md).
    */
-  private static int runCommand(String[] arguments) throws IOException, InterruptedException {
+  private static int runCommand(String[] arguments) throws IOException {
     List<String> words = List.of(arguments);
-    for (NodeRole role : NodeRole.values()) {
-      if (matchesForm(words, List.of(role.toString(), "--config"), 1)) {
-        NodeProcess.runNode(role, Path.of(words.getLast()), Map.of());
-        return 0;
-      }
-    }
-    if (matchesForm(words, List.of("cluster", "start-node", "--dir"), 2)
-        && words.getLast().matches("[0-9]{1,9}")) {
-      NodeProcess.spawnNode(
-          new ClusterDirectory(Path.of(words.get(3))), Integer.parseInt(words.getLast()));
+    if (words.size() == 5
+        && words.subList(0, 3).equals(START_NODE_PREFIX)
+        && !words.get(3).startsWith("-")
+        && words.get(4).matches("[0-9]{1,9}")) {
+      NodeSpawner.spawnNode(
+          new ClusterDirectory(Path.of(words.get(3))), Integer.parseInt(words.get(4)));
       return 0;
     }
     return RootCommand.runCommand(arguments);
-  }
-
-  /**
-   * Returns whether {@code words} are {@code prefix} and then {@code valueCount} words that are not
-   * options.
-   */
-  private static boolean matchesForm(List<String> words, List<String> prefix, int valueCount) {
-    return words.size() == prefix.size() + valueCount
-        && words.subList(0, prefix.size()).equals(prefix)
-        && words.stream().skip(prefix.size()).noneMatch(word -> word.startsWith("-"));
-  }
-
-  /**
-   * Prints {@code cause} for the operator and returns the exit status. Only a bug prints a stack
-   * trace.
-   */
-  static int reportFailure(Throwable cause) {
-    LoggingConfigurator.flushLogs();
-    if (cause instanceof StartupException) {
-      System.err.println("quorumlog: " + cause.getMessage());
-    } else if (cause instanceof IOException) {
-      System.err.println("quorumlog: " + cause);
-    } else {
-      cause.printStackTrace();
-    }
-    return 1;
   }
 }

@@ -3,6 +3,7 @@ package io.quorumlog.cli;
 import io.quorumlog.bench.BenchCommand;
 import io.quorumlog.cli.demo.DemoCommand;
 import io.quorumlog.dump.DumpCommand;
+import io.quorumlog.node.NodeCommand;
 import io.quorumlog.operations.DecommissionCommand;
 import io.quorumlog.operations.RebalanceCommand;
 import io.quorumlog.operations.RollingRestartCommand;
@@ -17,7 +18,7 @@ import picocli.CommandLine.Command;
     name = "quorumlog",
     description = "A partitioned, replicated log cluster for Kafka clients.",
     mixinStandardHelpOptions = true,
-    version = "Quorumlog 0.1.0-SNAPSHOT",
+    version = NodeCommand.VERSION,
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       DemoCommand.class,
@@ -46,8 +47,6 @@ final class RootCommand {
   }
 
   static CommandLine createCommandLine() {
-    return new CommandLine(new RootCommand())
-        .setExpandAtFiles(false)
-        .setExecutionExceptionHandler((exception, _, _) -> Main.reportFailure(exception));
+    return NodeCommand.createCommandLine(new RootCommand());
   }
 }

@@ -3,25 +3,20 @@ package io.quorumlog.cli;
 import io.quorumlog.cli.demo.GroupReader;
 import io.quorumlog.cli.demo.RecordStream;
 import io.quorumlog.common.StartupException;
-import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.launcher.ClusterConfigurator;
 import io.quorumlog.launcher.ClusterDirectory;
 import io.quorumlog.launcher.ClusterManifest;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.launcher.FreePorts;
-import io.quorumlog.launcher.NodeConfigFiles;
 import io.quorumlog.launcher.NodeProbe;
-import io.quorumlog.launcher.NodeRole;
 import io.quorumlog.launcher.Topology;
+import io.quorumlog.node.NodeRole;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -33,15 +28,14 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /**
- * The training run for the JVM's ahead-of-time cache (JEP 483 and JEP 515). A cache holds the
- * classes and method profiles of one process, so this command runs a whole cluster in one, and
- * takes it through the events that must be fast in a cold JVM: start-up, failover, recovery,
- * catch-up and failback.
+ * The training run for the JVM's ahead-of-time cache (JEP 483 and JEP 515). The cache is recorded
+ * from a process that runs a whole cluster, and this command takes that cluster through the events
+ * that must be fast in a cold JVM: start-up, failover, recovery, catch-up and failback.
  */
 @Command(
     name = "train",
     hidden = true,
-    description = "Runs a short workload for bin/aot-cache create.")
+    description = "Writes the file 'cache' for bin/aot-cache create.")
 final class TrainCommand implements Callable<Integer> {
   private static final int NODES_PER_ROLE = 3;
   private static final int PARTITION_COUNT = 120;
@@ -62,8 +56,6 @@ final class TrainCommand implements Callable<Integer> {
 
   @Mixin private DirectoryOption directoryOption = new DirectoryOption();
 
-  private final Map<Integer, RunningNode> runningNodes = new TreeMap<>();
-
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     ClusterDirectory directory = directoryOption.getDirectory();
@@ -77,19 +69,30 @@ final class TrainCommand implements Callable<Integer> {
             _ -> true,
             OVERRIDES);
     ClusterManifest manifest = directory.readManifest();
-    // Runs the code of 'cluster start-node', with a program that exits in place of the node.
-    new ClusterProcesses(directory, _ -> List.of("true"))
-        .spawnNodes(manifest.nodes().subList(0, 1));
-    manifest.nodes().forEach(this::startNode);
-    for (NodeEntry broker : manifest.listNodes(NodeRole.BROKER)) {
-      waitUntilAnswering(broker);
+    var builder =
+        new ProcessBuilder(ClusterProcesses.getLauncherPath(), "training-host")
+            .redirectError(ProcessBuilder.Redirect.INHERIT);
+    builder
+        .environment()
+        .merge(
+            "QUORUMLOG_JAVA_OPTS", "-XX:AOTCacheOutput=cache", (old, added) -> old + " " + added);
+    Process host = builder.start();
+    try {
+      for (NodeEntry node : manifest.nodes()) {
+        runAction(host, node.role().toString(), node);
+      }
+      for (NodeEntry broker : manifest.listNodes(NodeRole.BROKER)) {
+        waitUntilAnswering(broker);
+      }
+      runWorkload(manifest, host);
+    } finally {
+      host.outputWriter().close();
     }
-    runWorkload(manifest);
-    runningNodes.values().forEach(node -> node.runtime().close());
-    return 0;
+    host.inputReader().lines().forEach(System.out::println);
+    return host.waitFor();
   }
 
-  private void runWorkload(ClusterManifest manifest)
+  private void runWorkload(ClusterManifest manifest, Process host)
       throws IOException, InterruptedException, ExecutionException {
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", manifest.bootstrapServers()))) {
       admin
@@ -102,24 +105,20 @@ final class TrainCommand implements Callable<Integer> {
       runPhase(stream);
 
       NodeEntry broker = manifest.listNodes(NodeRole.BROKER).getFirst();
-      crashNode(broker);
+      runAction(host, "crash", broker);
       runPhase(stream);
-      startNode(broker);
+      runAction(host, "broker", broker);
       waitUntilAnswering(broker);
       runPhase(stream);
 
       NodeEntry controller =
           manifest.getNode(admin.describeMetadataQuorum().quorumInfo().get().leaderId());
-      crashNode(controller);
+      runAction(host, "crash", controller);
       changeTopics(admin);
-      startNode(controller);
+      runAction(host, "controller", controller);
       runPhase(stream);
 
-      CompletableFuture<Boolean> stopped = new CompletableFuture<>();
-      Objects.requireNonNull(runningNodes.get(broker.id()))
-          .node()
-          .shutDown(() -> stopped.complete(true));
-      stopped.get();
+      runAction(host, "stop", broker);
       reader.finishReading(stream.finishStream());
     }
   }
@@ -140,16 +139,14 @@ final class TrainCommand implements Callable<Integer> {
     admin.deleteTopics(List.of(SHORT_LIVED_TOPIC)).all().get();
   }
 
-  private void startNode(NodeEntry entry) {
-    Map<String, String> values =
-        NodeConfigFiles.readValues(directoryOption.getDirectory().getConfigFile(entry.id()));
-    values.put(NodeSettings.LOG_DIRS.key(), entry.dataDir());
-    runningNodes.put(
-        entry.id(), RunningNode.start(entry.role(), entry.role().validateSettings(values)));
-  }
-
-  private void crashNode(NodeEntry entry) {
-    Objects.requireNonNull(runningNodes.remove(entry.id())).runtime().close();
+  /** Sends one line to the process of the nodes, and waits for its echo. */
+  private void runAction(Process host, String action, NodeEntry node) throws IOException {
+    String line =
+        action + " " + directoryOption.getDirectory().getConfigFile(node.id()).toAbsolutePath();
+    host.outputWriter().append(line).append('\n').flush();
+    if (host.inputReader().lines().noneMatch(line::equals)) {
+      throw new StartupException("the nodes' process has ended during '%s'".formatted(line));
+    }
   }
 
   private static void runPhase(RecordStream stream) throws InterruptedException {

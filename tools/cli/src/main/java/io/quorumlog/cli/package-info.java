@@ -1,9 +1,8 @@
 /**
- * The {@code quorumlog} command: configuration files, logging, and the processes of brokers and
- * controllers.
+ * The {@code quorumlog} command, except for running a node, which is {@code NodeMain}.
  *
- * <p>Depends on: {@code launcher}, {@code monitoring}, {@code metadata}, {@code runtime}, {@code
- * common}, and the modules whose commands it lists. Only the system tests depend on it.
+ * <p>Depends on: {@code node}, {@code launcher}, and the modules whose commands it lists. Only the
+ * system tests depend on it.
  */
 @NullMarked
 package io.quorumlog.cli;

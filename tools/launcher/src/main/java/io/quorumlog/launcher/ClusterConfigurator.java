@@ -6,6 +6,9 @@ import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import io.quorumlog.node.NodeRole;
+import io.quorumlog.node.config.ConfigReport;
+import io.quorumlog.node.config.PropertiesReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,7 +48,7 @@ public record ClusterConfigurator(ClusterDirectory directory) {
     ClusterManifest manifest = directory.readManifest();
     Map<Integer, Map<String, String>> valuesByNode = new TreeMap<>();
     for (NodeEntry node : manifest.nodes()) {
-      valuesByNode.put(node.id(), PropertiesFiles.readValues(directory.getConfigFile(node.id())));
+      valuesByNode.put(node.id(), PropertiesReader.readValues(directory.getConfigFile(node.id())));
     }
     writeConfigFiles(manifest, valuesByNode, overrides, spansMachines(manifest));
   }
@@ -64,7 +67,7 @@ public record ClusterConfigurator(ClusterDirectory directory) {
       NodeEntry template =
           manifest.listNodes(plan.role()).stream().findFirst().orElse(manifest.nodes().getFirst());
       Map<String, String> values =
-          new TreeMap<>(PropertiesFiles.readValues(directory.getConfigFile(template.id())));
+          new TreeMap<>(PropertiesReader.readValues(directory.getConfigFile(template.id())));
       values
           .keySet()
           .removeIf(
@@ -72,7 +75,7 @@ public record ClusterConfigurator(ClusterDirectory directory) {
                   !plan.role().acceptsKey(key)
                       || key.equals(NodeSettings.ADVERTISED_LISTENERS.key()));
       values.putAll(plan.createOwnSettings(voters));
-      plan.role().validateSettings(values);
+      ConfigReport.checkValues(plan.role(), values).getSettings();
       DurableFiles.createDirectories(directory.getDataDirectory(plan.id()));
       PropertiesFiles.writeValues(directory.getConfigFile(plan.id()), values);
       NodeEntry entry = directory.createEntry(plan);
@@ -95,7 +98,7 @@ public record ClusterConfigurator(ClusterDirectory directory) {
     try (Closeable _ = directory.lockDirectory()) {
       for (NodeEntry node : directory.readManifest().nodes()) {
         Map<String, String> values =
-            new TreeMap<>(PropertiesFiles.readValues(directory.getConfigFile(node.id())));
+            new TreeMap<>(PropertiesReader.readValues(directory.getConfigFile(node.id())));
         values.put(NodeSettings.VOTERS.key(), NodePlan.formatVoters(voters));
         PropertiesFiles.writeValues(directory.getConfigFile(node.id()), values);
       }
@@ -123,7 +126,8 @@ public record ClusterConfigurator(ClusterDirectory directory) {
     for (NodeEntry node : manifest.nodes()) {
       Map<String, String> values = Objects.requireNonNull(valuesByNode.get(node.id()));
       overrides.entrySet().stream()
-          .filter(entry -> node.role().acceptsKey(entry.getKey()))
+          // A key that no role accepts goes to the node, whose report says what to do about it.
+          .filter(entry -> node.role().acceptsKey(entry.getKey()) || !isNodeKey(entry.getKey()))
           .forEach(entry -> values.put(entry.getKey(), entry.getValue()));
       // Relative to the node's directory, which is the working directory of its process, so that
       // the cluster can be moved.
@@ -131,7 +135,7 @@ public record ClusterConfigurator(ClusterDirectory directory) {
           NodeSettings.LOG_DIRS.key(),
           directory.getDataDirectory(node.id()).getFileName().toString());
       values.putIfAbsent(NodeSettings.SECRET_FILE.key(), ClusterSecrets.RELATIVE_PATH);
-      node.role().validateSettings(values);
+      ConfigReport.checkValues(node.role(), values).getSettings();
     }
     if (valuesByNode.values().stream()
         .anyMatch(values -> values.containsValue(ClusterSecrets.RELATIVE_PATH))) {
@@ -143,15 +147,16 @@ public record ClusterConfigurator(ClusterDirectory directory) {
     }
   }
 
+  private static boolean isNodeKey(String key) {
+    return Arrays.stream(NodeRole.values()).anyMatch(role -> role.acceptsKey(key));
+  }
+
   private static void checkOverrideKeys(Map<String, String> overrides) {
     for (String key : overrides.keySet()) {
       if (NodeSettings.BROKER_SETTINGS.stream().anyMatch(setting -> setting.key().equals(key))) {
         throw new StartupException(
             "--set %s is not allowed: the launcher chooses that value for each node"
                 .formatted(key));
-      }
-      if (Arrays.stream(NodeRole.values()).noneMatch(role -> role.acceptsKey(key))) {
-        throw new StartupException("unknown configuration key '%s'".formatted(key));
       }
     }
   }

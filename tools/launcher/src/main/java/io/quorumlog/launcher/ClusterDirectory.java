@@ -4,6 +4,8 @@ import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.monitoring.NodeMonitor;
+import io.quorumlog.node.NodeRole;
+import io.quorumlog.node.config.PropertiesReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -48,7 +50,7 @@ public record ClusterDirectory(Path path) {
   }
 
   Settings readSettings(int nodeId) {
-    return new Settings(PropertiesFiles.readValues(getConfigFile(nodeId)));
+    return new Settings(PropertiesReader.readValues(getConfigFile(nodeId)));
   }
 
   public Path getLogFile(int nodeId) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.Setting;
+import io.quorumlog.node.NodeRole;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;

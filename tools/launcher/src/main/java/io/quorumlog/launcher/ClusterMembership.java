@@ -5,6 +5,7 @@ import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import io.quorumlog.node.NodeRole;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;

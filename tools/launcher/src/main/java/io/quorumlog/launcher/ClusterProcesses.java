@@ -2,6 +2,7 @@ package io.quorumlog.launcher;
 
 import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import io.quorumlog.node.NodeRole;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;

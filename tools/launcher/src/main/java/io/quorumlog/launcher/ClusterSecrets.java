@@ -2,6 +2,7 @@ package io.quorumlog.launcher;
 
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.node.config.PropertiesReader;
 import io.quorumlog.runtime.system.ClusterSecret;
 import java.io.Closeable;
 import java.io.IOException;
@@ -42,7 +43,7 @@ public final class ClusterSecrets {
 
   /** Adds the secret to a cluster directory whose node {@code nodeId} is configured without one. */
   public static void addMissingSecret(ClusterDirectory directory, int nodeId) throws IOException {
-    if (!PropertiesFiles.readValues(directory.getConfigFile(nodeId))
+    if (!PropertiesReader.readValues(directory.getConfigFile(nodeId))
         .containsKey(NodeSettings.SECRET_FILE.key())) {
       try (Closeable _ = directory.lockDirectory()) {
         new ClusterConfigurator(directory).reconfigureCluster(Map.of());

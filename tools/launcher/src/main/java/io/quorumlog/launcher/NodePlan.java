@@ -2,6 +2,7 @@ package io.quorumlog.launcher;
 
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.node.NodeRole;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;

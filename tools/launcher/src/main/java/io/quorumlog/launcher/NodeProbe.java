@@ -6,6 +6,7 @@ import io.quorumlog.common.config.SecurityProtocol;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.node.NodeRole;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;

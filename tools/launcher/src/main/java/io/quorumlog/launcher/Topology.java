@@ -1,6 +1,7 @@
 package io.quorumlog.launcher;
 
 import io.quorumlog.common.StartupException;
+import io.quorumlog.node.NodeRole;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

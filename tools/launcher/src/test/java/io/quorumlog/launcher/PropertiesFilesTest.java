@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.common.StartupException;
+import io.quorumlog.node.config.PropertiesReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -21,7 +22,7 @@ class PropertiesFilesTest {
         Files.writeString(
             directory.resolve("node.properties"),
             "\uFEFFnode.id = 4\r\n\r\n# comment\r\nbroker.rack=Zürich\r\n");
-    assertThat(PropertiesFiles.readValues(file))
+    assertThat(PropertiesReader.readValues(file))
         .containsExactly(Map.entry("broker.rack", "Zürich"), Map.entry("node.id", "4"));
   }
 
@@ -40,12 +41,12 @@ class PropertiesFilesTest {
     assertThat(RecordingFile.readAllEvents(recordingFile))
         .extracting(event -> event.getString("path"))
         .containsExactlyInAnyOrder(file + ".tmp", directory.toString());
-    assertThat(PropertiesFiles.readValues(file)).containsExactly(Map.entry("node.id", "4"));
+    assertThat(PropertiesReader.readValues(file)).containsExactly(Map.entry("node.id", "4"));
   }
 
   @Test
   void namesMissingFile() {
-    assertThatThrownBy(() -> PropertiesFiles.readValues(directory.resolve("absent")))
+    assertThatThrownBy(() -> PropertiesReader.readValues(directory.resolve("absent")))
         .isInstanceOf(StartupException.class)
         .hasMessageContaining("absent");
   }

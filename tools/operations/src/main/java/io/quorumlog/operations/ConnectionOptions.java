@@ -2,7 +2,7 @@ package io.quorumlog.operations;
 
 import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterDirectory;
-import io.quorumlog.launcher.PropertiesFiles;
+import io.quorumlog.node.config.PropertiesReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -69,7 +69,7 @@ public final class ConnectionOptions {
     // A broker that hangs must not use up the client's whole timeout of 60 s.
     properties.put(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, 10_000);
     if (commandConfigFile != null) {
-      properties.putAll(PropertiesFiles.readValues(commandConfigFile));
+      properties.putAll(PropertiesReader.readValues(commandConfigFile));
     }
     if (bootstrapServers != null) {
       properties.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);

@@ -41,7 +41,7 @@ public final class NodeSettings {
           "controller.quorum.voters",
           null,
           NodeSettings::parseVoters,
-          "The controllers, as a comma-separated list of id@host:port. A new cluster starts with these voters. Later the metadata log holds the voters, and a node needs this list only to find one of them.");
+          "The controllers, as a comma-separated list of id@host:port. A new cluster starts with these voters. Later the metadata log holds the voters. A node then needs this list to find one of them, and its addresses override those of the log.");
 
   public static final Setting<Map<String, Endpoint>> LISTENERS =
       new Setting<>(
@@ -86,7 +86,7 @@ public final class NodeSettings {
       Setting.ofString(
           "cluster.secret.file",
           "",
-          "Required. The file with the secret by which the nodes of a cluster authenticate each other. Only its owner may have access to it. A node uses the first line, and accepts any line.");
+          "Required. The file with the secret by which the nodes of a cluster authenticate each other. Its mode is at most 0640. A node uses the first line, and accepts any line.");
   public static final Setting<Map<String, SecurityProtocol>> SECURITY_PROTOCOLS =
       new Setting<>(
           "listener.security.protocol.map",
@@ -97,6 +97,10 @@ public final class NodeSettings {
   /** The keys of both roles that secure their connections. */
   public static final List<Setting<?>> SECURITY_SETTINGS =
       Stream.concat(Stream.of(SECRET_FILE, SECURITY_PROTOCOLS), TlsSettings.ALL.stream()).toList();
+
+  /** The keys that a running node reads again, with the files that they name. */
+  public static final List<Setting<?>> RELOADABLE_SETTINGS =
+      Stream.concat(Stream.of(SECRET_FILE), TlsSettings.ALL.stream()).toList();
 
   public static final List<Setting<?>> CONTROLLER_SETTINGS =
       List.of(

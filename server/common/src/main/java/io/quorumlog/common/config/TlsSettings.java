@@ -28,7 +28,7 @@ public final class TlsSettings {
       Setting.ofString(
           "ssl.keystore.location",
           "",
-          "The file with this node's private key and certificate chain. Only its owner may have access to it.");
+          "The file with this node's private key and certificate chain. Its mode is at most 0640.");
   public static final Setting<String> KEYSTORE_PASSWORD =
       Setting.ofSecret("ssl.keystore.password", "The password of a JKS or PKCS12 key store.");
   public static final Setting<String> KEY_PASSWORD =

@@ -14,6 +14,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The metrics that every node has. The first scrape loads the libraries, so an unmonitored node
@@ -51,6 +52,14 @@ public final class NodeMetrics {
         "longest_task_seconds",
         "The longest task of each event loop in the last one to two minutes.",
         MetricList.labelValues("loop", runtime.getLongestTaskSeconds()));
+    metrics.addGauges(
+        "certificate_expiry_timestamp_seconds",
+        "When the first certificate of each listener's key store or trust store expires.",
+        runtime.getSecurity().listCertificateExpiries().stream()
+            .collect(
+                Collectors.toMap(
+                    expiry -> Labels.of("listener", expiry.listenerName(), "store", expiry.store()),
+                    expiry -> expiry.notAfter().getEpochSecond())));
     FileStore fileSystem = Files.getFileStore(Path.of(settings.get(NodeSettings.LOG_DIRS)));
     metrics.addGauge(
         "disk_free_bytes",

@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,7 +99,8 @@ final class Acceptor {
     }
   }
 
-  Network.Listener listenForClients(Endpoint endpoint, Binding binding, @Nullable TlsContext tls) {
+  Network.Listener listenForClients(
+      Endpoint endpoint, Binding binding, @Nullable Supplier<TlsContext> tls) {
     Channel listener =
         bind(
             endpoint,
@@ -111,7 +113,8 @@ final class Acceptor {
                       // engine.
                       SystemConnection connection = binding.adoptChannel(channel);
                       if (tls != null && connection != null && connection.isOpen()) {
-                        tls.secureAcceptedChannel(channel, loop.runtime.getClientTlsExecutor());
+                        tls.get()
+                            .secureAcceptedChannel(channel, loop.runtime.getClientTlsExecutor());
                       }
                     }));
     listener.config().setAutoRead(true);
@@ -182,7 +185,7 @@ final class Acceptor {
       var _ = evicted.close();
     }
     channel.closeFuture().addListener(_ -> removeUnauthenticated(channel));
-    TlsContext tls = loop.runtime.getSecurity().nodeTls;
+    TlsContext tls = loop.runtime.getSecurity().findNodeTls();
     if (tls != null) {
       tls.secureAcceptedChannel(channel, loop.runtime.getNodeTlsExecutor());
     }
@@ -213,7 +216,7 @@ final class Acceptor {
     @Override
     void handleMessage(Channel channel, byte[] request, ByteBuf surplus) {
       NetworkSecurity security = loop.runtime.getSecurity();
-      Handshake handshake = Handshake.authenticateRequest(security.secrets, request);
+      Handshake handshake = Handshake.authenticateRequest(security.getSecrets(), request);
       if (handshake == null) {
         sendRefusal(channel, Handshake.Status.WRONG_SECRET);
         return;

@@ -7,6 +7,8 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a second process out of a data directory. The operating system releases the lock when its
@@ -14,17 +16,16 @@ import java.nio.file.StandardOpenOption;
  */
 record DataDirectoryLock(FileChannel channel) {
   static final String FILE_NAME = ".lock";
+  private static final Logger LOG = LoggerFactory.getLogger(DataDirectoryLock.class);
 
   /**
-   * Creates {@code directory} if it is absent, makes it private to its owner, and locks it.
+   * Creates {@code directory} if it is absent, and locks it.
    *
    * @throws StartupException if it cannot be created or written, or is locked
    */
   static DataDirectoryLock acquire(Path directory) {
+    createDirectory(directory);
     try {
-      SystemDisk.createDirectoriesDurably(directory);
-      // The metadata log holds the keys of SCRAM credentials.
-      SecretFiles.restrictToOwner(directory);
       FileChannel channel =
           FileChannel.open(
               directory.resolve(FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -35,8 +36,31 @@ record DataDirectoryLock(FileChannel channel) {
       }
       return new DataDirectoryLock(channel);
     } catch (IOException e) {
-      throw new StartupException("cannot use data directory %s: %s".formatted(directory, e), e);
+      throw createFailure(directory, e);
     }
+  }
+
+  /**
+   * Creates {@code directory} if it is absent, and makes it private, because the metadata log holds
+   * the keys of SCRAM credentials. A volume that belongs to another user keeps its permissions:
+   * this process has access through its group, and cannot change them.
+   */
+  static void createDirectory(Path directory) {
+    try {
+      SystemDisk.createDirectoriesDurably(directory);
+    } catch (IOException e) {
+      throw createFailure(directory, e);
+    }
+    try {
+      SecretFiles.restrictToOwner(directory);
+    } catch (IOException e) {
+      LOG.info("Keeping the permissions of data directory {}: {}", directory, e.getMessage());
+    }
+  }
+
+  private static StartupException createFailure(Path directory, IOException cause) {
+    return new StartupException(
+        "cannot use data directory %s: %s".formatted(directory, cause), cause);
   }
 
   void release() {

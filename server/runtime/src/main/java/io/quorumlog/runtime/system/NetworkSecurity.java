@@ -6,39 +6,49 @@ import io.quorumlog.common.config.ClientListener;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The secrets and certificates with which a node authenticates and encrypts its connections. */
 public final class NetworkSecurity {
-  /** The node proves the first one when it connects, and accepts any. */
-  final List<ClusterSecret> secrets;
+  /**
+   * The earliest end of validity among some certificates of one listener.
+   *
+   * @param store "key" for the node's own chain, or "trust" for the authorities
+   */
+  public record CertificateExpiry(String listenerName, String store, Instant notAfter) {}
+
+  /** What the files held when they were last read. */
+  private record Credentials(
+      List<ClusterSecret> secrets, Map<String, TlsContext> tlsByListenerName) {}
 
   /** The address at which other nodes dial this one. */
   final Endpoint advertisedEndpoint;
 
-  /** Null if node-to-node connections are not encrypted. */
-  final @Nullable TlsContext nodeTls;
-
-  private final Map<String, TlsContext> tlsByListenerName;
+  private final String internalListenerName;
+  private volatile Credentials credentials;
 
   private NetworkSecurity(
-      List<String> secretTexts,
-      Endpoint advertisedEndpoint,
-      @Nullable TlsContext nodeTls,
-      Map<String, TlsContext> tlsByListenerName) {
-    this.secrets = secretTexts.stream().map(ClusterSecret::new).toList();
+      Endpoint advertisedEndpoint, String internalListenerName, Credentials credentials) {
     this.advertisedEndpoint = advertisedEndpoint;
-    this.nodeTls = nodeTls;
-    this.tlsByListenerName = tlsByListenerName;
+    this.internalListenerName = internalListenerName;
+    this.credentials = credentials;
   }
 
   /** Returns the security of a node that has {@code secretTexts} and no TLS. */
   public static NetworkSecurity createWithoutTls(
       List<String> secretTexts, Endpoint advertisedEndpoint) {
-    return new NetworkSecurity(secretTexts, advertisedEndpoint, null, Map.of());
+    return new NetworkSecurity(
+        advertisedEndpoint,
+        NodeSettings.INTERNAL_LISTENER,
+        new Credentials(secretTexts.stream().map(ClusterSecret::new).toList(), Map.of()));
   }
 
   /**
@@ -47,34 +57,61 @@ public final class NetworkSecurity {
    * @throws StartupException if one is missing, invalid, or readable by other users
    */
   public static NetworkSecurity load(Settings settings, String internalListenerName) {
-    String secretFile = settings.get(NodeSettings.SECRET_FILE);
-    if (secretFile.isEmpty()) {
-      throw new StartupException(
-          "missing required configuration key cluster.secret.file: run 'quorumlog create-secret FILE' once, and copy FILE to every node of the cluster");
-    }
-    Map<String, TlsContext> tlsByListenerName = new TreeMap<>();
+    List<String> tlsListenerNames = new ArrayList<>();
     if (internalListenerName.equals(NodeSettings.INTERNAL_LISTENER)) {
-      for (ClientListener listener : ClientListener.listAll(settings)) {
-        if (listener.protocol().usesTls()) {
-          tlsByListenerName.put(
-              listener.name(), TlsContext.loadForClients(settings, listener.name()));
-        }
-      }
+      ClientListener.listAll(settings).stream()
+          .filter(listener -> listener.protocol().usesTls())
+          .forEach(listener -> tlsListenerNames.add(listener.name()));
+    }
+    if (NodeSettings.usesTlsBetweenNodes(settings)) {
+      tlsListenerNames.add(internalListenerName);
     }
     return new NetworkSecurity(
-        ClusterSecret.readTexts(Path.of(secretFile)),
         NodeSettings.getAdvertisedEndpoint(settings, internalListenerName),
-        NodeSettings.usesTlsBetweenNodes(settings)
-            ? TlsContext.loadForNodes(settings, internalListenerName)
-            : null,
-        tlsByListenerName);
+        internalListenerName,
+        readCredentials(settings, tlsListenerNames));
   }
 
-  TlsContext getListenerTls(String listenerName) {
-    TlsContext tls = tlsByListenerName.get(listenerName);
-    if (tls == null) {
+  /**
+   * Reads the secrets and certificates again, for the connections that are opened from now on.
+   *
+   * @throws StartupException as {@link #load} does, in which case nothing has changed
+   */
+  public void reloadFiles(Settings settings) {
+    credentials = readCredentials(settings, credentials.tlsByListenerName.keySet());
+  }
+
+  public List<CertificateExpiry> listCertificateExpiries() {
+    return credentials.tlsByListenerName.values().stream()
+        .flatMap(tls -> tls.getExpiries().stream())
+        .toList();
+  }
+
+  /** The node proves the first one when it connects, and accepts any. */
+  List<ClusterSecret> getSecrets() {
+    return credentials.secrets;
+  }
+
+  /** Returns null if node-to-node connections are not encrypted. */
+  @Nullable TlsContext findNodeTls() {
+    return credentials.tlsByListenerName.get(internalListenerName);
+  }
+
+  /** Returns the source of the current certificates of {@code listenerName}. */
+  Supplier<TlsContext> getListenerTls(String listenerName) {
+    if (!credentials.tlsByListenerName.containsKey(listenerName)) {
       throw new StartupException("listener %s has no TLS configuration".formatted(listenerName));
     }
-    return tls;
+    return () -> Objects.requireNonNull(credentials.tlsByListenerName.get(listenerName));
+  }
+
+  private static Credentials readCredentials(Settings settings, Collection<String> listenerNames) {
+    Map<String, TlsContext> tlsByListenerName = new TreeMap<>();
+    listenerNames.forEach(name -> tlsByListenerName.put(name, new TlsContext(settings, name)));
+    return new Credentials(
+        ClusterSecret.readTexts(Path.of(settings.get(NodeSettings.SECRET_FILE))).stream()
+            .map(ClusterSecret::new)
+            .toList(),
+        tlsByListenerName);
   }
 }

@@ -8,17 +8,21 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 
-/** Keeps secrets in files that only their owner can access. */
+/** Keeps secrets from the other users of a machine. */
 public final class SecretFiles {
   private static final Set<PosixFilePermission> OWNER_PERMISSIONS =
       PosixFilePermissions.fromString("rwx------");
+
+  /** Container platforms mount a secret for a group, because its owner is root. */
+  private static final Set<PosixFilePermission> ALLOWED_PERMISSIONS =
+      PosixFilePermissions.fromString("rwxr-----");
 
   private SecretFiles() {}
 
   /**
    * Returns the contents of {@code file}, which error messages call {@code description}.
    *
-   * @throws StartupException if it is unreadable, or its group or others have access to it
+   * @throws StartupException if it is unreadable, or fails {@link #checkPrivate}
    */
   public static byte[] readPrivateFile(Path file, String description) {
     try {
@@ -31,12 +35,12 @@ public final class SecretFiles {
     }
   }
 
-  /** Throws a {@link StartupException} if the group or others have access to {@code file}. */
+  /** Throws a {@link StartupException} if {@code file} allows more than reading by its group. */
   public static void checkPrivate(Path file, String description) throws IOException {
     Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
-    if (!OWNER_PERMISSIONS.containsAll(permissions)) {
+    if (!ALLOWED_PERMISSIONS.containsAll(permissions)) {
       throw new StartupException(
-          "%s %s has the permissions %s, but only its owner may have access: run 'chmod 600 %s'"
+          "%s %s has the permissions %s, but only its owner and, for reading, its group may have access: run 'chmod 600 %s'"
               .formatted(description, file, PosixFilePermissions.toString(permissions), file));
     }
   }

@@ -121,12 +121,13 @@ record SystemNetwork(SystemEventLoop loop, Transport transport) implements Netwo
       SocketCloseOrder.closeFirstOnExit(loop, channel);
     }
     NetworkSecurity security = loop.runtime.getSecurity();
-    if (security.nodeTls != null) {
-      security.nodeTls.secureConnectedChannel(channel, endpoint, loop.runtime.getNodeTlsExecutor());
+    TlsContext tls = security.findNodeTls();
+    if (tls != null) {
+      tls.secureConnectedChannel(channel, endpoint, loop.runtime.getNodeTlsExecutor());
     }
     Handshake handshake =
         Handshake.createRequest(
-            security.secrets.getFirst(),
+            security.getSecrets().getFirst(),
             loop.runtime.getSecureRandom(),
             service,
             endpoint,

@@ -7,6 +7,7 @@ import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.LogLevels;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import java.nio.file.Path;
@@ -30,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link NodeRuntime} of a real process. Event loops are held back until {@link #startLoops},
@@ -74,6 +76,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
 
   private final Set<Channel> movingChannels = ConcurrentHashMap.newKeySet();
   private final Acceptor acceptor;
+  private volatile @Nullable LogLevels logLevels;
   private boolean loopsStarted;
   private int exitedLoopCount;
   private volatile boolean stopped;
@@ -109,6 +112,11 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
       NetworkSecurity security,
       Consumer<Throwable> haltHandler) {
     return open(dataDirectory, internalEndpoint, Transport.selectFastest(), security, haltHandler);
+  }
+
+  /** Creates {@code dataDirectory} ahead of {@link #open}, which loads native libraries. */
+  public static void createDataDirectory(Path dataDirectory) {
+    DataDirectoryLock.createDirectory(dataDirectory);
   }
 
   /** Opens a runtime with a secret of its own, which no other node can connect to. */
@@ -190,6 +198,15 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     eventCounts.computeIfAbsent(eventName, _ -> new LongAdder()).increment();
   }
 
+  @Override
+  public @Nullable LogLevels findLogLevels() {
+    return logLevels;
+  }
+
+  public void setLogLevels(LogLevels newLogLevels) {
+    logLevels = newLogLevels;
+  }
+
   public DurationHistogram getSyncDurations() {
     return syncDurations;
   }
@@ -267,7 +284,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     return movingChannels;
   }
 
-  NetworkSecurity getSecurity() {
+  public NetworkSecurity getSecurity() {
     return security;
   }
 

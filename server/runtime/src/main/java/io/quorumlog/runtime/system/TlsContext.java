@@ -9,8 +9,10 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
+import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.config.TlsSettings;
+import io.quorumlog.runtime.system.NetworkSecurity.CertificateExpiry;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -18,13 +20,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,10 +49,17 @@ final class TlsContext {
   /** A peer that does not read must not keep a closed connection's buffers. */
   private static final long CLOSE_TIMEOUT_MILLIS = 100;
 
+  private static final Pattern PEM_CERTIFICATE =
+      Pattern.compile("-----BEGIN [A-Z0-9 ]*CERTIFICATE-----([^-]*)-----END");
+
   private final SslContext serverContext;
   private final @Nullable SslContext connectorContext;
 
-  private TlsContext(Settings nodeSettings, String listenerName, boolean isForNodes) {
+  private final List<CertificateExpiry> expiries = new ArrayList<>();
+
+  TlsContext(Settings nodeSettings, String listenerName) {
+    // Nodes present their certificates in both directions.
+    boolean isForNodes = NodeSettings.isInternalListener(listenerName);
     Settings settings = nodeSettings.applyListenerOverrides(listenerName);
     ClientAuth clientAuth =
         isForNodes
@@ -52,9 +70,7 @@ final class TlsContext {
               case NONE -> ClientAuth.NONE;
             };
     // The JDK's default trust store would accept a certificate of any public authority.
-    if (clientAuth != ClientAuth.NONE
-        && settings.get(TlsSettings.TRUSTSTORE_LOCATION).isEmpty()
-        && settings.get(TlsSettings.TRUSTSTORE_CERTIFICATES).isEmpty()) {
+    if (clientAuth != ClientAuth.NONE && !hasTrustStore(settings)) {
       throw new StartupException(
           "listener %s verifies its peers' certificates, so it needs ssl.truststore.location or ssl.truststore.certificates"
               .formatted(listenerName));
@@ -69,6 +85,8 @@ final class TlsContext {
                       settings.get(TlsSettings.VERIFIES_HOST_NAME) ? "HTTPS" : null)
                   .build()
               : null;
+      recordExpiry(listenerName, "key", readOwnCertificates(settings));
+      recordExpiry(listenerName, "trust", readTrustedCertificates(settings));
       // Unknown protocols and cipher suites are reported only when an engine is created.
       io.netty.util.ReferenceCountUtil.release(
           serverContext.newEngine(io.netty.buffer.UnpooledByteBufAllocator.DEFAULT));
@@ -80,13 +98,8 @@ final class TlsContext {
     }
   }
 
-  static TlsContext loadForClients(Settings settings, String listenerName) {
-    return new TlsContext(settings, listenerName, false);
-  }
-
-  /** Nodes present their certificates in both directions. */
-  static TlsContext loadForNodes(Settings settings, String listenerName) {
-    return new TlsContext(settings, listenerName, true);
+  List<CertificateExpiry> getExpiries() {
+    return expiries;
   }
 
   void secureAcceptedChannel(Channel channel, Executor handshakeExecutor) {
@@ -121,6 +134,67 @@ final class TlsContext {
     return failure instanceof SSLException || cause instanceof DecoderException
         ? "TLS failed: " + failure.getMessage()
         : null;
+  }
+
+  private static boolean hasTrustStore(Settings settings) {
+    return !settings.get(TlsSettings.TRUSTSTORE_LOCATION).isEmpty()
+        || !settings.get(TlsSettings.TRUSTSTORE_CERTIFICATES).isEmpty();
+  }
+
+  private void recordExpiry(String listenerName, String store, List<X509Certificate> certificates) {
+    certificates.stream()
+        .map(certificate -> certificate.getNotAfter().toInstant())
+        .min(Comparator.naturalOrder())
+        .ifPresent(notAfter -> expiries.add(new CertificateExpiry(listenerName, store, notAfter)));
+  }
+
+  private static List<X509Certificate> readOwnCertificates(Settings settings)
+      throws IOException, GeneralSecurityException {
+    return readCertificates(
+        settings.get(TlsSettings.KEYSTORE_LOCATION),
+        settings.get(TlsSettings.KEYSTORE_TYPE),
+        settings.get(TlsSettings.KEYSTORE_PASSWORD),
+        settings.get(TlsSettings.KEYSTORE_CERTIFICATE_CHAIN));
+  }
+
+  private static List<X509Certificate> readTrustedCertificates(Settings settings)
+      throws IOException, GeneralSecurityException {
+    List<X509Certificate> certificates =
+        readCertificates(
+            settings.get(TlsSettings.TRUSTSTORE_LOCATION),
+            settings.get(TlsSettings.TRUSTSTORE_TYPE),
+            settings.get(TlsSettings.TRUSTSTORE_PASSWORD),
+            settings.get(TlsSettings.TRUSTSTORE_CERTIFICATES));
+    if (certificates.isEmpty() && hasTrustStore(settings)) {
+      throw new IllegalArgumentException("the trust store holds no certificate");
+    }
+    return certificates;
+  }
+
+  /** Returns those in the store at {@code location}, or in {@code pemText} if that is empty. */
+  private static List<X509Certificate> readCertificates(
+      String location, TlsSettings.StoreType type, String password, String pemText)
+      throws IOException, GeneralSecurityException {
+    byte[] contents =
+        location.isEmpty() ? encodePem(pemText) : Files.readAllBytes(Path.of(location));
+    List<Certificate> certificates = new ArrayList<>();
+    if (location.isEmpty() || type == TlsSettings.StoreType.PEM) {
+      Matcher blocks = PEM_CERTIFICATE.matcher(new String(contents, StandardCharsets.US_ASCII));
+      while (blocks.find()) {
+        certificates.add(
+            CertificateFactory.getInstance("X.509")
+                .generateCertificate(
+                    new ByteArrayInputStream(Base64.getMimeDecoder().decode(blocks.group(1)))));
+      }
+    } else {
+      KeyStore store = loadStore(contents, type, password);
+      for (String alias : Collections.list(store.aliases())) {
+        Certificate[] chain = store.getCertificateChain(alias);
+        Stream.ofNullable(store.getCertificate(alias)).forEach(certificates::add);
+        certificates.addAll(chain == null ? List.of() : List.of(chain));
+      }
+    }
+    return certificates.stream().map(X509Certificate.class::cast).toList();
   }
 
   private static void addHandler(Channel channel, SslHandler handler) {
@@ -165,23 +239,9 @@ final class TlsContext {
 
   private static SslContextBuilder configureBuilder(SslContextBuilder builder, Settings settings)
       throws IOException, GeneralSecurityException {
-    String location = settings.get(TlsSettings.TRUSTSTORE_LOCATION);
-    byte[] trusted =
-        location.isEmpty()
-            ? encodePem(settings.get(TlsSettings.TRUSTSTORE_CERTIFICATES))
-            : Files.readAllBytes(Path.of(location));
-    if (!location.isEmpty()
-        && settings.get(TlsSettings.TRUSTSTORE_TYPE) != TlsSettings.StoreType.PEM) {
-      TrustManagerFactory trust =
-          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trust.init(
-          loadStore(
-              trusted,
-              settings.get(TlsSettings.TRUSTSTORE_TYPE),
-              settings.get(TlsSettings.TRUSTSTORE_PASSWORD)));
-      builder.trustManager(trust);
-    } else if (!location.isEmpty() || trusted.length > 0) {
-      builder.trustManager(new ByteArrayInputStream(trusted));
+    List<X509Certificate> trusted = readTrustedCertificates(settings);
+    if (!trusted.isEmpty()) {
+      builder.trustManager(trusted);
     }
     List<String> cipherSuites = settings.get(TlsSettings.CIPHER_SUITES);
     return builder

@@ -160,7 +160,7 @@ class SystemRuntimeTest {
       runtime.startLoops();
       Handshake handshake =
           Handshake.createRequest(
-              runtime.getSecurity().secrets.getFirst(),
+              runtime.getSecurity().getSecrets().getFirst(),
               runtime.getSecureRandom(),
               Service.RAFT,
               endpoint,

@@ -8,6 +8,7 @@ import io.quorumlog.launcher.ClusterConfigurator;
 import io.quorumlog.launcher.PropertiesFiles;
 import io.quorumlog.launcher.Signal;
 import io.quorumlog.launcher.TemporaryCluster;
+import io.quorumlog.node.config.PropertiesReader;
 import io.quorumlog.systemtests.Clients;
 import io.quorumlog.systemtests.Commands;
 import java.nio.file.Files;
@@ -89,7 +90,7 @@ class FormatSampleGenerator {
                 "log.retention.check.interval.ms", interval,
                 "offsets.checkpoint.interval.bytes", interval));
     Path configFile = cluster.getDirectory().getConfigFile(1);
-    Map<String, String> values = PropertiesFiles.readValues(configFile);
+    Map<String, String> values = PropertiesReader.readValues(configFile);
     values.put("metadata.log.max.entries.between.snapshots", "1");
     PropertiesFiles.writeValues(configFile, values);
     cluster.startStoppedNodes();

@@ -6,9 +6,10 @@ import io.quorumlog.common.Endpoint;
 import io.quorumlog.launcher.BrokerConnection;
 import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.launcher.FreePorts;
-import io.quorumlog.launcher.NodeRole;
 import io.quorumlog.launcher.PropertiesFiles;
 import io.quorumlog.launcher.TemporaryCluster;
+import io.quorumlog.node.NodeRole;
+import io.quorumlog.node.config.PropertiesReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,7 +66,7 @@ public final class SecuredCluster implements AutoCloseable {
     basePort = FreePorts.findBasePort(brokerCount * SECURED_PROTOCOLS.size());
     for (int brokerId = 1; brokerId <= brokerCount; brokerId++) {
       Path file = cluster.getDirectory().getConfigFile(brokerId);
-      Map<String, String> values = PropertiesFiles.readValues(file);
+      Map<String, String> values = PropertiesReader.readValues(file);
       for (String protocol : SECURED_PROTOCOLS) {
         values.merge(
             "listeners", "," + protocol + "://" + getEndpoint(brokerId, protocol), String::concat);

@@ -1,6 +1,6 @@
 package io.quorumlog.verify.fault;
 
-import io.quorumlog.launcher.NodeRole;
+import io.quorumlog.node.NodeRole;
 import io.quorumlog.verify.history.Event;
 import java.io.IOException;
 import java.time.Duration;

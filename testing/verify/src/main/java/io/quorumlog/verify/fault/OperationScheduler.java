@@ -1,8 +1,8 @@
 package io.quorumlog.verify.fault;
 
 import io.quorumlog.common.StartupException;
-import io.quorumlog.launcher.NodeRole;
 import io.quorumlog.metadata.BrokerConfigs;
+import io.quorumlog.node.NodeRole;
 import io.quorumlog.operations.Progress;
 import io.quorumlog.verify.history.Event;
 import io.quorumlog.verify.history.History;

@@ -1,8 +1,8 @@
 package io.quorumlog.verify.fault;
 
 import io.quorumlog.common.config.Setting;
-import io.quorumlog.launcher.NodeRole;
 import io.quorumlog.metadata.BrokerConfigs;
+import io.quorumlog.node.NodeRole;
 import io.quorumlog.operations.AdminCalls;
 import io.quorumlog.operations.ClusterState;
 import io.quorumlog.operations.Decommission;

@@ -1,4 +1,4 @@
-package io.quorumlog.launcher;
+package io.quorumlog.node;
 
 import io.quorumlog.common.StartupException;
 import io.quorumlog.runtime.Disk;

@@ -1,4 +1,4 @@
-package io.quorumlog.cli;
+package io.quorumlog.node.logging;
 
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;

@@ -1,4 +1,4 @@
-package io.quorumlog.cli;
+package io.quorumlog.node.logging;
 
 import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
@@ -8,7 +8,11 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import io.quorumlog.runtime.LogLevels;
 import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +22,16 @@ import org.slf4j.LoggerFactory;
  */
 public final class LoggingConfigurator extends ContextAwareBase implements Configurator {
   private static final int QUEUE_CAPACITY = 8192;
+
+  private static final Map<String, Level> DEFAULT_LEVELS =
+      Map.of(
+          LogLevels.ROOT_LOGGER,
+          Level.WARN,
+          "io.quorumlog",
+          Level.toLevel(System.getenv("QUORUMLOG_LOG_LEVEL"), Level.INFO),
+          // The stock clients of the demo warn about every connection to a node that it has killed.
+          "org.apache.kafka",
+          Level.ERROR);
 
   @Override
   public ExecutionStatus configure(LoggerContext loggerContext) {
@@ -42,19 +56,18 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     queue.addAppender(console);
     queue.start();
 
-    var root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
-    root.setLevel(Level.WARN);
-    root.addAppender(queue);
-    loggerContext
-        .getLogger("io.quorumlog")
-        .setLevel(Level.toLevel(System.getenv("QUORUMLOG_LOG_LEVEL"), Level.INFO));
-    // The stock clients inside the demo warn about every connection to a node that it has killed.
-    loggerContext.getLogger("org.apache.kafka").setLevel(Level.ERROR);
+    loggerContext.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(queue);
+    DEFAULT_LEVELS.forEach((name, level) -> loggerContext.getLogger(name).setLevel(level));
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
+  /** Returns null for a logger that inherits its level. */
+  static @Nullable Level findDefaultLevel(String loggerName) {
+    return DEFAULT_LEVELS.get(loggerName.toLowerCase(Locale.ROOT));
+  }
+
   /** Writes the queued lines and stops logging. Called before the process exits. */
-  static void flushLogs() {
+  public static void flushLogs() {
     ((LoggerContext) LoggerFactory.getILoggerFactory()).stop();
   }
 }

@@ -1,10 +1,11 @@
-package io.quorumlog.launcher;
+package io.quorumlog.node.config;
 
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.config.TlsSettings;
+import io.quorumlog.node.NodeRole;
 import io.quorumlog.runtime.system.SecretFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the configuration of a node, and keeps its secrets away from other users. */
@@ -39,7 +41,7 @@ public final class NodeConfigFiles {
    * @throws StartupException if it holds a secret and other users can read it
    */
   public static SortedMap<String, String> readValues(Path file) {
-    SortedMap<String, String> values = PropertiesFiles.readValues(file);
+    SortedMap<String, String> values = PropertiesReader.readValues(file);
     try {
       for (Map.Entry<String, String> entry : values.entrySet()) {
         // Otherwise the following lines of a private key would be reported as unknown keys.
@@ -75,30 +77,35 @@ public final class NodeConfigFiles {
     return resolvePaths(new TreeMap<>(overrides), Path.of("").toAbsolutePath());
   }
 
+  /** Returns the files with the secrets and certificates that {@code settings} name. */
+  public static Stream<Path> streamNamedFiles(Settings settings) {
+    return settings.values().entrySet().stream()
+        .filter(NodeConfigFiles::namesFile)
+        .map(entry -> Path.of(entry.getValue()));
+  }
+
+  private static boolean namesFile(Map.Entry<String, String> entry) {
+    String baseKey = Settings.removeListenerPrefix(entry.getKey());
+    return !entry.getValue().isBlank()
+        && FILE_SETTINGS.stream().anyMatch(setting -> setting.key().equals(baseKey));
+  }
+
   private static boolean isSecretKey(String key) {
     // Most keys are ruled out here, so a restart does not load the other role's classes.
     if (!key.contains("ssl.") && !key.contains("sasl.")) {
       return false;
     }
-    String baseKey = Settings.removeListenerPrefix(key);
-    for (NodeRole role : NodeRole.values()) {
-      for (Setting<?> setting : role.getSettings()) {
-        if (setting.isSecret() && setting.key().equals(baseKey)) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return Stream.of(NodeRole.values())
+        .map(role -> role.findSetting(key))
+        .anyMatch(setting -> setting != null && setting.isSecret());
   }
 
   private static SortedMap<String, String> resolvePaths(
       SortedMap<String, String> values, Path directory) {
     for (Map.Entry<String, String> entry : values.entrySet()) {
-      for (Setting<String> setting : FILE_SETTINGS) {
-        if (setting.key().equals(Settings.removeListenerPrefix(entry.getKey()))
-            && !entry.getValue().isBlank()) {
-          entry.setValue(directory.resolve(entry.getValue().strip()).toString());
-        }
+      // The report refuses a quoted value, and must see it unchanged.
+      if (namesFile(entry) && !entry.getValue().matches("(?s)\\s*[\"'].*|.*\\x00.*")) {
+        entry.setValue(directory.resolve(entry.getValue().strip()).toString());
       }
     }
     return values;

@@ -1,4 +1,4 @@
-package io.quorumlog.cli;
+package io.quorumlog.node.logging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,19 +1,24 @@
-package io.quorumlog.cli;
+package io.quorumlog.node;
 
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
-import io.quorumlog.launcher.NodeRole;
 import io.quorumlog.monitoring.NodeMonitor;
+import io.quorumlog.node.logging.LogbackLevels;
 import io.quorumlog.runtime.Node;
 import io.quorumlog.runtime.system.NetworkSecurity;
 import io.quorumlog.runtime.system.SystemRuntime;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node in this process, and the runtime that owns its threads, sockets and data directory. */
 record RunningNode(Node node, SystemRuntime runtime) {
   private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
 
   /**
    * Recovers the node's data directory, which blocks, and starts its event loops. A halt of the
@@ -26,16 +31,28 @@ record RunningNode(Node node, SystemRuntime runtime) {
         role,
         settings.get(NodeSettings.NODE_ID),
         dataDirectory);
+    LogbackLevels.replaceLevels(Map.of(), settings.get(LogbackLevels.LEVELS));
+    NetworkSecurity security = NetworkSecurity.load(settings, role.getInternalListenerName());
+    SystemRuntime.createDataDirectory(dataDirectory);
+    NativeLibraries.selectDirectory(dataDirectory);
     SystemRuntime runtime =
         SystemRuntime.open(
             dataDirectory,
             NodeSettings.getBindEndpoint(settings, role.getInternalListenerName()),
-            NetworkSecurity.load(settings, role.getInternalListenerName()),
-            cause -> Runtime.getRuntime().halt(Main.reportFailure(cause)));
+            security,
+            cause -> Runtime.getRuntime().halt(ProcessEnvironment.reportFailure(cause)));
+    runtime.setLogLevels(new LogbackLevels());
     Node node = role.startNode(runtime, settings);
     var monitor = new NodeMonitor(node, runtime, settings);
     runtime.startLoops();
     monitor.startServing();
     return new RunningNode(node, runtime);
+  }
+
+  /** Runs a controlled shutdown, and returns whether it has completed within its timeout. */
+  boolean shutDown() {
+    CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+    node.shutDown(() -> stopped.complete(true));
+    return stopped.completeOnTimeout(false, SHUTDOWN_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
   }
 }

@@ -1,16 +1,19 @@
-package io.quorumlog.cli;
+package io.quorumlog.node;
 
-import io.quorumlog.launcher.NodeRole;
+import io.quorumlog.node.config.ConfigReport;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Runs one node in the foreground until SIGTERM or SIGINT, which start a controlled shutdown. */
-abstract class NodeCommand implements Callable<Integer> {
+public abstract class NodeCommand implements Callable<Integer> {
+  public static final String VERSION = "Quorumlog 0.1.0-SNAPSHOT";
+
   @Option(
       names = "--config",
       paramLabel = "FILE",
@@ -23,6 +26,12 @@ abstract class NodeCommand implements Callable<Integer> {
       description = "Overrides one configuration key.")
   private Map<String, String> overrides = new LinkedHashMap<>();
 
+  @Option(
+      names = "--check",
+      description =
+          "Prints whether each key is applied, ignored or refused, and starts nothing. The exit status is 1 if a key is refused.")
+  private boolean checksOnly;
+
   private final NodeRole role;
 
   NodeCommand(NodeRole role) {
@@ -30,21 +39,34 @@ abstract class NodeCommand implements Callable<Integer> {
   }
 
   @Command(name = "broker", description = "Runs a broker in the foreground.")
-  static final class Broker extends NodeCommand {
+  public static final class Broker extends NodeCommand {
     Broker() {
       super(NodeRole.BROKER);
     }
   }
 
   @Command(name = "controller", description = "Runs a controller in the foreground.")
-  static final class Controller extends NodeCommand {
+  public static final class Controller extends NodeCommand {
     Controller() {
       super(NodeRole.CONTROLLER);
     }
   }
 
+  /** Returns a parser for {@code rootCommand} that reports failures as all commands do. */
+  public static CommandLine createCommandLine(Object rootCommand) {
+    return new CommandLine(rootCommand)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(
+            (exception, _, _) -> ProcessEnvironment.reportFailure(exception));
+  }
+
   @Override
   public Integer call() throws InterruptedException {
+    if (checksOnly) {
+      ConfigReport report = ConfigReport.checkStart(role, configFile, overrides);
+      System.out.println(report.formatReport());
+      return report.hasRefusedKeys() ? 1 : 0;
+    }
     NodeProcess.runNode(role, configFile, overrides);
     return 0;
   }

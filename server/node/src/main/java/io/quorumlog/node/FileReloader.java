@@ -1,0 +1,137 @@
+package io.quorumlog.node;
+
+import io.quorumlog.common.StartupException;
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.node.config.NodeConfigFiles;
+import io.quorumlog.node.logging.LogbackLevels;
+import io.quorumlog.runtime.system.SystemRuntime;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies changes to the certificates, the cluster secret and the log levels while the node runs.
+ * It polls, because Kubernetes and certificate tools replace a symbolic link above the file, which
+ * raises no event for the file.
+ */
+final class FileReloader {
+  private static final Logger LOG = LoggerFactory.getLogger(FileReloader.class);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+  private final SystemRuntime runtime;
+  private final Settings initialSettings;
+  private final Supplier<Settings> settingsReader;
+  private final @Nullable Path configFile;
+
+  /** The last valid contents of the configuration file. */
+  private Settings settings;
+
+  FileReloader(
+      SystemRuntime runtime,
+      Settings settings,
+      Supplier<Settings> settingsReader,
+      @Nullable Path configFile) {
+    this.runtime = runtime;
+    this.initialSettings = settings;
+    this.settings = settings;
+    this.settingsReader = settingsReader;
+    this.configFile = configFile;
+  }
+
+  /** Runs until the process ends. */
+  void watchFiles() throws InterruptedException {
+    List<String> versions = readFileVersions();
+    while (true) {
+      Thread.sleep(POLL_INTERVAL);
+      List<String> latestVersions = readFileVersions();
+      if (!latestVersions.equals(versions)) {
+        versions = latestVersions;
+        reloadFiles();
+      }
+    }
+  }
+
+  /** A mistake in the configuration file must not keep a renewed certificate from being used. */
+  private void reloadFiles() {
+    runReload("the configuration file", this::reloadConfigFile);
+    runReload(
+        "the cluster secret or a certificate",
+        () -> {
+          runtime.getSecurity().reloadFiles(settings);
+          runtime.countEvent("config.reloaded");
+          LOG.info("Reloaded the cluster secret and the certificates");
+        });
+  }
+
+  private void runReload(String subject, Runnable reload) {
+    try {
+      reload.run();
+    } catch (StartupException e) {
+      runtime.countEvent("config.reload_failed");
+      LOG.warn(
+          "Cannot reload {}, so the previous version stays in use: {}", subject, e.getMessage());
+    }
+  }
+
+  private void reloadConfigFile() {
+    Settings previous = settings;
+    settings = settingsReader.get();
+    if (settings.equals(previous)) {
+      return;
+    }
+    LogbackLevels.replaceLevels(
+        previous.get(LogbackLevels.LEVELS), settings.get(LogbackLevels.LEVELS));
+    List<String> pendingKeys =
+        Stream.concat(
+                initialSettings.values().keySet().stream(), settings.values().keySet().stream())
+            .distinct()
+            .filter(key -> !isReloadable(key))
+            .filter(
+                key ->
+                    !Objects.equals(initialSettings.values().get(key), settings.values().get(key)))
+            .toList();
+    if (!pendingKeys.isEmpty()) {
+      LOG.info("The changes to {} take effect at the next start", pendingKeys);
+    }
+  }
+
+  private static boolean isReloadable(String key) {
+    String baseKey = Settings.removeListenerPrefix(key);
+    return key.equals(LogbackLevels.LEVELS.key())
+        || NodeSettings.RELOADABLE_SETTINGS.stream()
+            .anyMatch(setting -> setting.key().equals(baseKey));
+  }
+
+  private List<String> readFileVersions() {
+    List<String> versions = new ArrayList<>();
+    for (Path file :
+        Stream.concat(Stream.ofNullable(configFile), NodeConfigFiles.streamNamedFiles(settings))
+            .toList()) {
+      try {
+        var attributes = Files.readAttributes(file, PosixFileAttributes.class);
+        versions.add(
+            "%s %s %d %s"
+                .formatted(
+                    attributes.fileKey(),
+                    attributes.lastModifiedTime(),
+                    attributes.size(),
+                    PosixFilePermissions.toString(attributes.permissions())));
+      } catch (IOException e) {
+        versions.add(e.toString());
+      }
+    }
+    return versions;
+  }
+}

@@ -1,0 +1,55 @@
+package io.quorumlog.node;
+
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.node.config.ConfigReport;
+import io.quorumlog.node.config.NodeConfigFiles;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+
+/**
+ * The process from which the JVM's ahead-of-time cache is recorded. A cache holds the classes and
+ * method profiles of one process and fits only its class path, so all nodes of the training run
+ * share this one, and their clients run elsewhere.
+ *
+ * <p>Each input line is an action and a configuration file. The actions are {@code broker} and
+ * {@code controller}, which start a node, {@code crash} and {@code stop}. A line is echoed when its
+ * action is complete.
+ */
+@Command(name = "training-host", hidden = true, description = "Runs the nodes of 'train'.")
+final class TrainingHost implements Callable<Integer> {
+  private final Map<Path, RunningNode> nodesByConfigFile = new HashMap<>();
+
+  @Override
+  public Integer call() throws IOException {
+    var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+    for (String line = input.readLine(); line != null; line = input.readLine()) {
+      String[] words = line.split(" ", 2);
+      Path file = Path.of(words[1]);
+      switch (words[0]) {
+        case "crash" -> Objects.requireNonNull(nodesByConfigFile.remove(file)).runtime().close();
+        case "stop" -> Objects.requireNonNull(nodesByConfigFile.get(file)).shutDown();
+        default -> startNode(NodeRole.valueOf(words[0].toUpperCase(Locale.ROOT)), file);
+      }
+      System.out.println(line);
+    }
+    nodesByConfigFile.values().forEach(node -> node.runtime().close());
+    return 0;
+  }
+
+  private void startNode(NodeRole role, Path configFile) {
+    Map<String, String> values = NodeConfigFiles.readValues(configFile);
+    values.compute(
+        NodeSettings.LOG_DIRS.key(), (_, path) -> configFile.resolveSibling(path).toString());
+    nodesByConfigFile.put(
+        configFile, RunningNode.start(role, ConfigReport.checkValues(role, values).getSettings()));
+  }
+}
