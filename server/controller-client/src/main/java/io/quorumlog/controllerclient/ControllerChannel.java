@@ -105,10 +105,7 @@ final class ControllerChannel implements ConnectionHandler {
 
   /** Called periodically, with the addresses of all controllers that answer heartbeats. */
   void setControllers(@Nullable ControllerRoute newRoute, List<Endpoint> connectedEndpoints) {
-    boolean keepsConnection =
-        route == null || newRoute == null
-            ? Objects.equals(route, newRoute)
-            : (route.hasSameLeader(newRoute) && (hop == null || newRoute.hops().contains(hop)));
+    boolean keepsConnection = keepsConnection(newRoute);
     route = newRoute;
     if (keepsConnection) {
       standbys.setEndpoints(connectedEndpoints, hop == null ? null : hop.endpoint());
@@ -151,6 +148,13 @@ final class ControllerChannel implements ConnectionHandler {
   public void handleClose(CloseReason reason) {
     closeConnection();
     loop.schedule(RETRY_DELAY_NANOS, this::openConnection);
+  }
+
+  private boolean keepsConnection(@Nullable ControllerRoute newRoute) {
+    if (route == null || newRoute == null) {
+      return Objects.equals(route, newRoute);
+    }
+    return route.hasSameLeader(newRoute) && (hop == null || newRoute.hops().contains(hop));
   }
 
   private void openConnection() {
