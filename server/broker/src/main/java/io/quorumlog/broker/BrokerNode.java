@@ -15,6 +15,7 @@ import io.quorumlog.common.config.Setting;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.controllerclient.FailoverWarmup;
+import io.quorumlog.controllerclient.IncarnationHistory;
 import io.quorumlog.controllerclient.QuorumSession;
 import io.quorumlog.controllerclient.SessionSettings;
 import io.quorumlog.coordinator.CoordinatorSettings;
@@ -88,6 +89,7 @@ public final class BrokerNode implements Node {
   private final int brokerId;
   private final EventLoop loop;
 
+  private final IncarnationHistory history;
   private final BrokerServices services;
   private final GroupCoordinator coordinator;
   private final KafkaServer server;
@@ -111,6 +113,9 @@ public final class BrokerNode implements Node {
             runtime.getDisk(), NodeIdentity.Role.BROKER, brokerId, loop.getRandom());
 
     LogStore store = WalLogStore.open(runtime, loop, settings);
+    history = new IncarnationHistory(runtime, loop, identity, store.getSyncedPosition());
+    // This sync listener must be the first, because the later ones send acknowledgements.
+    store.addSyncListener(() -> history.recordSync(store.getSyncedPosition()));
     MetadataLoader metadata =
         new MetadataLoader(
             loop,
@@ -119,7 +124,7 @@ public final class BrokerNode implements Node {
     ClientSecurity security = new ClientSecurity(runtime, loop, settings, metadata);
     Observer observer = RaftObserver.start(runtime, settings, identity, loop, metadata);
     ControllerSession session =
-        new QuorumSession(runtime, loop, settings, identity, metadata, observer);
+        new QuorumSession(runtime, loop, settings, identity, history, metadata, observer);
     // Metadata listeners run in construction order, and all later ones rely on the replicas' roles.
     Replicas replicas = new ReplicaManager(runtime, loop, settings, store, metadata, session);
     services =
@@ -225,13 +230,13 @@ public final class BrokerNode implements Node {
 
   private void closeStorage() {
     clientGate.close();
-    services
-        .store()
-        .close(
-            () -> {
-              LOG.info("Broker {} has stopped", brokerId);
-              stopped = true;
-              stopCallbacks.forEach(Runnable::run);
-            });
+    LogStore store = services.store();
+    store.close(() -> history.recordCleanShutdown(store.getSyncedPosition(), this::completeStop));
+  }
+
+  private void completeStop() {
+    LOG.info("Broker {} has stopped", brokerId);
+    stopped = true;
+    stopCallbacks.forEach(Runnable::run);
   }
 }

@@ -21,9 +21,9 @@ public interface LocalReplicas {
   List<PeerObservation> listPeerObservations();
 
   /**
-   * Describes a replica for an election among unverified candidates. The controller asks only after
-   * this broker has applied the leader epoch that has no leader, so the log cannot change. The
-   * position includes unsynced mutations, so it may be sent only after {@link #waitForSync}.
+   * Describes a replica for the recovery of its partition. The controller asks only after this
+   * broker has applied a state in which the partition commits nothing. The position includes
+   * unsynced mutations, so it may be sent only after {@link #waitForSync}.
    */
   ReplicaPosition describeReplica(PartitionId partitionId);
 
@@ -36,6 +36,22 @@ public interface LocalReplicas {
    *
    * @param caughtUpEpoch the last leader epoch whose start the log has durably reached, or -1
    * @param damaged whether records that this replica synced may be missing or unreadable
+   * @param leaderHighWatermark the high watermark if this replica leads and every committed record
+   *     is below it, and otherwise {@link #NO_HIGH_WATERMARK}
    */
-  record ReplicaPosition(int caughtUpEpoch, long endOffset, boolean damaged) {}
+  record ReplicaPosition(
+      int caughtUpEpoch, long endOffset, boolean damaged, long leaderHighWatermark) {
+    public static final long NO_HIGH_WATERMARK = -1;
+
+    /** The position of a replica that does not lead. */
+    public ReplicaPosition(int caughtUpEpoch, long endOffset, boolean damaged) {
+      this(caughtUpEpoch, endOffset, damaged, NO_HIGH_WATERMARK);
+    }
+
+    @Override
+    public String toString() {
+      return "(caughtUpEpoch=%d, endOffset=%d, damaged=%b)"
+          .formatted(caughtUpEpoch, endOffset, damaged);
+    }
+  }
 }

@@ -59,6 +59,7 @@ public final class QuorumSession implements ControllerSession {
       EventLoop loop,
       Settings settings,
       NodeIdentity identity,
+      IncarnationHistory history,
       MetadataView metadata,
       Observer observer) {
     this.runtime = runtime;
@@ -69,7 +70,7 @@ public final class QuorumSession implements ControllerSession {
     this.metadata = metadata;
     this.observer = observer;
     this.channel = new ControllerChannel(runtime, loop, settings, observer);
-    this.registrar = new Registrar(runtime, loop, settings, identity, metadata, channel);
+    this.registrar = new Registrar(runtime, loop, settings, identity, history, metadata, channel);
     this.barrier = new MetadataBarrier(loop, metadata, channel);
     this.shutdownTimeoutNanos = settings.get(SessionSettings.SHUTDOWN_TIMEOUT).toNanos();
   }

@@ -3,7 +3,6 @@ package io.quorumlog.controllerclient;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.common.StartupException;
-import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.ClientListener;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -35,6 +34,7 @@ final class Registrar {
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final NodeIdentity identity;
+  private final IncarnationHistory history;
   private final MetadataView metadata;
   private final ControllerChannel channel;
   private final UUID incarnationId;
@@ -43,7 +43,6 @@ final class Registrar {
   private final String rack;
   private final FeatureRange supportedLevels;
   private final long duplicateIdTimeoutNanos;
-  private long recoveredWalPosition;
   private boolean lostSyncedData;
   private long previousBrokerEpoch;
   private int duplicateIdResponseCount;
@@ -56,14 +55,16 @@ final class Registrar {
       EventLoop loop,
       Settings settings,
       NodeIdentity identity,
+      IncarnationHistory history,
       MetadataView metadata,
       ControllerChannel channel) {
     this.runtime = runtime;
     this.loop = loop;
     this.identity = identity;
+    this.history = history;
     this.metadata = metadata;
     this.channel = channel;
-    this.incarnationId = Uuids.createRandomUuid(loop.getRandom());
+    this.incarnationId = history.getIncarnationId();
     for (ClientListener listener : ClientListener.listAll(settings)) {
       clientEndpoints.put(
           listener.name(), NodeSettings.getAdvertisedEndpoint(settings, listener.name()));
@@ -93,8 +94,6 @@ final class Registrar {
   }
 
   void startRegistration(LocalReplicas localReplicas) {
-    // Sampled once, because later WAL writes could hide a rollback.
-    recoveredWalPosition = localReplicas.getSyncedWalPosition();
     lostSyncedData = localReplicas.hasLostSyncedData();
     metadata.addListener(_ -> checkRegistration());
     sendRequest();
@@ -120,7 +119,8 @@ final class Registrar {
             clientEndpoints,
             internalEndpoint,
             rack,
-            recoveredWalPosition,
+            history.getRecoveredWalPosition(),
+            history.getPredecessors(),
             lostSyncedData,
             supportedLevels),
         this::handleResponse);

@@ -44,12 +44,20 @@ public final class ControllerSettings {
           2000,
           1,
           "How often the brokers' WAL positions are recorded. A disk that is restored to an older state than the last record is detected.");
+
+  /**
+   * Gains: after all replicas lose power, partitions recover unattended although a broker stays
+   * down. Off because two disks that were restored to older images then lose acknowledged records.
+   * Turn it on where disks are never restored and nobody is on call. See
+   * journal/recovery-on-proof.md.
+   */
   public static final Setting<Duration> RECOVERY_WAIT =
       Setting.ofMillis(
           "partition.recovery.wait.ms",
-          2000,
-          0,
-          "When all candidates of a partition have restarted and enough have answered, how long the election waits for the other replicas. It waits up to 15 times as long for a broker that still sends heartbeats.");
+          -1,
+          -1,
+          "After all replicas of a partition have lost power and two have returned, how long the election waits for a broker that is down. -1 waits until it returns or an operator runs `quorumlog recover`. Any other value loses acknowledged records if both returned disks were restored to older images.");
+
   public static final Setting<Integer> ADMIN_QUEUE_SIZE =
       Setting.ofInt(
           "controller.admin.queue.size",

@@ -3,11 +3,13 @@ package io.quorumlog.controller;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.LeaderlessSummary;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -17,7 +19,7 @@ import org.slf4j.LoggerFactory;
 final class LeaderlessReport {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderlessReport.class);
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final int MAX_PARTITION_COUNT = 5;
+  private static final int MAX_EXAMPLE_COUNT = 5;
 
   private final ControllerContext context;
   private final DecisionPipeline pipeline;
@@ -30,52 +32,54 @@ final class LeaderlessReport {
   }
 
   /**
-   * Reports those of the oldest leaderless partitions that still have no leader after one interval.
+   * Reports if one of the oldest leaderless partitions still has no leader after one interval.
    * Repeats until the pipeline closes.
    */
   void scheduleReport() {
-    List<PartitionId> partitionIds =
-        context.tracker().getLeaderlessPartitions().stream().limit(MAX_PARTITION_COUNT).toList();
+    List<PartitionId> oldestIds =
+        context.tracker().getLeaderlessPartitions().stream().limit(MAX_EXAMPLE_COUNT).toList();
     context
         .loop()
         .schedule(
             INTERVAL_NANOS,
             () -> {
               if (!pipeline.isClosed()) {
-                partitionIds.forEach(this::reportPartition);
+                reportPartitions(oldestIds);
                 scheduleReport();
               }
             });
   }
 
-  private void reportPartition(PartitionId partitionId) {
-    ClusterImage image = pipeline.getImage();
-    TopicImage topic = image.getTopic(partitionId.topicId());
-    PartitionState state = image.getPartition(partitionId);
-    if (topic == null || state == null || state.leaderId() != PartitionState.NO_LEADER) {
+  private void reportPartitions(List<PartitionId> oldestIds) {
+    Set<PartitionId> leaderlessIds = context.tracker().getLeaderlessPartitions();
+    List<PartitionId> exampleIds = oldestIds.stream().filter(leaderlessIds::contains).toList();
+    if (exampleIds.isEmpty()) {
       return;
     }
+    ClusterImage image = context.committed().getImage();
+    context.runtime().countEvent("controller.leaderless_partition_reported");
+    LOG.warn("{}", LeaderlessSummary.summarizePartitions(image, leaderlessIds).describeCause());
+    exampleIds.forEach(partitionId -> reportExample(image, partitionId));
+  }
+
+  private void reportExample(ClusterImage image, PartitionId partitionId) {
+    TopicImage topic = Objects.requireNonNull(image.getTopic(partitionId.topicId()));
+    PartitionState state = topic.getPartition(partitionId.partitionIndex());
     Map<Integer, ReplicaPosition> positionsByBrokerId = new TreeMap<>();
-    List<Integer> missingIds = new ArrayList<>();
     for (int brokerId : state.replicas()) {
       ReplicaPosition position = answers.findPosition(partitionId, brokerId);
       if (position != null) {
         positionsByBrokerId.put(brokerId, position);
-      } else if (image.getBroker(brokerId) != null) {
-        missingIds.add(brokerId);
       }
     }
-    context.runtime().countEvent("controller.leaderless_partition_reported");
     LOG.warn(
-        "Partition {}-{} has no leader: {}. Eligible replicas: {}. Logs by broker id: {}. {} partitions have no leader",
+        "Partition {}-{} has no leader. It waits for brokers {}. Eligible replicas: {}. Logs by broker id: {}",
         topic.getName(),
         partitionId.partitionIndex(),
-        missingIds.isEmpty()
-            ? "every replica that held all committed records is wiped, rolled back, damaged or unregistered, so it needs an unclean election"
-            : "it waits for brokers %s, which may hold records that the others lack. Start them, or unregister them if their disks are lost"
-                .formatted(missingIds),
+        LeaderlessSummary.summarizePartitions(image, List.of(partitionId))
+            .blockedCountsByBrokerId()
+            .keySet(),
         state.selectReplicas(state.elrMask()),
-        positionsByBrokerId,
-        context.tracker().getLeaderlessPartitions().size());
+        positionsByBrokerId);
   }
 }

@@ -44,7 +44,8 @@ final class Leadership {
   private final DecisionPipeline pipeline;
   private final AdminQueue adminQueue;
   private final QuorumQueries queries;
-  private final UnverifiedRecovery recovery;
+  private final PartitionRecovery recovery;
+  private final CommitBoundRecorder commitBounds;
   private final OriginFilter originFilter;
   private int openRequestCount;
 
@@ -53,15 +54,8 @@ final class Leadership {
     this.pipeline = new DecisionPipeline(context.voter(), leaderEpoch, context.committed());
     this.originFilter = new OriginFilter(leaderEpoch);
     this.queries = new QuorumQueries(context, pipeline);
-    this.recovery =
-        new UnverifiedRecovery(
-            context.runtime(),
-            context.loop(),
-            context.committed(),
-            context.tracker(),
-            pipeline,
-            context.liveness(),
-            context.config().recoveryWaitNanos());
+    this.recovery = new PartitionRecovery(context, pipeline);
+    this.commitBounds = new CommitBoundRecorder(context, pipeline);
     this.adminQueue =
         new AdminQueue(
             context.loop(),
@@ -90,6 +84,7 @@ final class Leadership {
 
   void handleDelta(MetadataDelta delta) {
     recovery.handleDelta(delta);
+    commitBounds.handleDelta(delta);
   }
 
   /** See {@link DecisionPipeline#findPendingDelta}. */

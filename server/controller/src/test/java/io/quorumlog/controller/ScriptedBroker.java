@@ -3,6 +3,7 @@ package io.quorumlog.controller;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
+import io.quorumlog.controllerclient.IncarnationHistory;
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.controllerclient.LocalReplicas;
 import io.quorumlog.controllerclient.QuorumSession;
@@ -71,6 +72,7 @@ final class ScriptedBroker implements LocalReplicas {
               NodeIdentity identity =
                   NodeIdentity.loadOrCreate(
                       runtime.getDisk(), NodeIdentity.Role.BROKER, id, loop.getRandom());
+              var history = new IncarnationHistory(runtime, loop, identity, walPosition);
               MetadataLoader loader = new MetadataLoader(loop);
               QuorumSession session =
                   new QuorumSession(
@@ -78,6 +80,7 @@ final class ScriptedBroker implements LocalReplicas {
                       loop,
                       settings,
                       identity,
+                      history,
                       loader,
                       RaftObserver.start(runtime, settings, identity, loop, loader));
               session.start(this);

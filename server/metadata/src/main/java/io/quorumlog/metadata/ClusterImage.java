@@ -31,6 +31,8 @@ public interface ClusterImage {
 
   @Nullable PartitionState getPartition(PartitionId partitionId);
 
+  RecoveryStates getRecoveryStates();
+
   SecurityImage getSecurity();
 
   FeatureImage getFeatures();

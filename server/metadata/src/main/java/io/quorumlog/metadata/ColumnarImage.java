@@ -22,6 +22,7 @@ final class ColumnarImage implements ClusterImage {
   private final long endOffset;
   private final long lastBrokerEpoch;
   private final int partitionCount;
+  private final RecoveryStates recoveryStates;
   private final SecurityImage security;
   private final FeatureImage features;
 
@@ -33,8 +34,10 @@ final class ColumnarImage implements ClusterImage {
       TopicTable topics,
       int partitionCount,
       BrokerPartitionIndex brokerIndex,
+      RecoveryStates recoveryStates,
       SecurityImage security,
       FeatureImage features) {
+    this.recoveryStates = recoveryStates;
     this.security = security;
     this.features = features;
     this.endOffset = endOffset;
@@ -55,6 +58,7 @@ final class ColumnarImage implements ClusterImage {
         TopicTable.EMPTY,
         0,
         emptyIndex,
+        RecoveryStates.EMPTY,
         SecurityImage.EMPTY,
         FeatureImage.EMPTY);
   }
@@ -106,6 +110,11 @@ final class ColumnarImage implements ClusterImage {
     return topic == null || partitionIndex < 0 || partitionIndex >= topic.getPartitionCount()
         ? null
         : topic.getPartition(partitionIndex);
+  }
+
+  @Override
+  public RecoveryStates getRecoveryStates() {
+    return recoveryStates;
   }
 
   @Override

@@ -43,6 +43,7 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
   private final SortedMap<UUID, ColumnarTopic> deletedTopics = new TreeMap<>();
   private final Map<Map<String, String>, TopicConfig> configsByOverrides = new HashMap<>();
   private long lastBrokerEpoch;
+  private RecoveryStates recoveryStates;
   private SecurityImage security;
   private FeatureImage features;
   private BrokerConfigs brokerConfigs;
@@ -59,6 +60,7 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
   ImageEditor(ColumnarImage previous) {
     this.previous = previous;
     this.topics = new TopicCollections(previous);
+    this.recoveryStates = previous.getRecoveryStates();
     this.security = previous.getSecurity();
     this.features = previous.getFeatures();
     this.brokerConfigs = previous.getBrokerConfigs();
@@ -73,7 +75,7 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
             .topics
             .getIdIndex()
             .findSlotUnlessHosted(topicHighBits, topicLowBits, partitionMask);
-    if (slot == TopicIdIndex.NO_SLOT || editedSlots.get(slot)) {
+    if (slot == TopicIdIndex.NO_SLOT || editedSlots.get(slot) || recoveryStates.hasCommitBounds()) {
       return false;
     }
     topics.deferChanges(slot, payload, position);
@@ -112,6 +114,8 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
       case MetadataRecord.ChangeSecurity(List<SecurityChange> changes) ->
           security = changes.isEmpty() ? security : security.applyChanges(changes);
       case ChangeBroker change -> changeBroker(change);
+      case MetadataRecord.SetRecoveryStates(List<RecoveryState> states) ->
+          recoveryStates = recoveryStates.replaceStates(states);
       case CreateTopic creation -> createTopic(creation);
       case AddPartitions addition -> addPartitions(addition);
       case DeleteTopic(UUID topicId) -> deleteTopic(topicId);
@@ -123,6 +127,9 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
       case MetadataRecord.ChangeReplicas replacement -> {
         TopicEdit edit = editTopic(replacement.topicId());
         edit.editor.changeReplicas(replacement);
+        recoveryStates =
+            recoveryStates.dropCommitBound(
+                replacement.topicId(), replacement.change().partitionIndex());
         int partitionIndex = replacement.change().partitionIndex();
         edit.changedPartitionIndexes.set(partitionIndex);
         edit.reassignedChunkIndexes.set(partitionIndex / PartitionChunk.CAPACITY);
@@ -135,6 +142,7 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
     TopicEdit edit = editTopic(record.topicId());
     for (PartitionChange change : record.changes()) {
       edit.editor.changePartition(change);
+      recoveryStates = recoveryStates.applyChange(record.topicId(), change);
       edit.changedPartitionIndexes.set(change.partitionIndex());
     }
   }
@@ -158,6 +166,7 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
       }
       if (previousTopic != null && !Objects.equals(previousTopic.getConfig(), topic.getConfig())) {
         reconfiguredTopicIds.add(topic.getId());
+        recoveryStates = recoveryStates.dropCommitBounds(topic);
       }
       int slot = topics.putTopic(topic, edit.previousSlot, previousPartitionCount);
       if (previousTopic != null && !edit.reassignedChunkIndexes.isEmpty()) {
@@ -167,7 +176,13 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
     return new MetadataDelta(
         previous,
         topics.buildImage(
-            endOffset, lastBrokerEpoch, buildBrokers(), brokerConfigs, security, features),
+            endOffset,
+            lastBrokerEpoch,
+            buildBrokers(),
+            brokerConfigs,
+            recoveryStates,
+            security,
+            features),
         listChangedBrokerIds(),
         Collections.unmodifiableList(changedPartitions),
         List.copyOf(reconfiguredTopicIds),
@@ -256,6 +271,7 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
     }
     if (topic != null) {
       editedSlots.set(previous.topics.findSlot(topicId));
+      recoveryStates = recoveryStates.removeTopic(topic);
     }
   }
 

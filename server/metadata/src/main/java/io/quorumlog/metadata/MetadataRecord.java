@@ -48,6 +48,10 @@ public sealed interface MetadataRecord {
   @WireTag(8)
   record ChangePartitions(UUID topicId, List<PartitionChange> changes) implements MetadataRecord {}
 
+  /** Replaces the recovery states of existing partitions. */
+  @WireTag(15)
+  record SetRecoveryStates(List<RecoveryState> states) implements MetadataRecord {}
+
   /** Changes credentials, ACLs and quotas. */
   @WireTag(40)
   record ChangeSecurity(List<SecurityChange> changes) implements MetadataRecord {}

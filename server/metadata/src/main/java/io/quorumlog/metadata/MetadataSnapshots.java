@@ -28,12 +28,23 @@ public final class MetadataSnapshots {
   private record HeaderV1(long lastBrokerEpoch, List<BrokerRegistration> brokers, int topicCount)
       implements Header {}
 
+  /** Only read. */
   @WireTag(2)
   private record HeaderV2(
       FeatureImage features,
       long lastBrokerEpoch,
       List<BrokerRegistration> brokers,
       List<SetBrokerConfig> brokerConfigs,
+      int topicCount)
+      implements Header {}
+
+  @WireTag(3)
+  private record HeaderV3(
+      FeatureImage features,
+      long lastBrokerEpoch,
+      List<BrokerRegistration> brokers,
+      List<SetBrokerConfig> brokerConfigs,
+      List<RecoveryState> recoveryStates,
       int topicCount)
       implements Header {}
 
@@ -53,13 +64,14 @@ public final class MetadataSnapshots {
     var output = new PayloadWriter(TYPICAL_PARTITION_BYTES * image.getPartitionCount());
     output.writeValue(
         HEADER_CODEC,
-        new HeaderV2(
+        new HeaderV3(
             image.getFeatures(),
             image.getLastBrokerEpoch(),
             List.copyOf(image.getBrokers()),
             image.getBrokerConfigs().overridesByBrokerId().entrySet().stream()
                 .map(entry -> new SetBrokerConfig(entry.getKey(), entry.getValue()))
                 .toList(),
+            image.getRecoveryStates().listStates(),
             image.getTopics().size()));
     for (TopicImage topic : image.getTopics()) {
       output.writeValue(
@@ -91,12 +103,7 @@ public final class MetadataSnapshots {
   private static ClusterImage readImage(
       long endOffset, PayloadReader input, ClusterImage previous) {
     Header storedHeader = input.readValue(HEADER_CODEC);
-    HeaderV2 header =
-        switch (storedHeader) {
-          case HeaderV1(long lastBrokerEpoch, List<BrokerRegistration> brokers, int topicCount) ->
-              new HeaderV2(FeatureImage.EMPTY, lastBrokerEpoch, brokers, List.of(), topicCount);
-          case HeaderV2 version2 -> version2;
-        };
+    HeaderV3 header = upgradeHeader(storedHeader);
     var topics =
         new TopicCollections(
             ColumnarImage.createEmpty(((ColumnarImage) previous).brokerIndex.createEmpty()));
@@ -129,7 +136,30 @@ public final class MetadataSnapshots {
       brokerConfigs = brokerConfigs.replaceOverrides(config.brokerId(), config.configOverrides());
     }
     return topics.buildImage(
-        endOffset, header.lastBrokerEpoch(), brokers, brokerConfigs, security, header.features());
+        endOffset,
+        header.lastBrokerEpoch(),
+        brokers,
+        brokerConfigs,
+        RecoveryStates.EMPTY.replaceStates(header.recoveryStates()),
+        security,
+        header.features());
+  }
+
+  private static HeaderV3 upgradeHeader(Header header) {
+    return switch (header) {
+      case HeaderV1(long lastBrokerEpoch, List<BrokerRegistration> brokers, int topicCount) ->
+          upgradeHeader(
+              new HeaderV2(FeatureImage.EMPTY, lastBrokerEpoch, brokers, List.of(), topicCount));
+      case HeaderV2 old ->
+          new HeaderV3(
+              old.features(),
+              old.lastBrokerEpoch(),
+              old.brokers(),
+              old.brokerConfigs(),
+              /* recoveryStates= */ List.of(),
+              old.topicCount());
+      case HeaderV3 current -> current;
+    };
   }
 
   private static ColumnarTopic readTopic(

@@ -59,6 +59,7 @@ final class TopicCollections {
       long lastBrokerEpoch,
       SortedMap<Integer, BrokerRegistration> brokers,
       BrokerConfigs brokerConfigs,
+      RecoveryStates recoveryStates,
       SecurityImage security,
       FeatureImage features) {
     TopicTable table = topics.buildTable();
@@ -70,6 +71,7 @@ final class TopicCollections {
         table,
         partitionCount,
         brokerIndex.buildIndex(table),
+        recoveryStates,
         security,
         features);
   }

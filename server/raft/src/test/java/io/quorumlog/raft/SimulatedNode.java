@@ -5,6 +5,7 @@ import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.SharedMemory;
 import io.quorumlog.simulated.SimulatedMachine;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -187,6 +188,11 @@ final class SimulatedNode {
     @Override
     public Disk getDisk() {
       return process.getDisk();
+    }
+
+    @Override
+    public SharedMemory getSharedMemory() {
+      return process.getSharedMemory();
     }
 
     @Override

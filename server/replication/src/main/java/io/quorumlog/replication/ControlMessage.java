@@ -16,7 +16,8 @@ sealed interface ControlMessage {
    *
    * @param minPartitionEpoch the follower answers once its metadata has this partition epoch. A
    *     replica that was removed and added again could otherwise join the ISR with a log that it
-   *     deletes when it learns of the removal.
+   *     deletes when it learns of the removal. And one that has not learned of an unclean election
+   *     would discard the records that the leader lacks.
    */
   @WireTag(1)
   record Open(long sessionId, PartitionId partitionId, int leaderEpoch, int minPartitionEpoch)

@@ -40,8 +40,11 @@ final class FollowerProgress {
     this.replicaBit = replicaBit;
     // Any other replica has been in sync since it was last added, so it knows of that addition.
     PartitionState state = leader.getIsr().getState();
+    boolean needsMetadata =
+        (state.getAddedMask() & replicaBit) != 0
+            || context.divergedRecords.hasHadUncleanElection(leader.getReplica().getPartitionId());
     this.minPartitionEpoch =
-        (state.getAddedMask() & ~state.isrMask() & replicaBit) == 0 ? 0 : state.partitionEpoch();
+        needsMetadata && (state.isrMask() & replicaBit) == 0 ? state.partitionEpoch() : 0;
   }
 
   int getMinPartitionEpoch() {

@@ -56,7 +56,18 @@ final class FollowerState {
       return;
     }
     long replaceableOffset = repair ? start.caughtUpOffset() : offset;
-    if (replaceableOffset < log.getHighWatermark()) {
+    if (replaceableOffset < log.getEndOffset()
+        && context.divergedRecords.mayHoldLostRecords(replica.getPartitionId(), log)) {
+      if (!context.divergedRecords.saveRecords(replica.getPartitionId(), log, replaceableOffset)) {
+        replica.stopFollowing(true);
+        return;
+      }
+      if (replaceableOffset < log.getHighWatermark()) {
+        // A log cannot be truncated below its high watermark, so it is copied again.
+        discardLog(0);
+        return;
+      }
+    } else if (replaceableOffset < log.getHighWatermark()) {
       // This log may be the last copy of those records, so it is kept for the operator.
       replica.refuseLeader(
           "the leader lacks committed records from offset %d to highWatermark=%d"
@@ -92,10 +103,7 @@ final class FollowerState {
     }
     if (!adoptTombstoneHorizon(entry.tombstoneHorizon)) {
       context.runtime.countEvent("replication.missed_tombstones");
-      // The first reset drops the caught-up epoch, which an empty log must not claim.
-      log.resetTo(entry.startOffset);
-      replica.resetLog(entry.startOffset);
-      replica.stopFollowing(false);
+      discardLog(entry.startOffset);
       return;
     }
     if (entry.batches.isReadable()) {
@@ -125,6 +133,14 @@ final class FollowerState {
       log.inheritTombstoneHorizon(endOffset);
     }
     return true;
+  }
+
+  /** Empties the log and ends the session, so that the leader starts another. */
+  private void discardLog(long startOffset) {
+    // The first reset drops the caught-up epoch, which an empty log must not claim.
+    log.resetTo(startOffset);
+    replica.resetLog(startOffset);
+    replica.stopFollowing(false);
   }
 
   private void applyOffsets(AppendEntry entry) {

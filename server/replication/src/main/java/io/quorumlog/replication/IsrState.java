@@ -157,7 +157,6 @@ final class IsrState {
       }
     }
     return (intactElrMask & ~state.unverifiedMask()) != 0
-        || Integer.bitCount(intactElrMask) >= 2
         || (intactElrMask != 0 && (missingMask & getSuccessorMask()) == 0);
   }
 

@@ -124,7 +124,14 @@ public final class ReplicaManager implements Replicas {
   public ReplicaPosition describeReplica(PartitionId partitionId) {
     PartitionLog log = context.store.openLog(partitionId);
     boolean damaged = log.getDamage() != PartitionLog.Damage.NONE;
-    return new ReplicaPosition(log.getCaughtUpEpoch(), log.getEndOffset(), damaged);
+    PartitionReplica replica = context.replicas.get(partitionId);
+    return new ReplicaPosition(
+        log.getCaughtUpEpoch(),
+        log.getEndOffset(),
+        damaged,
+        replica != null && replica.isHighWatermarkCurrent()
+            ? log.getHighWatermark()
+            : ReplicaPosition.NO_HIGH_WATERMARK);
   }
 
   @Override
@@ -297,6 +304,14 @@ public final class ReplicaManager implements Replicas {
   }
 
   private void deleteLog(PartitionId partitionId) {
+    if (context.divergedRecords.mayHoldLostRecords(
+        partitionId, context.store.openLog(partitionId))) {
+      LOG.warn(
+          "Keeping the log of partition {}, which is no longer assigned to this broker: a leader was elected without it, and may lack some of its records. `quorumlog dump records` prints them",
+          partitionId);
+      context.runtime.countEvent("replication.unassigned_log_kept");
+      return;
+    }
     context.store.deleteLog(partitionId);
     context.scheduler.requestSync();
     context.runtime.countEvent("replication.log_deleted");

@@ -27,6 +27,7 @@ final class ReplicationContext {
   final FlushScheduler scheduler;
   final LocalSyncQueue localSyncs;
   final Peers peers;
+  final DivergedRecords divergedRecords;
   final RetentionClock retentionClock;
   final IsrProposer proposer;
   final LeadershipConfirmations confirmations;
@@ -52,6 +53,7 @@ final class ReplicationContext {
     this.scheduler = new FlushScheduler(loop, store, tickInterval, tickClock);
     this.localSyncs = new LocalSyncQueue(store, scheduler);
     this.peers = new Peers(this);
+    this.divergedRecords = new DivergedRecords(runtime, loop, metadata);
     this.retentionClock = new RetentionClock(loop);
     this.proposer = new IsrProposer(this);
     this.confirmations = new LeadershipConfirmations(this);

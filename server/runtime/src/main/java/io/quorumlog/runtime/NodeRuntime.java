@@ -19,6 +19,9 @@ public interface NodeRuntime {
     return MemoryBudget.LARGE;
   }
 
+  /** Returns the memory that outlives this process, until the machine reboots. */
+  SharedMemory getSharedMemory();
+
   /** Counts one occurrence of an uncommon event, such as {@code raft.snapshot_installed}. */
   void countEvent(String eventName);
 

@@ -21,6 +21,7 @@ public final class SimulatedMachine {
   private final SplittableRandom random;
   private final SimulatedClock clock;
   private final SimulatedDisk disk;
+  private final SimulatedSharedMemory sharedMemory = new SimulatedSharedMemory();
   final Map<String, Long> eventCounts = new HashMap<>();
   private @Nullable SimulatedProcess process;
   private boolean powered = true;
@@ -54,6 +55,10 @@ public final class SimulatedMachine {
 
   public SimulatedDisk getDisk() {
     return disk;
+  }
+
+  public SimulatedSharedMemory getSharedMemory() {
+    return sharedMemory;
   }
 
   /** Returns how often the processes of this machine have counted {@code eventName}. */
@@ -129,6 +134,7 @@ public final class SimulatedMachine {
     powered = false;
     crash();
     disk.losePower(survival);
+    sharedMemory.clear();
   }
 
   /** Restores the power without starting a process, so connections are refused. */

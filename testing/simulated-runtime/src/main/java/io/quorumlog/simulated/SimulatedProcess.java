@@ -5,6 +5,7 @@ import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Service;
+import io.quorumlog.runtime.SharedMemory;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -53,6 +54,11 @@ public final class SimulatedProcess implements NodeRuntime {
   @Override
   public Disk getDisk() {
     return machine.getDisk().openRoot(this::isAlive);
+  }
+
+  @Override
+  public SharedMemory getSharedMemory() {
+    return machine.getSharedMemory();
   }
 
   @Override

@@ -48,8 +48,8 @@ class OperatorElectionTest {
     TopicPartition partition = cluster.createPartition("orders", List.of(2, 3));
     assertThat(cluster.produceRecord(2, partition, "order-1", Acks.ALL).isSuccess()).isTrue();
     assertThat(unregisterBroker(3)).isEqualTo(Errors.INVALID_REQUEST);
-    crashBroker(3);
-    crashBroker(2);
+    cluster.getBroker(3).getMachine().losePower();
+    cluster.getBroker(2).getMachine().losePower();
     cluster.getBroker(2).start();
     cluster.getSimulator().runFor(Duration.ofSeconds(10));
     assertThat(cluster.getLeaderId(partition)).isEqualTo(PartitionState.NO_LEADER);

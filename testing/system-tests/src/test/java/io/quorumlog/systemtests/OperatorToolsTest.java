@@ -54,12 +54,14 @@ class OperatorToolsTest {
       assertThat(runUnregistration(cluster, 2).errorOutput()).contains("stop it before");
       cluster.killNode(2);
       cluster.killNode(3);
+      // Without this file, broker 3 has as little proof as after a power loss.
+      Files.delete(cluster.getDirectory().getDataDirectory(3).resolve("incarnations"));
       startBroker(cluster, 3);
       Clients.waitUntil(
           "the controller logs why there is no leader",
           () ->
               readControllerLog(cluster)
-                  .contains("orders-0 has no leader: it waits for brokers [2]"));
+                  .contains("orders-0 has no leader. It waits for brokers [2]"));
 
       runUnregistration(cluster, 2).getSuccessfulOutput();
       waitForLeader(admin, 3);
@@ -95,7 +97,7 @@ class OperatorToolsTest {
       }
       Clients.waitUntil(
           "the controller logs why there is no leader",
-          () -> readControllerLog(cluster).contains("it needs an unclean election"));
+          () -> readControllerLog(cluster).contains("wait for no broker"));
 
       Commands.runKafkaTool(
               "",

@@ -6,7 +6,9 @@ import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.ClusterMembership;
 import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.launcher.JsonFiles;
+import io.quorumlog.launcher.LeaderlessProbe;
 import io.quorumlog.launcher.NodeProbe;
+import io.quorumlog.metadata.LeaderlessSummary;
 import io.quorumlog.node.NodeRole;
 import io.quorumlog.operations.ConnectionOptions;
 import java.io.IOException;
@@ -136,7 +138,8 @@ final class ClusterCommand {
 
   @Command(
       name = "status",
-      description = "Shows each node's state. The exit status is 0 only if all serve.")
+      description =
+          "Shows each node's state, and why any partition has no leader. The exit status is 0 only if all nodes serve.")
   int printStatus(
       @Mixin DirectoryOption option,
       @Option(names = "--json", description = "Prints JSON instead of a table.") boolean json)
@@ -161,6 +164,10 @@ final class ClusterCommand {
                   row.address(),
                   Objects.requireNonNullElse(row.rack(), "-"),
                   Objects.requireNonNullElse(row.httpUrl(), "-")));
+    }
+    LeaderlessSummary leaderless = LeaderlessProbe.fetchSummary(directory);
+    if (leaderless != null && leaderless.partitionCount() > 0) {
+      (json ? System.err : System.out).println(leaderless.describeCause());
     }
     return rows.stream().allMatch(row -> row.state() == NodeState.SERVING) ? 0 : 1;
   }

@@ -6,6 +6,7 @@ import io.quorumlog.dump.DumpCommand;
 import io.quorumlog.node.NodeCommand;
 import io.quorumlog.operations.DecommissionCommand;
 import io.quorumlog.operations.RebalanceCommand;
+import io.quorumlog.operations.RecoverCommand;
 import io.quorumlog.operations.RollingRestartCommand;
 import io.quorumlog.operations.SafeToStopCommand;
 import io.quorumlog.verify.VerifyCommand;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Command;
       DecommissionCommand.class,
       SafeToStopCommand.class,
       RollingRestartCommand.class,
+      RecoverCommand.class,
       DumpCommand.class,
       VerifyCommand.class,
       SoakCommand.class,

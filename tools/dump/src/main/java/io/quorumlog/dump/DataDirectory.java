@@ -8,12 +8,15 @@ import io.quorumlog.metadata.MetadataSnapshots;
 import io.quorumlog.raft.log.LogEntry;
 import io.quorumlog.raft.log.Snapshot;
 import io.quorumlog.raft.log.StoredMetadataLog;
+import io.quorumlog.replication.DivergedFile;
+import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.system.ReadOnlyDisk;
 import io.quorumlog.storage.engine.StoredLogs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Loads the parts of a node's data directory, and passes any damage to {@code onDamage}. */
 record DataDirectory(Path path, Consumer<String> onDamage) {
@@ -27,6 +30,14 @@ record DataDirectory(Path path, Consumer<String> onDamage) {
 
   StoredLogs openLogs() throws IOException {
     return new StoredLogs(openDisk("records", "broker"), onDamage);
+  }
+
+  /** Returns null if the broker has saved no diverged records. */
+  @Nullable Disk findDivergedFiles() throws IOException {
+    Disk disk = openDisk("records", "broker");
+    return Files.isDirectory(path.resolve(DivergedFile.DIRECTORY))
+        ? disk.openDirectory(DivergedFile.DIRECTORY)
+        : null;
   }
 
   /** Returns the image after all readable entries. */

@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       MetadataLogCommand.class,
       SnapshotCommand.class,
       PartitionsCommand.class,
-      RecordsCommand.class
+      RecordsCommand.class,
+      DivergedCommand.class
     })
 public final class DumpCommand {}

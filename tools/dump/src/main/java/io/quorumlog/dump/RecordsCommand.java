@@ -1,19 +1,10 @@
 package io.quorumlog.dump;
 
-import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.engine.StoredLogs;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.List;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,11 +40,16 @@ final class RecordsCommand extends DirectoryCommand {
       ClusterImage image = directory.readLatestImage();
       StoredLogs.Summary log = findLog(logs, image, directory);
       printer.printRow(PartitionsCommand.describeLog(log, image));
+      var batches =
+          new BatchPrinter(
+              printer,
+              printsBatches,
+              offset -> offset >= log.startOffset() && range.containsOffset(offset));
       logs.visitBatches(
           log.partitionId(),
           range.fromOffset,
           batch -> {
-            printBatch(batch, log.startOffset(), printer);
+            batches.printBatch(batch);
             return BatchHeader.getEndOffset(batch, 0) <= range.toOffset;
           });
     }
@@ -70,60 +66,5 @@ final class RecordsCommand extends DirectoryCommand {
     throw new StartupException(
         "%s has no log of topic %s and partition %d; `quorumlog dump partitions` lists its logs"
             .formatted(directory.path(), topic, partitionIndex));
-  }
-
-  private void printBatch(ByteBuf bytes, long startOffset, RowPrinter printer) {
-    try {
-      RecordBatch batch = MemoryRecords.readableRecords(bytes.nioBuffer().slice()).firstBatch();
-      batch.ensureValid();
-      if (printsBatches) {
-        printer.printRow(describeBatch(batch));
-        return;
-      }
-      try (var records = batch.streamingIterator(BufferSupplier.NO_CACHING)) {
-        while (records.hasNext()) {
-          Record record = records.next();
-          if (record.offset() >= startOffset && range.containsOffset(record.offset())) {
-            printer.printRow(describeRecord(record));
-          }
-        }
-      }
-    } catch (KafkaException | IllegalArgumentException e) {
-      printer.reportDamage(
-          "cannot decode the batch with baseOffset=%d: %s"
-              .formatted(bytes.getLong(BatchHeader.BASE_OFFSET), e.getMessage()));
-    }
-  }
-
-  private static Row describeBatch(RecordBatch batch) {
-    return Row.ofType("Batch")
-        .addField("baseOffset", batch.baseOffset())
-        .addField("lastOffset", batch.lastOffset())
-        .addField("recordCount", batch.countOrNull())
-        .addField("leaderEpoch", batch.partitionLeaderEpoch())
-        .addField("producerId", batch.producerId())
-        .addField("producerEpoch", batch.producerEpoch())
-        .addField("baseSequence", batch.baseSequence())
-        .addField("maxTimestamp", batch.maxTimestamp())
-        .addField("compression", batch.compressionType())
-        .addField("sizeBytes", batch.sizeInBytes())
-        .addField("checksum", batch.checksum());
-  }
-
-  private static Row describeRecord(Record record) {
-    List<Row> headers =
-        Arrays.stream(record.headers())
-            .map(
-                header ->
-                    new Row()
-                        .addField("key", header.key())
-                        .addBytes("value", Utils.wrapNullable(header.value())))
-            .toList();
-    return Row.ofType("Record")
-        .addField("offset", record.offset())
-        .addField("timestamp", record.timestamp())
-        .addBytes("key", record.key())
-        .addBytes("value", record.value())
-        .addField("headers", headers);
   }
 }

@@ -4,6 +4,7 @@ import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
+import io.quorumlog.controllerclient.EndedIncarnation;
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.raft.VoterChange;
 import java.util.List;
@@ -33,6 +34,7 @@ public sealed interface ControllerRequest {
    * @param previousBrokerEpoch the epoch of the registration to replace, or 0 for none. The
    *     compare-and-set keeps a delayed request of an earlier process from replacing a later one.
    * @param walPosition the synced WAL position that recovery found
+   * @param predecessors the earlier processes that the data directory knows of
    */
   @WireTag(1)
   record Register(
@@ -45,6 +47,7 @@ public sealed interface ControllerRequest {
       Endpoint internalEndpoint,
       String rack,
       long walPosition,
+      List<EndedIncarnation> predecessors,
       boolean lostSyncedData,
       FeatureRange supportedLevels)
       implements ControllerRequest {}

@@ -5,6 +5,8 @@ import io.quorumlog.controller.Decision;
 import io.quorumlog.controller.ReplicaAnswers;
 import io.quorumlog.controller.leadership.OperatorElections;
 import io.quorumlog.controller.leadership.RecoveryRule;
+import io.quorumlog.controller.leadership.RecoveryRule.Election;
+import io.quorumlog.controller.leadership.RecoveryRule.Outcome;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
@@ -37,7 +39,7 @@ final class ElectionAdministration {
     return new Decision<>(
         request.isPreferred()
             ? electPreferredReplica(image, partitionId, state)
-            : electBestSurvivor(image, answers, partitionId, state),
+            : electUncleanly(image, answers, partitionId, state),
         TopicResult.SUCCESS);
   }
 
@@ -72,11 +74,33 @@ final class ElectionAdministration {
     return OperatorElections.planPreferredElection(image, partitionId, state);
   }
 
-  private static List<MetadataRecord> electBestSurvivor(
+  /**
+   * Goes on without the inactive brokers if an ELR member has answered, which is complete unless
+   * its disk was rolled back. Otherwise records are known to be lost, so every log is compared.
+   */
+  private static List<MetadataRecord> electUncleanly(
       ClusterImage image, ReplicaAnswers answers, PartitionId partitionId, PartitionState state) {
     if (state.leaderId() != PartitionState.NO_LEADER) {
       throw Errors.ELECTION_NOT_NEEDED.exception();
     }
+    return switch (RecoveryRule.evaluateAnswers(image, partitionId, state, answers)) {
+      case Outcome.Electable(int leaderId) ->
+          RecoveryRule.planElections(image, List.of(new Election(partitionId, leaderId)));
+      case Outcome.AwaitsBrokers(int bestReplicaId, _) -> {
+        LOG.warn(
+            "Electing broker {} for partition {} at the operator's request, without the brokers that are down",
+            bestReplicaId,
+            partitionId);
+        yield OperatorElections.planUncleanElections(
+            image, List.of(new Election(partitionId, bestReplicaId)));
+      }
+      case Outcome.AwaitsAnswers _, Outcome.NoCompleteReplica _ ->
+          electBestIncompleteLog(image, answers, partitionId, state);
+    };
+  }
+
+  private static List<MetadataRecord> electBestIncompleteLog(
+      ClusterImage image, ReplicaAnswers answers, PartitionId partitionId, PartitionState state) {
     Map<Integer, ReplicaPosition> positionsByBrokerId = new LinkedHashMap<>();
     for (int brokerId : state.replicas()) {
       ReplicaPosition position = answers.findPosition(partitionId, brokerId);
@@ -93,12 +117,13 @@ final class ElectionAdministration {
           "No replica is registered: start a broker with one of the ids %s."
               .formatted(Arrays.toString(state.replicas())));
     }
-    int leaderId = RecoveryRule.selectBestSurvivor(positionsByBrokerId);
+    int leaderId = RecoveryRule.selectBestReplica(positionsByBrokerId);
     LOG.warn(
         "Electing broker {} for partition {} at the operator's request, although its log may lack acknowledged records. Logs by broker id: {}",
         leaderId,
         partitionId,
         positionsByBrokerId);
-    return OperatorElections.planUncleanElection(image, partitionId, state, leaderId);
+    return OperatorElections.planUncleanElections(
+        image, List.of(new Election(partitionId, leaderId)));
   }
 }

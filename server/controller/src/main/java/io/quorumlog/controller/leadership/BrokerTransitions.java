@@ -62,10 +62,13 @@ public final class BrokerTransitions {
   }
 
   /** Replaces any previous incarnation with the fenced {@code registration}. */
-  void registerBroker(BrokerRegistration registration) {
+  void registerBroker(BrokerRegistration registration, boolean isDiskVerified) {
     recordState(registration.brokerId(), State.FENCED);
-    (registration.rolledBack() ? rolledBackBrokerIds : restartedBrokerIds)
-        .add(registration.brokerId());
+    if (registration.rolledBack()) {
+      rolledBackBrokerIds.add(registration.brokerId());
+    } else if (!isDiskVerified) {
+      restartedBrokerIds.add(registration.brokerId());
+    }
     batch.addBrokerRecord(new MetadataRecord.RegisterBroker(registration));
   }
 

@@ -1,9 +1,12 @@
 package io.quorumlog.controller.leadership;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.controller.leadership.RecoveryRule.Election;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.RecoveryState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -11,10 +14,14 @@ import java.util.Objects;
 public final class OperatorElections {
   private OperatorElections() {}
 
-  /** Removes a fenced broker and its candidacies: its disk is declared lost. */
+  /**
+   * Removes a fenced broker and its candidacies: its disk is declared lost. Should it return with
+   * that disk, it keeps the records that the leaders elected without it lack.
+   */
   public static List<MetadataRecord> planUnregistration(ClusterImage image, int brokerId) {
     ChangeBatch batch = new ChangeBatch(image);
     batch.addBrokerRecord(new MetadataRecord.UnregisterBroker(brokerId));
+    List<PartitionId> leaderlessIds = new ArrayList<>();
     for (PartitionId partitionId : image.listPartitionsOfBroker(brokerId)) {
       PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
       int replicaBit = state.getReplicaBit(brokerId);
@@ -23,9 +30,12 @@ public final class OperatorElections {
             partitionId,
             PartitionTransitions.removeCandidates(
                 PartitionTransitions.keepState(partitionId.partitionIndex(), state), replicaBit));
+        if (state.leaderId() == PartitionState.NO_LEADER) {
+          leaderlessIds.add(partitionId);
+        }
       }
     }
-    return batch.buildRecords();
+    return addUncleanEpochs(image, batch.buildRecords(), leaderlessIds);
   }
 
   /** Moves the leadership to the preferred replica, which is in sync. */
@@ -37,20 +47,41 @@ public final class OperatorElections {
   }
 
   /**
-   * Makes {@code leaderId} the leader and only candidate, so that it serves even without its tail.
+   * Makes each chosen replica the leader and only candidate, so that it serves even without its
+   * tail. The other replicas keep any records that it lacks.
    */
-  public static List<MetadataRecord> planUncleanElection(
-      ClusterImage image, PartitionId partitionId, PartitionState state, int leaderId) {
+  public static List<MetadataRecord> planUncleanElections(
+      ClusterImage image, List<Election> elections) {
     ChangeBatch batch = new ChangeBatch(image);
-    batch.addChange(
-        partitionId,
-        new MetadataRecord.PartitionChange(
-            partitionId.partitionIndex(),
-            leaderId,
-            /* startsLeaderEpoch= */ true,
-            state.getReplicaBit(leaderId),
-            0,
-            0));
-    return batch.buildRecords();
+    for (Election election : elections) {
+      PartitionId partitionId = election.partitionId();
+      PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
+      batch.addChange(
+          partitionId,
+          new MetadataRecord.PartitionChange(
+              partitionId.partitionIndex(),
+              election.leaderId(),
+              /* startsLeaderEpoch= */ true,
+              state.getReplicaBit(election.leaderId()),
+              0,
+              0));
+    }
+    return addUncleanEpochs(
+        image, batch.buildRecords(), elections.stream().map(Election::partitionId).toList());
+  }
+
+  /** Returns {@code records} and one that marks the next leader epochs of {@code partitionIds}. */
+  private static List<MetadataRecord> addUncleanEpochs(
+      ClusterImage image, List<MetadataRecord> records, List<PartitionId> partitionIds) {
+    List<RecoveryState> states = new ArrayList<>();
+    for (PartitionId partitionId : partitionIds) {
+      int leaderEpoch = Objects.requireNonNull(image.getPartition(partitionId)).leaderEpoch() + 1;
+      states.add(new RecoveryState(partitionId, leaderEpoch, /* commitBound= */ null));
+    }
+    List<MetadataRecord> allRecords = new ArrayList<>(records);
+    if (!states.isEmpty()) {
+      allRecords.add(new MetadataRecord.SetRecoveryStates(states));
+    }
+    return allRecords;
   }
 }

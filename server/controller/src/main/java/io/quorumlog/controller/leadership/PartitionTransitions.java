@@ -14,13 +14,18 @@ final class PartitionTransitions {
    */
   static PartitionChange changeIsr(
       int partitionIndex, PartitionState state, int leaderId, int isrMask) {
+    int completeMask = state.isrMask() | state.elrMask();
+    // The recorded WAL position of a joining replica may precede its catch-up. Until the next
+    // PositionCheckpoint, only the replicas outside the ISR can reveal a rollback to that position.
+    int formerMemberMask =
+        (isrMask & ~completeMask) == 0 ? 0 : ((1 << state.replicas().length) - 1) & ~completeMask;
     return new PartitionChange(
         partitionIndex,
         leaderId,
         leaderId != state.leaderId(),
         isrMask,
-        (state.isrMask() | state.elrMask()) & ~isrMask,
-        state.unverifiedMask() & ~isrMask);
+        completeMask & ~isrMask,
+        (state.unverifiedMask() | formerMemberMask) & ~isrMask);
   }
 
   /**
@@ -45,7 +50,7 @@ final class PartitionTransitions {
     return changeIsr(partitionIndex, state, leaderId, isrMask);
   }
 
-  /** Withdraws the trust in a replica outside the ISR whose process has restarted. */
+  /** Withdraws the trust in a replica outside the ISR that has restarted without a proof. */
   static PartitionChange markRestarted(PartitionChange change, int replicaBit) {
     return withCandidates(
         change, change.elrMask(), change.unverifiedMask() | (change.elrMask() & replicaBit));

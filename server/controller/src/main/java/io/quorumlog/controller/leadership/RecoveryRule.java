@@ -1,10 +1,13 @@
 package io.quorumlog.controller.leadership;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.controller.ReplicaAnswers;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
+import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.RecoveryState.CommitBound;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -13,11 +16,13 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the leader of a partition that has an empty ISR.
+ * Chooses the leader of a partition that has an empty ISR. {@code spec/partition.pml} models it.
  *
  * <p>Logs are ordered by (caught-up epoch, end offset), and a log that is not behind a complete one
- * is complete. So the best of the answering replicas, candidate or not, is safe as soon as one of
- * them is complete. The rule decides when that may be assumed.
+ * is complete. An ELR member's log is complete unless its disk was rolled back. It leads at once if
+ * there is a proof that it is complete: it is verified, or it reaches the partition's commit bound.
+ * Without a proof, any number of disks may have been rolled back, so every candidate must answer,
+ * and the best log leads.
  */
 public final class RecoveryRule {
   private static final Comparator<ReplicaPosition> COMPLETENESS =
@@ -26,16 +31,22 @@ public final class RecoveryRule {
 
   /** What the answers so far permit. */
   public sealed interface Outcome {
-    /** No election is safe. */
-    record Blocked() implements Outcome {}
+    /** {@code leaderId} has every acknowledged record that any intact disk holds. */
+    record Electable(int leaderId) implements Outcome {}
+
+    /** An active broker that is a candidate has yet to answer. */
+    record AwaitsAnswers() implements Outcome {}
 
     /**
-     * {@code leaderId} may lead.
+     * Only candidates on inactive brokers are missing.
      *
-     * @param isProvisional whether a missing replica should be waited for briefly, because it would
-     *     cover a further disk fault
+     * @param bestReplicaId is complete unless all {@code intactElrCount} undamaged ELR members that
+     *     have answered were rolled back
      */
-    record Electable(int leaderId, boolean isProvisional) implements Outcome {}
+    record AwaitsBrokers(int bestReplicaId, int intactElrCount) implements Outcome {}
+
+    /** No ELR member has answered with an undamaged log, so any leader may lack records. */
+    record NoCompleteReplica() implements Outcome {}
   }
 
   /** The chosen leader of a partition. */
@@ -43,49 +54,47 @@ public final class RecoveryRule {
 
   private RecoveryRule() {}
 
-  /**
-   * Evaluates the answers for one leaderless partition.
-   *
-   * @param positions by replica index; null for a replica that has not answered
-   * @param registeredMask the replicas whose brokers are registered. The others are known to be
-   *     lost.
-   */
+  /** Evaluates the answers for one leaderless partition. Unregistered brokers are not awaited. */
   public static Outcome evaluateAnswers(
-      PartitionState state, List<@Nullable ReplicaPosition> positions, int registeredMask) {
-    int missingMask = registeredMask;
-    int intactMask = 0;
-    int leaderId = PartitionState.NO_LEADER;
+      ClusterImage image, PartitionId partitionId, PartitionState state, ReplicaAnswers answers) {
+    CommitBound bound = image.getRecoveryStates().getState(partitionId).commitBound();
+    boolean missesActiveBroker = false;
+    boolean missesInactiveBroker = false;
+    int intactElrCount = 0;
+    int bestId = PartitionState.NO_LEADER;
     ReplicaPosition best = null;
-    for (int index = 0; index < positions.size(); index++) {
-      ReplicaPosition position = positions.get(index);
+    for (int index = 0; index < state.replicas().length; index++) {
+      int brokerId = state.replicas()[index];
+      boolean isInElr = (state.elrMask() & (1 << index)) != 0;
+      boolean isUnverified = (state.unverifiedMask() & (1 << index)) != 0;
+      ReplicaPosition position = answers.findPosition(partitionId, brokerId);
       if (position == null) {
-        continue;
-      }
-      missingMask &= ~(1 << index);
-      if (!position.damaged()) {
-        intactMask |= 1 << index;
+        BrokerRegistration broker = image.getBroker(brokerId);
+        if (broker != null && (isInElr || isUnverified)) {
+          missesActiveBroker |= broker.state() == BrokerRegistration.State.ACTIVE;
+          missesInactiveBroker |= broker.state() != BrokerRegistration.State.ACTIVE;
+        }
+      } else if (!position.damaged()) {
+        if (isInElr && (!isUnverified || reachesBound(position, bound))) {
+          return new Outcome.Electable(brokerId);
+        }
+        intactElrCount += isInElr ? 1 : 0;
         // A tie goes to the earlier replica, which is the preferred one.
         if (best == null || COMPLETENESS.compare(position, best) > 0) {
           best = position;
-          leaderId = state.replicas()[index];
+          bestId = brokerId;
         }
       }
     }
-    // A verified ELR member needs no comparison. It is asked only because it may be rebuilding a
-    // damaged log.
-    int verifiedMask = intactMask & state.elrMask() & ~state.unverifiedMask();
-    if (verifiedMask != 0) {
-      return new Outcome.Electable(
-          state.selectReplicas(verifiedMask)[0], /* isProvisional= */ false);
+    if (missesActiveBroker) {
+      return new Outcome.AwaitsAnswers();
     }
-    int candidateMask = state.elrMask() | state.unverifiedMask();
-    // An ELR member is complete unless its disk was rolled back unnoticed, which only a second ELR
-    // member covers: a former member may lack the same records. Without a second one, every
-    // candidate must answer.
-    int intactElrCount = Integer.bitCount(intactMask & state.elrMask());
-    boolean isSafe =
-        intactElrCount >= 2 || (intactElrCount == 1 && (missingMask & candidateMask) == 0);
-    return isSafe ? new Outcome.Electable(leaderId, missingMask != 0) : new Outcome.Blocked();
+    if (intactElrCount == 0) {
+      return new Outcome.NoCompleteReplica();
+    }
+    return missesInactiveBroker
+        ? new Outcome.AwaitsBrokers(bestId, intactElrCount)
+        : new Outcome.Electable(bestId);
   }
 
   /**
@@ -109,10 +118,17 @@ public final class RecoveryRule {
    * Returns the broker with the most complete log, damaged or not. A tie goes to an undamaged log,
    * and then to the first in {@code positionsByBrokerId}, which must not be empty.
    */
-  public static int selectBestSurvivor(Map<Integer, ReplicaPosition> positionsByBrokerId) {
+  public static int selectBestReplica(Map<Integer, ReplicaPosition> positionsByBrokerId) {
     return Collections.max(
             positionsByBrokerId.entrySet(),
             Map.Entry.comparingByValue(COMPLETENESS.thenComparing(position -> !position.damaged())))
         .getKey();
+  }
+
+  private static boolean reachesBound(ReplicaPosition position, @Nullable CommitBound bound) {
+    return bound != null
+        && (position.caughtUpEpoch() == bound.leaderEpoch()
+            ? position.endOffset() >= bound.endOffset()
+            : position.caughtUpEpoch() > bound.leaderEpoch());
   }
 }

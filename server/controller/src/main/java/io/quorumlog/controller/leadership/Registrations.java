@@ -23,8 +23,8 @@ public final class Registrations {
   private Registrations() {}
 
   /**
-   * A new incarnation starts fenced, outside every ISR, and unverified wherever it remains a
-   * candidate.
+   * A new incarnation starts fenced and outside every ISR. Its {@link DiskCheck} decides whether it
+   * remains a candidate, and whether it becomes unverified.
    */
   public static Decision<ControllerResponse> decideRegistration(
       ClusterImage image, UUID clusterId, IntUnaryOperator leaderCounts, Register request) {
@@ -39,7 +39,8 @@ public final class Registrations {
           List.of(),
           new ControllerResponse.Rejected(request.supportedLevels().describeMismatch(level)));
     }
-    String rollbackEvidence = findRollbackEvidence(previous, request);
+    DiskCheck diskCheck =
+        previous == null ? new DiskCheck.Unverified() : DiskCheck.checkDisk(previous, request);
     BrokerRegistration registration =
         new BrokerRegistration(
             request.brokerId(),
@@ -51,17 +52,18 @@ public final class Registrations {
             request.rack(),
             State.FENCED,
             request.walPosition(),
-            rollbackEvidence != null);
+            diskCheck instanceof DiskCheck.RolledBack);
     LOG.info(
-        "Registering broker {} at {} with brokerEpoch={}",
+        "Registering broker {} at {} with brokerEpoch={}, isDiskVerified={}",
         request.brokerId(),
         request.clientEndpoints(),
-        registration.brokerEpoch());
-    if (rollbackEvidence != null) {
+        registration.brokerEpoch(),
+        diskCheck instanceof DiskCheck.Verified);
+    if (diskCheck instanceof DiskCheck.RolledBack(String reason)) {
       LOG.warn(
           "Broker {} is no longer a candidate for any partition until it has caught up: {}",
           request.brokerId(),
-          rollbackEvidence);
+          reason);
     } else if (request.lostSyncedData()) {
       // Damage is known per log and reported in elections, so the other logs stay candidates.
       LOG.warn(
@@ -69,7 +71,7 @@ public final class Registrations {
           request.brokerId());
     }
     BrokerTransitions transitions = new BrokerTransitions(image, leaderCounts);
-    transitions.registerBroker(registration);
+    transitions.registerBroker(registration, diskCheck instanceof DiskCheck.Verified);
     List<MetadataRecord> records = new ArrayList<>(transitions.buildRecords());
     if (!request.supportedLevels().equals(image.getFeatures().getBrokerRange(request.brokerId()))) {
       records.add(
@@ -107,21 +109,5 @@ public final class Registrations {
     return isRestart || previous.state() == State.FENCED
         ? null
         : new ControllerResponse.BrokerIdInUse(previous.internalEndpoint());
-  }
-
-  private static @Nullable String findRollbackEvidence(
-      @Nullable BrokerRegistration previous, Register request) {
-
-    if (previous == null) {
-      return null;
-    }
-    if (!previous.directoryId().equals(request.directoryId())) {
-      return "its directoryId changed from %s to %s"
-          .formatted(previous.directoryId(), request.directoryId());
-    }
-    return request.walPosition() < previous.walPosition()
-        ? "its walPosition=%d is below the recorded %d"
-            .formatted(request.walPosition(), previous.walPosition())
-        : null;
   }
 }

@@ -57,16 +57,6 @@ public final class BrokerProbe implements ConnectionHandler {
     this.timer = loop.schedule(timeoutNanos, () -> completeProbe(new Result.Inconclusive()));
   }
 
-  /** Calls {@code callback} exactly once, in a later task. */
-  public static void sendProbe(
-      EventLoop loop,
-      BrokerRegistration broker,
-      ProbeRequest request,
-      long timeoutNanos,
-      Consumer<Result> callback) {
-    sendProbe(loop, broker, null, request, timeoutNanos, callback);
-  }
-
   /**
    * Calls {@code callback} exactly once, in a later task.
    *

@@ -16,10 +16,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,22 +159,6 @@ public final class LivenessMonitor {
             }
           }
           controllerLoop.execute(() -> callback.accept(contacts));
-        });
-  }
-
-  /**
-   * Reports the ids of the processes, registered or not, that reported no stall in a heartbeat
-   * within {@code periodNanos}.
-   */
-  public void collectLiveBrokerIds(long periodNanos, Consumer<Set<Integer>> callback) {
-    loop.execute(
-        () -> {
-          Set<Integer> brokerIds =
-              table.listRecentHeartbeats(periodNanos).stream()
-                  .filter(heartbeat -> !heartbeat.stalled())
-                  .map(Heartbeat::brokerId)
-                  .collect(Collectors.toSet());
-          controllerLoop.execute(() -> callback.accept(brokerIds));
         });
   }
 

@@ -16,34 +16,19 @@ class ElectionSafetyTest {
 
   @Test
   void losesNothingAndRecoversWithIntactDisks() {
-    assertThat(countRecoveredHistories(DiskFaults.NONE, /* electsWithMissingReplicas= */ true))
+    assertThat(countRecoveredHistories(DiskFaults.NONE, /* electsWithMissingReplicas= */ false))
         .isEqualTo(SEED_COUNT);
   }
 
   @Test
-  void keepsRecordsOfAnyIntactReplicaWhenFaultsAreDetectable() {
-    assertThat(
-            countRecoveredHistories(DiskFaults.DETECTABLE, /* electsWithMissingReplicas= */ true))
-        .isPositive();
-  }
-
-  @Test
-  void keepsRecordsOfAnyIntactReplicaUnderAnyRollbackWhenAllReplicasAnswer() {
+  void keepsRecordsOfAnyIntactReplicaUnderAnyRollbacksWhateverIsDown() {
     assertThat(countRecoveredHistories(DiskFaults.ANY, /* electsWithMissingReplicas= */ false))
         .isPositive();
   }
 
+  /** This is why the timeout is off by default. It also shows that the model's check can fail. */
   @Test
-  void keepsRecordsOfAnyIntactReplicaUnderOneUndetectableRollbackWhateverIsDown() {
-    assertThat(
-            countRecoveredHistories(
-                DiskFaults.SINGLE_UNDETECTABLE, /* electsWithMissingReplicas= */ true))
-        .isPositive();
-  }
-
-  /** This is the documented limit of the rule. It also shows that the model's check can fail. */
-  @Test
-  void canLoseRecordsWhenUndetectableRollbacksCoincideWithMissingReplicas() {
+  void canLoseRecordsWhenTimeoutEndsTheWaitForMissingReplicas() {
     assertThatThrownBy(
             () -> countRecoveredHistories(DiskFaults.ANY, /* electsWithMissingReplicas= */ true))
         .cause()

@@ -1,10 +1,14 @@
 package io.quorumlog.controller.leadership;
 
+import static io.quorumlog.controllerclient.EndedIncarnation.UNKNOWN_POSITION;
+
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Uuids;
+import io.quorumlog.controller.leadership.RecoveryRule.Outcome;
+import io.quorumlog.controllerclient.EndedIncarnation;
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.controllerclient.message.ControllerRequest;
@@ -43,15 +47,8 @@ final class PartitionModel {
   /** What may happen to a disk while its broker is down. */
   enum DiskFaults {
     NONE,
-    /** Wipes, and rollbacks below the recorded WAL position. */
-    DETECTABLE,
     /** Wipes, and rollbacks to any earlier state. */
-    ANY,
-    /**
-     * Like {@link #ANY}, but with one undetectable rollback at a time. It lasts until its broker is
-     * in the ISR again.
-     */
-    SINGLE_UNDETECTABLE
+    ANY
   }
 
   private record DiskState(
@@ -66,8 +63,8 @@ final class PartitionModel {
 
     boolean running;
 
-    /** Whether the disk was rolled back undetectably, and is not repaired yet. */
-    boolean faulty;
+    /** The last process, with its final WAL position unless that was lost with the power. */
+    EndedIncarnation predecessor = new EndedIncarnation(TOPIC_ID, UNKNOWN_POSITION, 0);
 
     Broker(int id) {
       this.id = id;
@@ -176,6 +173,7 @@ final class PartitionModel {
                       ENDPOINT,
                       "",
                       broker.getDisk().walPosition(),
+                      List.of(broker.predecessor),
                       false,
                       FeatureRange.createUpTo(FeatureLevels.LATEST)))
               .records());
@@ -222,7 +220,6 @@ final class PartitionModel {
       follower.writeLog(state.leaderEpoch(), leader.getDisk().log());
     }
     proposeIsr(state.isrMask() ^ state.getReplicaBit(follower.id));
-    follower.faulty &= !(follower.running && getState().isInSync(follower.id));
   }
 
   private void proposeIsr(int isrMask) {
@@ -278,27 +275,27 @@ final class PartitionModel {
   }
 
   private void crashBroker(Broker broker) {
+    UUID incarnationId = getRegistration(broker).incarnationId();
+    long finalWalPosition =
+        broker.running ? broker.getDisk().walPosition() : broker.predecessor.finalWalPosition();
     broker.running = false;
-    if (diskFaults == DiskFaults.NONE || random.nextInt(3) > 0) {
-      return;
+    if (diskFaults == DiskFaults.ANY && random.nextInt(3) == 0) {
+      injectDiskFault(broker);
     }
+    boolean losesPower = random.nextInt(3) > 0;
+    broker.predecessor =
+        new EndedIncarnation(
+            incarnationId,
+            losesPower ? UNKNOWN_POSITION : finalWalPosition,
+            broker.getDisk().walPosition());
+  }
+
+  private void injectDiskFault(Broker broker) {
     int retainedCount =
         random.nextInt(10) == 0 ? 0 : Math.max(0, broker.history.size() - random.nextInt(1, 3));
-    boolean isUndetectable =
-        retainedCount > 0
-            && broker.history.get(retainedCount - 1).walPosition()
-                >= getRegistration(broker).walPosition();
-    if (diskFaults == DiskFaults.SINGLE_UNDETECTABLE && isUndetectable) {
-      if (brokers.stream().anyMatch(other -> other.faulty && !other.equals(broker))) {
-        return;
-      }
-      broker.faulty = true;
-    }
-    if (retainedCount == 0 || (diskFaults == DiskFaults.DETECTABLE && isUndetectable)) {
-      broker.history.clear();
+    broker.history.subList(retainedCount, broker.history.size()).clear();
+    if (retainedCount == 0) {
       broker.history.add(new DiskState(Uuids.createRandomUuid(random), 0, -1, List.of()));
-    } else {
-      broker.history.subList(retainedCount, broker.history.size()).clear();
     }
     broker.acknowledgedRecords.clear();
   }
@@ -307,29 +304,33 @@ final class PartitionModel {
     if (getState().leaderId() != PartitionState.NO_LEADER) {
       return;
     }
-    List<@Nullable ReplicaPosition> positions = new ArrayList<>();
-    for (Broker broker : brokers) {
-      boolean answers = broker.running && getRegistration(broker).state() == State.ACTIVE;
-      positions.add(
-          answers
-              ? new ReplicaPosition(
-                  broker.getDisk().caughtUpEpoch(), broker.getDisk().log().size(), false)
-              : null);
-    }
-    if (RecoveryRule.evaluateAnswers(getState(), positions, (1 << brokers.size()) - 1)
-            instanceof RecoveryRule.Outcome.Electable electable
-        && (!electable.isProvisional() || electsWithMissingReplicas)) {
+    int leaderId =
+        switch (RecoveryRule.evaluateAnswers(image, PARTITION_ID, getState(), this::findPosition)) {
+          case Outcome.Electable electable -> electable.leaderId();
+          case Outcome.AwaitsBrokers waiting
+              when electsWithMissingReplicas && waiting.intactElrCount() >= 2 ->
+              waiting.bestReplicaId();
+          default -> PartitionState.NO_LEADER;
+        };
+    if (leaderId != PartitionState.NO_LEADER) {
       recoveryCount++;
       applyRecords(
           RecoveryRule.planElections(
-              image, List.of(new RecoveryRule.Election(PARTITION_ID, electable.leaderId()))));
+              image, List.of(new RecoveryRule.Election(PARTITION_ID, leaderId))));
     }
+  }
+
+  private @Nullable ReplicaPosition findPosition(PartitionId partitionId, int brokerId) {
+    Broker broker = brokers.get(brokerId);
+    return broker.running && getRegistration(broker).state() == State.ACTIVE
+        ? new ReplicaPosition(
+            broker.getDisk().caughtUpEpoch(), broker.getDisk().log().size(), false)
+        : null;
   }
 
   private void checkLeader() {
     Broker leader = findRunningLeader();
     if (leader != null) {
-      leader.faulty = false;
       Set<Integer> leaderRecords = new HashSet<>(leader.getDisk().log());
       for (Broker broker : brokers) {
         if (!leaderRecords.containsAll(broker.acknowledgedRecords)) {

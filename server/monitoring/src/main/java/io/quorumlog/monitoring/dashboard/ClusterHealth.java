@@ -1,7 +1,9 @@
 package io.quorumlog.monitoring.dashboard;
 
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.LeaderlessSummary;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import java.util.ArrayList;
@@ -23,7 +25,8 @@ public record ClusterHealth(
     List<BrokerHealth> brokers,
     List<TopicHealth> topics,
     Map<PartitionCondition, Integer> partitionCounts,
-    List<PartitionAtRisk> partitionsAtRisk) {
+    List<PartitionAtRisk> partitionsAtRisk,
+    LeaderlessSummary leaderless) {
   private static final int MAX_LISTED_PARTITION_COUNT = 100;
 
   /** One registered broker and its replicas. */
@@ -61,6 +64,7 @@ public record ClusterHealth(
     Arrays.stream(PartitionCondition.values())
         .forEach(condition -> partitionCounts.put(condition, 0));
     List<PartitionAtRisk> atRisk = new ArrayList<>();
+    List<PartitionId> leaderlessIds = new ArrayList<>();
     List<TopicHealth> topics = new ArrayList<>();
     for (TopicImage topic : image.getTopics()) {
       int unhealthyCount = 0;
@@ -69,6 +73,9 @@ public record ClusterHealth(
         countReplicas(partition, countsByBroker);
         PartitionCondition condition = PartitionCondition.classifyPartition(topic, partition);
         int conditionCount = partitionCounts.merge(condition, 1, Integer::sum);
+        if (condition == PartitionCondition.LEADERLESS) {
+          leaderlessIds.add(new PartitionId(topic.getId(), index));
+        }
         if (condition != PartitionCondition.HEALTHY) {
           unhealthyCount++;
           if (conditionCount <= MAX_LISTED_PARTITION_COUNT) {
@@ -100,7 +107,8 @@ public record ClusterHealth(
         atRisk.stream()
             .sorted(Comparator.comparing(PartitionAtRisk::condition))
             .limit(MAX_LISTED_PARTITION_COUNT)
-            .toList());
+            .toList(),
+        LeaderlessSummary.summarizePartitions(image, leaderlessIds));
   }
 
   private static void countReplicas(

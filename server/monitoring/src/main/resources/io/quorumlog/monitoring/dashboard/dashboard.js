@@ -46,12 +46,14 @@ function filterRows(inputId, rows, getText) {
 function renderTotals({ health, lag }) {
   const counts = health.partitionCounts;
   const activeCount = health.brokers.filter((broker) => broker.state === "ACTIVE").length;
+  const blockingIds = Object.keys(health.leaderless.blockedCountsByBrokerId);
   const totals = [
     ["Active brokers", `${activeCount} of ${health.brokers.length}`, activeCount < health.brokers.length && "warning"],
     ["Partitions", formatCount(sumValues(Object.values(counts)))],
     ["Under-replicated", formatCount(counts.under_replicated), counts.under_replicated && "warning"],
     ["Below minimum ISR", formatCount(counts.below_min_isr), counts.below_min_isr && "error"],
     ["Leaderless", formatCount(counts.leaderless), counts.leaderless && "error"],
+    ...(blockingIds.length > 0 ? [["Waiting for brokers", blockingIds.join(", "), "error"]] : []),
     ["Groups", formatCount(new Set(lag.groups.map((group) => group.groupId)).size)],
   ];
   renderSection("totals", ...totals.map(([name, value, severity]) =>

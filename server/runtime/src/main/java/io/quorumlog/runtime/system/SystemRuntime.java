@@ -10,6 +10,7 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.LogLevels;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.SharedMemory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -58,6 +59,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
 
   private final DataDirectoryLock lock;
   private final Disk disk;
+  private final SharedMemory sharedMemory;
   private final Transport transport;
   private final Consumer<Throwable> haltHandler;
   private final SecureRandom secureRandom = new SecureRandom();
@@ -89,6 +91,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
       Consumer<Throwable> haltHandler) {
     this.lock = lock;
     this.disk = new SystemDisk(dataDirectory, syncDurations);
+    this.sharedMemory = new SystemSharedMemory(dataDirectory);
     this.transport = transport;
     this.security = security;
     this.haltHandler = haltHandler;
@@ -191,6 +194,11 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     loops.forEach(
         loop -> secondsByName.merge(loop.getName(), loop.getLongestTaskNanos() / 1e9, Math::max));
     return secondsByName;
+  }
+
+  @Override
+  public SharedMemory getSharedMemory() {
+    return sharedMemory;
   }
 
   @Override

@@ -28,7 +28,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ElectLeadersRequestData;
+import org.apache.kafka.common.message.ElectLeadersResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +49,7 @@ final class Scenario {
   final SimulatedNetwork network;
   final SimulatedClient client;
   final TopicPartition partition;
-  private final PartitionId partitionId;
+  final PartitionId partitionId;
 
   Scenario() {
     this(createBuilder());
@@ -240,7 +243,7 @@ final class Scenario {
     assertReplicasHold(List.of(expectedValues));
   }
 
-  /** Requires that the partition gets no leader in ten times the recovery wait. */
+  /** Requires that the partition gets no leader in 20 s. */
   void assertStaysLeaderless() {
     cluster.waitUntil(
         "the partition has no leader", () -> getState().leaderId() == PartitionState.NO_LEADER);
@@ -249,6 +252,22 @@ final class Scenario {
                 Duration.ofSeconds(20), () -> getState().leaderId() != PartitionState.NO_LEADER))
         .as("an election that results in %s", getState())
         .isFalse();
+  }
+
+  /** Requests an unclean election for all leaderless partitions, and returns their results. */
+  List<Errors> electUncleanLeaders() {
+    var request =
+        new ElectLeadersRequestData()
+            .setElectionType(ElectionType.UNCLEAN.value)
+            .setTopicPartitions(null);
+    Outcome<ElectLeadersResponseData> outcome =
+        callClient(
+            callback ->
+                client.sendRequest(4, request, 2, ElectLeadersResponseData.class, callback));
+    return outcome.getResult().replicaElectionResults().stream()
+        .flatMap(topic -> topic.partitionResult().stream())
+        .map(result -> Errors.forCode(result.errorCode()))
+        .toList();
   }
 
   /** Reads the log of one replica from its disk, up to its end or its first unreadable batch. */

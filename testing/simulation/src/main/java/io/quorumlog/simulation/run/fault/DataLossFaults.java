@@ -2,7 +2,6 @@ package io.quorumlog.simulation.run.fault;
 
 import static io.quorumlog.simulation.run.fault.RandomDraws.drawElement;
 
-import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
@@ -24,15 +23,12 @@ import org.slf4j.LoggerFactory;
 public final class DataLossFaults {
   private static final Logger LOG = LoggerFactory.getLogger(DataLossFaults.class);
 
-  /** {@code maxWalPosition} is an upper bound of the position that a broker recovers from it. */
-  private record DiskImage(SimulatedDisk.Snapshot snapshot, long maxWalPosition) {}
-
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final Supervisor supervisor;
   private final DiskFaultBudget budget;
   private final RandomGenerator random;
-  private final Map<ClusterNode, DiskImage> snapshots = new HashMap<>();
+  private final Map<ClusterNode, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
 
   DataLossFaults(
       SimulatedCluster cluster,
@@ -61,7 +57,7 @@ public final class DataLossFaults {
 
   /** Takes the image to which the next rollback of {@code node} returns. */
   public void saveImage(ClusterNode node) {
-    snapshots.put(node, takeImage(node));
+    snapshots.put(node, node.getMachine().getDisk().takeSnapshot());
   }
 
   public void restoreImageIfAllowed(ClusterNode node) {
@@ -76,17 +72,11 @@ public final class DataLossFaults {
 
   /** Wipes the disk, or exchanges it with its copy from the previous rollback. */
   void destroyData(ClusterNode node, Duration downtime, boolean prefersWipe) {
-    DiskImage image = Objects.requireNonNull(snapshots.get(node));
-    boolean isRecent =
-        cluster.getBrokers().contains(node)
-            && !budget.isRollbackNoticed(node, image.maxWalPosition());
-    boolean wipes =
-        prefersWipe || !(isRecent ? budget.mayRollBackUnnoticed(node) : budget.mayRollBack(node));
+    SimulatedDisk.Snapshot image = Objects.requireNonNull(snapshots.get(node));
+    boolean wipes = prefersWipe || !budget.mayRollBack(node);
     LOG.info("{} the disk of {}", wipes ? "Wiping" : "Rolling back", node);
     if (wipes) {
       budget.recordDataLoss(node);
-    } else if (isRecent) {
-      budget.recordRecentRollback(node);
     } else {
       budget.recordRollback(node);
     }
@@ -97,45 +87,49 @@ public final class DataLossFaults {
     } else {
       saveImage(node);
       crashNodes(List.of(node), downtime);
-      disk.restoreSnapshot(image.snapshot());
+      disk.restoreSnapshot(image);
+      if (random.nextBoolean()) {
+        node.getMachine().getSharedMemory().clear();
+      }
     }
   }
 
   /**
-   * Takes an image of one broker and crashes another, which leaves the ISRs. Moments later all
-   * brokers lose power, the image is restored, and one other broker stays down for longer than the
-   * controller waits for it.
+   * Takes images of all brokers but one, and may crash one of them, which leaves the ISRs. Moments
+   * later all brokers fail, the images are restored, and the intact broker stays down.
    */
   void beginRecentRollback() {
-    ClusterNode victim = drawElement(random, cluster.getBrokers());
-    SimulatedDisk disk = victim.getMachine().getDisk();
-    SimulatedDisk.Snapshot image = disk.takeSnapshot();
+    ClusterNode intactBroker = drawElement(random, cluster.getBrokers());
+    List<ClusterNode> victims =
+        cluster.getBrokers().stream().filter(broker -> !broker.equals(intactBroker)).toList();
+    victims.forEach(this::saveImage);
     Duration imageAge = Duration.ofMillis(1 + random.nextInt(300));
-    List<ClusterNode> others =
-        cluster.getBrokers().stream().filter(broker -> !broker.equals(victim)).toList();
-    int formerMemberIndex = random.nextInt(others.size());
-    ClusterNode lateBroker = others.get((formerMemberIndex + 1) % others.size());
-    crashNodes(List.of(others.get(formerMemberIndex)), imageAge);
+    if (random.nextBoolean()) {
+      crashNodes(List.of(drawElement(random, victims)), imageAge);
+    }
     simulator.schedule(
         imageAge,
         () -> {
-          if (!budget.mayRollBackUnnoticed(victim)) {
-            return;
+          // A crash is detected at once, so an election has the whole downtime to go wrong.
+          crashNodes(List.of(intactBroker), FaultScheduler.MAX_FAULT_DURATION.minus(imageAge));
+          boolean losesPower = random.nextInt(4) != 0;
+          for (ClusterNode victim : victims) {
+            supervisor.keepDown(victim.getMachine(), Duration.ZERO);
+            if (losesPower) {
+              victim.getMachine().losePower();
+            } else {
+              victim.getMachine().crash();
+            }
+            if (budget.mayRollBack(victim)) {
+              LOG.info("Rolling back the disk of {} by {} ms", victim, imageAge.toMillis());
+              simulator.countEvent("fault.recent_image_restored");
+              budget.recordRollback(victim);
+              victim
+                  .getMachine()
+                  .getDisk()
+                  .restoreSnapshot(Objects.requireNonNull(snapshots.get(victim)));
+            }
           }
-          LOG.info("Rolling back the disk of {} by {} ms", victim, imageAge.toMillis());
-          simulator.countEvent("fault.recent_image_restored");
-          budget.recordRecentRollback(victim);
-          // A crash is detected at once, so the controller's wait starts early enough to expire.
-          lateBroker.getMachine().crash();
-          for (ClusterNode broker : cluster.getBrokers()) {
-            supervisor.keepDown(
-                broker.getMachine(),
-                broker.equals(lateBroker)
-                    ? FaultScheduler.MAX_FAULT_DURATION.minus(imageAge)
-                    : Duration.ZERO);
-            broker.getMachine().losePower();
-          }
-          disk.restoreSnapshot(image);
         });
   }
 
@@ -169,15 +163,6 @@ public final class DataLossFaults {
       supervisor.keepDown(victim.getMachine(), downtime);
       victim.getMachine().crash();
     }
-  }
-
-  private static DiskImage takeImage(ClusterNode node) {
-    BrokerNode broker = node.findBrokerNode();
-    return new DiskImage(
-        node.getMachine().getDisk().takeSnapshot(),
-        broker != null && node.getMachine().isRunning()
-            ? broker.getLogStore().getAppendedPosition()
-            : Long.MAX_VALUE);
   }
 
   void corruptFile(SimulatedMachine machine, BiConsumer<String, Long> corruption) {

@@ -1,7 +1,6 @@
 package io.quorumlog.simulation.run.fault;
 
 import io.quorumlog.common.PartitionId;
-import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
@@ -19,7 +18,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,11 +28,11 @@ import org.jspecify.annotations.Nullable;
  * Decides whose synced data a fault may destroy, so that a run stays within what the system claims
  * to survive.
  *
- * <p>Any number of brokers may be wiped or rolled back at once, as long as each partition keeps an
- * intact replica in its ISR or, without a leader, in its ELR. Controllers lose their data one at a
- * time, each after the previous one has been verified again, and none is rolled back together with
- * a broker. Corruption can stay unnoticed, so a run that corrupts a broker or a controller destroys
- * the data of no other one.
+ * <p>Any number of brokers may be wiped or rolled back at once, by any amount, as long as each
+ * partition keeps an intact replica in its ISR or, without a leader, in its ELR. Controllers lose
+ * their data one at a time, each after the previous one has been verified again, and none is rolled
+ * back together with a broker. Corruption can stay unnoticed, so a run that corrupts a broker or a
+ * controller destroys the data of no other one.
  */
 final class DiskFaultBudget {
   private final SimulatedCluster cluster;
@@ -50,11 +48,6 @@ final class DiskFaultBudget {
   private final Set<TopicPartition> partitionsCreatedWithoutData = new LinkedHashSet<>();
 
   private ClusterImage inspectedImage;
-
-  /**
-   * Those of them that were restored to an image which the recorded WAL position does not expose.
-   */
-  private final Set<Integer> recentRollbackIds = new TreeSet<>();
 
   /** The brokers that have not caught up with the metadata since a rollback. */
   private final Map<Integer, Long> rolledBackBrokerEpochs = new TreeMap<>();
@@ -142,26 +135,6 @@ final class DiskFaultBudget {
     return mayLoseData(node) && rolledBackBrokerEpochs.isEmpty();
   }
 
-  /** Two such rollbacks at once are survived only if every other replica answers in time. */
-  boolean mayRollBackUnnoticed(ClusterNode broker) {
-    boolean mayRollBack = mayRollBack(broker);
-    recentRollbackIds.retainAll(damagedBrokerEpochs.keySet());
-    return mayRollBack
-        && recentRollbackIds.stream().allMatch(brokerId -> brokerId == broker.getId());
-  }
-
-  /** Returns whether a registration with {@code walPosition} is certain to reveal a rollback. */
-  boolean isRollbackNoticed(ClusterNode broker, long walPosition) {
-    // Only the entries that brokers have applied are stable.
-    return walPosition
-        < cluster.getBrokers().stream()
-            .map(ClusterNode::getImage)
-            .max(Comparator.comparingLong(ClusterImage::getEndOffset))
-            .map(image -> image.getBroker(broker.getId()))
-            .map(BrokerRegistration::walPosition)
-            .orElse(0L);
-  }
-
   void recordRollback(ClusterNode node) {
     recordDataLoss(node);
     if (cluster.getControllers().contains(node)) {
@@ -169,11 +142,6 @@ final class DiskFaultBudget {
     } else {
       rolledBackBrokerEpochs.put(node.getId(), getBrokerEpoch(findLatestImage(), node.getId()));
     }
-  }
-
-  void recordRecentRollback(ClusterNode broker) {
-    recordRollback(broker);
-    recentRollbackIds.add(broker.getId());
   }
 
   void recordDataLoss(ClusterNode node) {

@@ -52,9 +52,6 @@ public final class ReplicationFaults {
     PARTITION_EPOCH_ADVANCES
   }
 
-  /** A disk image, and the WAL position that it holds at most. */
-  private record Backup(SimulatedDisk.Snapshot snapshot, long walPosition) {}
-
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final Supervisor supervisor;
@@ -62,7 +59,7 @@ public final class ReplicationFaults {
   private final List<TopicPartition> partitions;
   private final RandomGenerator random;
   private final SimulatedClient client;
-  private final Map<ClusterNode, Backup> backups = new HashMap<>();
+  private final Map<ClusterNode, SimulatedDisk.Snapshot> backups = new HashMap<>();
   private FaultSequence sequence;
   private @Nullable Consumer<ClusterNode> expansionHandler;
   private long batchCount;
@@ -85,11 +82,7 @@ public final class ReplicationFaults {
 
   public void start() {
     for (ClusterNode broker : cluster.getBrokers()) {
-      backups.put(
-          broker,
-          new Backup(
-              broker.getMachine().getDisk().takeSnapshot(),
-              Objects.requireNonNull(broker.findBrokerNode()).getLogStore().getAppendedPosition()));
+      backups.put(broker, broker.getMachine().getDisk().takeSnapshot());
     }
     simulator.addEventListener(this::handleEvent);
     scheduleSequence();
@@ -278,24 +271,18 @@ public final class ReplicationFaults {
     sequence.addRepair(() -> node.getMachine().getClock().setRate(1));
   }
 
-  /**
-   * Stops all brokers, restores old disks on all but one ISR member, and keeps that one down for
-   * longer than an election waits.
-   */
+  /** Stops all brokers, restores old disks on all but one ISR member, and keeps that one down. */
   private void rollBackAllButOne(TopicPartition partition) {
     ClusterNode intactBroker = getLeader(partition);
     stopBroker(intactBroker, 0);
     supervisor.keepDown(intactBroker.getMachine(), FaultScheduler.MAX_FAULT_DURATION);
     for (ClusterNode broker : listOtherBrokers(intactBroker)) {
       stopBroker(broker, 100);
-      Backup backup = Objects.requireNonNull(backups.get(broker));
-      // A rollback above the recorded position is outside the fault model in this state.
-      long recordedPosition =
-          Objects.requireNonNull(cluster.getImage().getBroker(broker.getId())).walPosition();
-      if (backup.walPosition() < recordedPosition && budget.mayRollBack(broker)) {
+      if (budget.mayRollBack(broker)) {
         LOG.info("Rolling back the disk of {}", broker);
         budget.recordRollback(broker);
-        broker.getMachine().getDisk().restoreSnapshot(backup.snapshot());
+        broker.getMachine().getDisk().restoreSnapshot(Objects.requireNonNull(backups.get(broker)));
+        broker.getMachine().getSharedMemory().clear();
       }
     }
     sequence.scheduleStep(FaultScheduler.MAX_FAULT_DURATION.toMillis(), sequence::finish);
@@ -320,9 +307,9 @@ public final class ReplicationFaults {
     keepWriting(partition);
     Runnable rollback =
         () -> {
-          if (budget.mayRollBackUnnoticed(victim)) {
+          if (budget.mayRollBack(victim)) {
             LOG.info("Rolling back the disk of {}", victim);
-            budget.recordRecentRollback(victim);
+            budget.recordRollback(victim);
             // A crash would get the victim fenced, which records the WAL position that exposes the
             // rollback.
             victim.getMachine().losePower();

@@ -13,17 +13,17 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Elections after all candidates of a partition on brokers 1, 2 and 3 have restarted. All times are
- * simulated.
+ * Elections after all candidates of a partition on brokers 1, 2 and 3 have restarted. Unless a test
+ * says otherwise, the restarts lose the shared memory, so no broker has a proof.
  */
-class UnverifiedRecoveryTest {
+class RecoveryElectionTest {
   private final ControlPlane cluster = new ControlPlane(1, 3, 3);
   private final PartitionId partitionId = cluster.createPartition(1, 2, 3);
 
   @Test
-  void electsMostCompleteLogAfterEveryProcessIsKilled() {
+  void electsMostCompleteLogAfterEveryMachineLosesPower() {
     PartitionId unreplicated = cluster.createPartition(2);
-    cluster.simulator.getMachines().forEach(SimulatedMachine::crash);
+    cluster.simulator.getMachines().forEach(SimulatedMachine::losePower);
     cluster.getBroker(1).position = new ReplicaPosition(0, 500, false);
     cluster.getBroker(2).position = new ReplicaPosition(1, 101, false);
     cluster.getBroker(3).position = new ReplicaPosition(1, 102, false);
@@ -54,9 +54,9 @@ class UnverifiedRecoveryTest {
   }
 
   @Test
-  void recoversWithAnyOneBrokerStayingDownAfterBrokersDieOneByOne() {
+  void recoversWithAnyOneBrokerStayingDownAfterProcessesCrashOneByOne() {
     for (int absentId = 1; absentId <= 3; absentId++) {
-      crashBrokers(1, 2, 3);
+      crashProcesses(1, 2, 3);
       int stoppedId = absentId;
       startBrokers(IntStream.of(1, 2, 3).filter(brokerId -> brokerId != stoppedId).toArray());
 
@@ -134,9 +134,9 @@ class UnverifiedRecoveryTest {
   }
 
   @Test
-  void waitsForSecondCandidateBecauseRollbackCanGoUnnoticed() {
+  void waitsForEveryCandidateBecauseRollbacksCanGoUnnoticed() {
     crashBrokers(3, 2, 1);
-    startBrokers(1);
+    startBrokers(1, 2);
 
     assertStaysLeaderless();
   }
@@ -177,6 +177,12 @@ class UnverifiedRecoveryTest {
   }
 
   private void crashBrokers(int... brokerIds) {
+    crashProcesses(brokerIds);
+    Arrays.stream(brokerIds)
+        .forEach(brokerId -> cluster.getBroker(brokerId).machine.getSharedMemory().clear());
+  }
+
+  private void crashProcesses(int... brokerIds) {
     for (int brokerId : brokerIds) {
       cluster.getBroker(brokerId).machine.crash();
       cluster.waitForState(brokerId, State.FENCED, 20);

@@ -1,6 +1,7 @@
 package io.quorumlog.controller;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.controller.leadership.OperatorElections;
 import io.quorumlog.controller.leadership.PartitionTracker;
 import io.quorumlog.controller.leadership.RecoveryRule;
 import io.quorumlog.controller.leadership.RecoveryRule.Election;
@@ -17,7 +18,6 @@ import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,27 +39,30 @@ import org.slf4j.LoggerFactory;
  * <p>A broker answers after applying the committed leader epoch that has no leader, so an answer
  * stays true for as long as that leader epoch and the broker's incarnation last.
  */
-final class UnverifiedRecovery implements ReplicaAnswers {
-  private static final Logger LOG = LoggerFactory.getLogger(UnverifiedRecovery.class);
-  private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+final class PartitionRecovery implements ReplicaAnswers {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionRecovery.class);
+  static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_PARTITIONS_PER_TASK = 10_000;
 
-  /** Ends the wait for a broker that sends heartbeats but never answers. */
-  private static final int MAX_WAIT_COUNT = 15;
+  /** With fewer answers from ELR members, a single rollback would lose records. */
+  private static final int MIN_ELR_COUNT_AFTER_TIMEOUT = 2;
 
   private record Answer(long brokerEpoch, ReplicaPosition position) {}
+
+  /** The results of one task. {@code waitingPartitions} have just started their timeout. */
+  private record Round(
+      List<Election> elections,
+      List<Election> uncleanElections,
+      List<PartitionId> waitingPartitions) {}
 
   /** The recovery of one partition in one leader epoch. */
   private static final class Recovery {
     final int leaderEpoch;
     final Map<Integer, Answer> answersByBrokerId = new HashMap<>(4);
 
-    /** The end of the wait for missing replicas, or 0 while no election is possible. */
-    long deadlineNanos;
-
-    int waitCount;
-    boolean isWaitOver;
+    /** When the wait for inactive brokers ends. Never, unless the timeout is switched on. */
+    long deadlineNanos = Long.MAX_VALUE;
 
     Recovery(int leaderEpoch) {
       this.leaderEpoch = leaderEpoch;
@@ -72,7 +75,10 @@ final class UnverifiedRecovery implements ReplicaAnswers {
   private final PartitionTracker tracker;
   private final DecisionPipeline pipeline;
   private final LivenessMonitor liveness;
+
+  /** The value of {@link ControllerSettings#RECOVERY_WAIT}, which is negative if it is off. */
   private final long waitNanos;
+
   private final Map<PartitionId, Recovery> recoveries = new HashMap<>();
   private final LinkedHashSet<PartitionId> changedPartitions = new LinkedHashSet<>();
 
@@ -82,21 +88,14 @@ final class UnverifiedRecovery implements ReplicaAnswers {
   private final Set<Integer> probedBrokerIds = new HashSet<>();
   private boolean examinationScheduled;
 
-  UnverifiedRecovery(
-      NodeRuntime runtime,
-      EventLoop loop,
-      MetadataView committed,
-      PartitionTracker tracker,
-      DecisionPipeline pipeline,
-      LivenessMonitor liveness,
-      long waitNanos) {
-    this.liveness = liveness;
-    this.runtime = runtime;
-    this.loop = loop;
-    this.committed = committed;
-    this.tracker = tracker;
+  PartitionRecovery(ControllerContext context, DecisionPipeline pipeline) {
+    this.runtime = context.runtime();
+    this.loop = context.loop();
+    this.committed = context.committed();
+    this.tracker = context.tracker();
     this.pipeline = pipeline;
-    this.waitNanos = waitNanos;
+    this.liveness = context.liveness();
+    this.waitNanos = context.config().recoveryWaitNanos();
     markChanged(tracker.getLeaderlessPartitions());
   }
 
@@ -156,62 +155,33 @@ final class UnverifiedRecovery implements ReplicaAnswers {
     if (pipeline.isClosed()) {
       return;
     }
-    List<Election> elections = new ArrayList<>();
-    List<PartitionId> waitingPartitions = new ArrayList<>();
+    Round round = new Round(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (int count = 0; count < MAX_PARTITIONS_PER_TASK && !changedPartitions.isEmpty(); count++) {
-      examinePartition(changedPartitions.removeFirst(), elections, waitingPartitions);
+      examinePartition(changedPartitions.removeFirst(), round);
     }
-    if (!elections.isEmpty()) {
-      LOG.info(
-          "Electing leaders in {} partitions with an empty ISR, after comparing their replicas",
-          elections.size());
+    if (!round.elections().isEmpty()) {
+      LOG.info("Electing leaders in {} partitions with an empty ISR", round.elections().size());
       runtime.countEvent("controller.recovery_election");
-      pipeline.appendRecords(RecoveryRule.planElections(pipeline.getImage(), elections));
+      pipeline.appendRecords(RecoveryRule.planElections(pipeline.getImage(), round.elections()));
     }
-    if (!waitingPartitions.isEmpty()) {
-      loop.schedule(
-          waitNanos,
-          () ->
-              liveness.collectLiveBrokerIds(
-                  waitNanos, liveBrokerIds -> endWaits(waitingPartitions, liveBrokerIds)));
+    if (!round.uncleanElections().isEmpty()) {
+      LOG.warn(
+          "Electing leaders in {} partitions without their missing brokers, because {} has passed",
+          round.uncleanElections().size(),
+          ControllerSettings.RECOVERY_WAIT.key());
+      runtime.countEvent("controller.recovery_timed_out");
+      pipeline.appendRecords(
+          OperatorElections.planUncleanElections(pipeline.getImage(), round.uncleanElections()));
+    }
+    if (!round.waitingPartitions().isEmpty()) {
+      loop.schedule(waitNanos, () -> markChanged(round.waitingPartitions()));
     }
     List.copyOf(unaskedPartitions.keySet()).forEach(this::probeBroker);
     examinationScheduled = false;
     markChanged(List.of());
   }
 
-  /**
-   * Repeats the wait where a broker that has not answered is alive, because it may have the only
-   * complete log.
-   */
-  private void endWaits(List<PartitionId> partitionIds, Set<Integer> liveBrokerIds) {
-    for (PartitionId partitionId : partitionIds) {
-      Recovery recovery = recoveries.get(partitionId);
-      PartitionState state = pipeline.getImage().getPartition(partitionId);
-      if (recovery == null
-          || state == null
-          || recovery.deadlineNanos == 0
-          || loop.getNanos() < recovery.deadlineNanos) {
-        continue;
-      }
-      boolean missesLiveBroker =
-          Arrays.stream(state.replicas())
-              .anyMatch(
-                  brokerId ->
-                      liveBrokerIds.contains(brokerId)
-                          && findPosition(partitionId, brokerId) == null);
-      if (missesLiveBroker && ++recovery.waitCount < MAX_WAIT_COUNT) {
-        runtime.countEvent("controller.recovery_waits_for_live_broker");
-        recovery.deadlineNanos = 0;
-      } else {
-        recovery.isWaitOver = true;
-      }
-    }
-    markChanged(partitionIds);
-  }
-
-  private void examinePartition(
-      PartitionId partitionId, List<Election> elections, List<PartitionId> waitingPartitions) {
+  private void examinePartition(PartitionId partitionId, Round round) {
     ClusterImage image = pipeline.getImage();
     PartitionState state = image.getPartition(partitionId);
     PartitionState committedState = committed.getImage().getPartition(partitionId);
@@ -228,36 +198,35 @@ final class UnverifiedRecovery implements ReplicaAnswers {
                 existing != null && existing.leaderEpoch == state.leaderEpoch()
                     ? existing
                     : new Recovery(state.leaderEpoch()));
-    List<@Nullable ReplicaPosition> positions = new ArrayList<>();
-    int registeredMask = 0;
-    for (int brokerId : state.replicas()) {
-      BrokerRegistration broker = image.getBroker(brokerId);
-      registeredMask |= broker == null ? 0 : state.getReplicaBit(brokerId);
-      positions.add(broker == null ? null : findOrRequestPosition(partitionId, broker));
+    Outcome outcome = RecoveryRule.evaluateAnswers(image, partitionId, state, this);
+    if (outcome instanceof Outcome.Electable(int leaderId)) {
+      round.elections().add(new Election(partitionId, leaderId));
+      return;
     }
-    if (!(RecoveryRule.evaluateAnswers(state, positions, registeredMask)
-        instanceof Outcome.Electable electable)) {
-      recovery.deadlineNanos = 0;
-      recovery.waitCount = 0;
-      recovery.isWaitOver = false;
-    } else if (!electable.isProvisional() || recovery.isWaitOver) {
-      elections.add(new Election(partitionId, electable.leaderId()));
-    } else if (recovery.deadlineNanos == 0) {
-      recovery.deadlineNanos = loop.getNanos() + waitNanos;
-      waitingPartitions.add(partitionId);
+    requestMissingPositions(image, partitionId, state);
+    if (waitNanos >= 0
+        && outcome instanceof Outcome.AwaitsBrokers(int bestReplicaId, int intactElrCount)
+        && intactElrCount >= MIN_ELR_COUNT_AFTER_TIMEOUT) {
+      if (recovery.deadlineNanos == Long.MAX_VALUE) {
+        recovery.deadlineNanos = loop.getNanos() + waitNanos;
+        round.waitingPartitions().add(partitionId);
+      } else if (loop.getNanos() >= recovery.deadlineNanos) {
+        round.uncleanElections().add(new Election(partitionId, bestReplicaId));
+      }
     }
   }
 
   /** Only an active broker's answer counts, because the best replica must be able to lead. */
-  private @Nullable ReplicaPosition findOrRequestPosition(
-      PartitionId partitionId, BrokerRegistration broker) {
-    ReplicaPosition position = findPosition(partitionId, broker.brokerId());
-    if (position == null && broker.state() == BrokerRegistration.State.ACTIVE) {
-      unaskedPartitions
-          .computeIfAbsent(broker.brokerId(), _ -> new LinkedHashSet<>())
-          .add(partitionId);
+  private void requestMissingPositions(
+      ClusterImage image, PartitionId partitionId, PartitionState state) {
+    for (int brokerId : state.replicas()) {
+      BrokerRegistration broker = image.getBroker(brokerId);
+      if (broker != null
+          && broker.state() == BrokerRegistration.State.ACTIVE
+          && findPosition(partitionId, brokerId) == null) {
+        unaskedPartitions.computeIfAbsent(brokerId, _ -> new LinkedHashSet<>()).add(partitionId);
+      }
     }
-    return position;
   }
 
   private void probeBroker(int brokerId) {
@@ -272,7 +241,7 @@ final class UnverifiedRecovery implements ReplicaAnswers {
     Map<PartitionId, Recovery> askedRecoveries = new LinkedHashMap<>();
     for (PartitionId partitionId : partitionIds) {
       Recovery recovery = recoveries.get(partitionId);
-      if (recovery != null) {
+      if (recovery != null && findPosition(partitionId, brokerId) == null) {
         askedRecoveries.put(partitionId, recovery);
       }
     }
@@ -281,8 +250,7 @@ final class UnverifiedRecovery implements ReplicaAnswers {
       ProbeRequest request =
           new ProbeRequest(
               committed.getImage().getEndOffset(), List.copyOf(askedRecoveries.keySet()));
-      BrokerProbe.sendProbe(
-          loop,
+      liveness.sendProbe(
           broker,
           request,
           PROBE_TIMEOUT_NANOS,

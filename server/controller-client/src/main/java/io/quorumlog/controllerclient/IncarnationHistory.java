@@ -1,0 +1,138 @@
+package io.quorumlog.controllerclient;
+
+import static io.quorumlog.controllerclient.EndedIncarnation.UNKNOWN_POSITION;
+
+import io.quorumlog.common.Uuids;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeIdentity;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.SharedMemory;
+import io.quorumlog.runtime.VersionedFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The processes that have run on a broker's data directory, with the final WAL position of each.
+ * That position proves to the controller that the directory was not rolled back.
+ *
+ * <p>A process that stops cleanly writes its final position to the file {@code incarnations}. Any
+ * copy of the directory that has this entry is newer than that process's last acknowledgement. A
+ * process that crashes leaves the position in {@link SharedMemory}, and its successor moves it to
+ * the file. After a power loss the position is unknown.
+ *
+ * <p>A lost entry costs a proof and never creates one, so a damaged file or a full disk does not
+ * stop the broker. Confined to the main loop.
+ */
+public final class IncarnationHistory {
+  private static final Logger LOG = LoggerFactory.getLogger(IncarnationHistory.class);
+
+  /** The controller needs the last registered process, after which others may have failed. */
+  private static final int MAX_PREDECESSOR_COUNT = 256;
+
+  /** The process that wrote the file, and its predecessors, oldest first. */
+  private record Contents(
+      UUID incarnationId, long finalWalPosition, List<EndedIncarnation> predecessors) {}
+
+  private static final VersionedFile<Contents> FILE =
+      new VersionedFile<>("incarnations", 1, WireCodec.forType(Contents.class));
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final UUID directoryId;
+  private final UUID incarnationId;
+  private final long recoveredWalPosition;
+  private final List<EndedIncarnation> predecessors;
+  private final LongConsumer sharedWalPosition;
+
+  /**
+   * Adds this process to the history. Blocks.
+   *
+   * @param recoveredWalPosition the WAL position before this process's first write, which could
+   *     hide a rollback
+   */
+  public IncarnationHistory(
+      NodeRuntime runtime, EventLoop loop, NodeIdentity identity, long recoveredWalPosition) {
+    this.runtime = runtime;
+    this.loop = loop;
+    this.directoryId = identity.directoryId();
+    this.incarnationId = Uuids.createRandomUuid(loop.getRandom());
+    this.recoveredWalPosition = recoveredWalPosition;
+    this.predecessors = readPredecessors();
+    // The file is written first, because the new entry replaces the predecessor's position.
+    writeFile(UNKNOWN_POSITION);
+    this.sharedWalPosition =
+        runtime
+            .getSharedMemory()
+            .createEntry(directoryId, new SharedMemory.Entry(incarnationId, recoveredWalPosition));
+  }
+
+  UUID getIncarnationId() {
+    return incarnationId;
+  }
+
+  long getRecoveredWalPosition() {
+    return recoveredWalPosition;
+  }
+
+  List<EndedIncarnation> getPredecessors() {
+    return predecessors;
+  }
+
+  /** Must be called after each WAL sync, before anything that it made durable is acknowledged. */
+  public void recordSync(long syncedWalPosition) {
+    sharedWalPosition.accept(syncedWalPosition);
+  }
+
+  /** Stores the position of the closed WAL, and then runs {@code onComplete}. */
+  public void recordCleanShutdown(long finalWalPosition, Runnable onComplete) {
+    loop.createWorker("shutdown")
+        .submit(
+            () -> {
+              if (writeFile(finalWalPosition)) {
+                runtime.getSharedMemory().deleteEntry(directoryId);
+              }
+              return true;
+            },
+            _ -> onComplete.run(),
+            runtime::halt);
+  }
+
+  private List<EndedIncarnation> readPredecessors() {
+    Contents contents;
+    try {
+      contents = FILE.read(runtime.getDisk());
+    } catch (IOException | MalformedMessageException e) {
+      LOG.warn("Ignoring the unreadable file {}: {}", FILE.name(), e.getMessage());
+      return List.of();
+    }
+    if (contents == null) {
+      return List.of();
+    }
+    SharedMemory.Entry entry = runtime.getSharedMemory().readEntry(directoryId);
+    long finalWalPosition =
+        entry != null && entry.writerId().equals(contents.incarnationId())
+            ? entry.value()
+            : contents.finalWalPosition();
+    List<EndedIncarnation> all = new ArrayList<>(contents.predecessors());
+    all.add(new EndedIncarnation(contents.incarnationId(), finalWalPosition, recoveredWalPosition));
+    return List.copyOf(all.subList(Math.max(0, all.size() - MAX_PREDECESSOR_COUNT), all.size()));
+  }
+
+  /** Returns whether the file was written. */
+  private boolean writeFile(long finalWalPosition) {
+    try {
+      FILE.write(runtime.getDisk(), new Contents(incarnationId, finalWalPosition, predecessors));
+      return true;
+    } catch (IOException e) {
+      LOG.warn("Cannot write {}/{}: {}", runtime.getDisk().getPath(), FILE.name(), e.toString());
+      return false;
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package io.quorumlog.controller;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.controller.liveness.BrokerProbe;
+import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
+import io.quorumlog.controllerclient.message.ProbeRequest;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.RecoveryState;
+import io.quorumlog.metadata.RecoveryState.CommitBound;
+import io.quorumlog.metadata.TopicImage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Records the high watermark of each leader whose ISR has fallen below its minimum. Nothing commits
+ * from then on, so an ELR member that reaches this bound is complete, even after a power loss and
+ * without that leader. A leader is asked once: without its answer, an election waits for it.
+ */
+final class CommitBoundRecorder {
+  private final ControllerContext context;
+  private final DecisionPipeline pipeline;
+
+  CommitBoundRecorder(ControllerContext context, DecisionPipeline pipeline) {
+    this.context = context;
+    this.pipeline = pipeline;
+  }
+
+  /** Follows the committed image. */
+  void handleDelta(MetadataDelta delta) {
+    ClusterImage image = delta.image();
+    Map<Integer, List<PartitionId>> partitionsByLeaderId = new TreeMap<>();
+    for (PartitionId partitionId : delta.changedPartitions()) {
+      TopicImage topic = Objects.requireNonNull(image.getTopic(partitionId.topicId()));
+      PartitionState state = topic.getPartition(partitionId.partitionIndex());
+      // The high watermark of a new leader is not current, so it bounds nothing.
+      if (state.elrMask() != 0
+          && state.leaderId() != PartitionState.NO_LEADER
+          && Integer.bitCount(state.isrMask()) < topic.getConfig().getEffectiveMinIsr(state)
+          && delta.previousImage().getPartition(partitionId) instanceof PartitionState previous
+          && previous.leaderEpoch() == state.leaderEpoch()
+          && image.getRecoveryStates().getState(partitionId).commitBound() == null) {
+        partitionsByLeaderId
+            .computeIfAbsent(state.leaderId(), _ -> new ArrayList<>())
+            .add(partitionId);
+      }
+    }
+    partitionsByLeaderId.forEach(
+        (leaderId, partitionIds) -> probeLeader(image, leaderId, partitionIds));
+  }
+
+  private void probeLeader(ClusterImage image, int leaderId, List<PartitionId> partitionIds) {
+    BrokerRegistration leader = Objects.requireNonNull(image.getBroker(leaderId));
+    context
+        .liveness()
+        .sendProbe(
+            leader,
+            new ProbeRequest(image.getEndOffset(), partitionIds),
+            PartitionRecovery.PROBE_TIMEOUT_NANOS,
+            result -> {
+              if (!pipeline.isClosed()
+                  && result instanceof BrokerProbe.Result.Answered(List<ReplicaPosition> positions)
+                  && positions.size() == partitionIds.size()) {
+                recordBounds(image, partitionIds, positions);
+              }
+            });
+  }
+
+  private void recordBounds(
+      ClusterImage probedImage, List<PartitionId> partitionIds, List<ReplicaPosition> positions) {
+    ClusterImage image = pipeline.getImage();
+    List<RecoveryState> states = new ArrayList<>();
+    for (int index = 0; index < partitionIds.size(); index++) {
+      PartitionId partitionId = partitionIds.get(index);
+      PartitionState probed = Objects.requireNonNull(probedImage.getPartition(partitionId));
+      long highWatermark = positions.get(index).leaderHighWatermark();
+      if (highWatermark != ReplicaPosition.NO_HIGH_WATERMARK
+          && isUnchanged(probedImage, image, partitionId)) {
+        states.add(
+            image
+                .getRecoveryStates()
+                .getState(partitionId)
+                .withCommitBound(new CommitBound(probed.leaderEpoch(), highWatermark)));
+      }
+    }
+    if (!states.isEmpty()) {
+      context.runtime().countEvent("controller.commit_bounds_recorded");
+      pipeline.appendRecords(List.of(new MetadataRecord.SetRecoveryStates(states)));
+    }
+  }
+
+  /** After a change of the partition or its min ISR, the leader may have committed again. */
+  @SuppressWarnings("ReferenceEquality") // An equal configuration may have changed twice.
+  private static boolean isUnchanged(
+      ClusterImage probedImage, ClusterImage image, PartitionId partitionId) {
+    TopicImage probedTopic = Objects.requireNonNull(probedImage.getTopic(partitionId.topicId()));
+    TopicImage topic = image.getTopic(partitionId.topicId());
+    int index = partitionId.partitionIndex();
+    return topic != null
+        && topic.getConfig() == probedTopic.getConfig()
+        && topic.getPartition(index).partitionEpoch()
+            == probedTopic.getPartition(index).partitionEpoch();
+  }
+}

@@ -1,0 +1,43 @@
+package io.quorumlog.controller.leadership;
+
+import io.quorumlog.controllerclient.EndedIncarnation;
+import io.quorumlog.controllerclient.message.ControllerRequest.Register;
+import io.quorumlog.metadata.BrokerRegistration;
+
+/** Whether a restarted broker's disk still holds what its previous process acknowledged. */
+sealed interface DiskCheck {
+  /** The WAL reaches the final position of the previous process. */
+  record Verified() implements DiskCheck {}
+
+  /** The final position is unknown, so the disk may be an older copy of itself. */
+  record Unverified() implements DiskCheck {}
+
+  /** The disk is empty, or lacks data that was synced. */
+  record RolledBack(String reason) implements DiskCheck {}
+
+  /** Compares {@code request} with the registration that it replaces. */
+  static DiskCheck checkDisk(BrokerRegistration previous, Register request) {
+    if (!previous.directoryId().equals(request.directoryId())) {
+      return new RolledBack(
+          "its directoryId changed from %s to %s"
+              .formatted(previous.directoryId(), request.directoryId()));
+    }
+    // Later processes never registered, so they acknowledged nothing.
+    long walPosition = request.walPosition();
+    long finalWalPosition = EndedIncarnation.UNKNOWN_POSITION;
+    for (EndedIncarnation predecessor : request.predecessors()) {
+      if (predecessor.incarnationId().equals(previous.incarnationId())) {
+        walPosition = Math.min(walPosition, predecessor.recoveredWalPosition());
+        finalWalPosition = predecessor.finalWalPosition();
+      }
+    }
+    long syncedWalPosition = Math.max(previous.walPosition(), finalWalPosition);
+    if (walPosition < syncedWalPosition) {
+      return new RolledBack(
+          "its walPosition=%d is below the synced %d".formatted(walPosition, syncedWalPosition));
+    }
+    return finalWalPosition == EndedIncarnation.UNKNOWN_POSITION
+        ? new Unverified()
+        : new Verified();
+  }
+}

@@ -1,0 +1,32 @@
+package io.quorumlog.metadata;
+
+import io.quorumlog.common.PartitionId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the recovery of a partition needs beyond its {@link PartitionState}. The image stores it
+ * only for the few partitions where it is not empty.
+ *
+ * @param uncleanLeaderEpoch the last leader epoch that was, or may have been, started by a leader
+ *     that lacked acknowledged records, or {@link #NO_EPOCH}. A replica that has not caught up in
+ *     this epoch or a later one may hold the last copy of those records.
+ * @param commitBound null unless the partition has committed nothing since a leader reported it.
+ *     The image drops it with any change that may bring the ISR to its minimum.
+ */
+public record RecoveryState(
+    PartitionId partitionId, int uncleanLeaderEpoch, @Nullable CommitBound commitBound) {
+  public static final int NO_EPOCH = -1;
+
+  /**
+   * In the log of the leader of {@code leaderEpoch}, every committed record is below the offset.
+   */
+  public record CommitBound(int leaderEpoch, long endOffset) {}
+
+  public RecoveryState withCommitBound(@Nullable CommitBound bound) {
+    return new RecoveryState(partitionId, uncleanLeaderEpoch, bound);
+  }
+
+  boolean isEmpty() {
+    return uncleanLeaderEpoch == NO_EPOCH && commitBound == null;
+  }
+}

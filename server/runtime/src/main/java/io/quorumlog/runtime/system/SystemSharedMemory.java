@@ -1,0 +1,160 @@
+package io.quorumlog.runtime.system;
+
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.runtime.SharedMemory;
+import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.UserPrincipal;
+import java.util.UUID;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps each entry in a memory-mapped file under {@code /dev/shm}. Layout: the value (int64), the
+ * format version (int32) and a {@link Header}.
+ *
+ * <p>Each process maps a new file, so a file never has two writers. A process that crashes leaves
+ * its file for its successor. If its data directory is deleted or emptied instead, the next broker
+ * that starts on the machine deletes the file.
+ */
+final class SystemSharedMemory implements SharedMemory {
+  private static final Logger LOG = LoggerFactory.getLogger(SystemSharedMemory.class);
+  private static final String FILE_PREFIX = "quorumlog-";
+  private static final int FORMAT_VERSION = 1;
+  private static final VarHandle VALUE_HANDLE =
+      MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  /** {@code bootId} guards against a memory directory that is in fact on a disk. */
+  private record Header(String bootId, String dataPath, UUID writerId) {
+    static final WireCodec<Header> CODEC = WireCodec.forType(Header.class);
+  }
+
+  private record Contents(Header header, long value) {}
+
+  private final Path memoryDirectory;
+  private final Path bootIdFile;
+  private final Path dataDirectory;
+
+  SystemSharedMemory(Path dataDirectory) {
+    this(Path.of("/dev/shm"), Path.of("/proc/sys/kernel/random/boot_id"), dataDirectory);
+  }
+
+  SystemSharedMemory(Path memoryDirectory, Path bootIdFile, Path dataDirectory) {
+    this.memoryDirectory = memoryDirectory;
+    this.bootIdFile = bootIdFile;
+    this.dataDirectory = dataDirectory.toAbsolutePath().normalize();
+  }
+
+  @Override
+  public @Nullable Entry readEntry(UUID directoryId) {
+    try {
+      Contents contents = readFile(getPath(directoryId));
+      return contents != null && contents.header().bootId().equals(Files.readString(bootIdFile))
+          ? new Entry(contents.header().writerId(), contents.value())
+          : null;
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  @Override
+  public LongConsumer createEntry(UUID directoryId, Entry entry) {
+    Path path = getPath(directoryId);
+    try {
+      ByteBuffer mapping = createFile(path, entry);
+      deleteOrphanedFiles(path);
+      return value -> VALUE_HANDLE.setVolatile(mapping, 0, value);
+    } catch (IOException e) {
+      LOG.warn(
+          "Cannot create {}: {}. If all replicas of a partition crash, it will wait for all of them, as after a power loss",
+          path,
+          e.toString());
+      return _ -> {};
+    }
+  }
+
+  @Override
+  public void deleteEntry(UUID directoryId) {
+    try {
+      Files.deleteIfExists(getPath(directoryId));
+    } catch (IOException e) {
+      LOG.warn("Cannot delete {}: {}", getPath(directoryId), e.toString());
+    }
+  }
+
+  /** The name includes a hash of the path, because copies of a directory have the same id. */
+  private Path getPath(UUID directoryId) {
+    UUID pathHash =
+        UUID.nameUUIDFromBytes(dataDirectory.toString().getBytes(StandardCharsets.UTF_8));
+    return memoryDirectory.resolve(FILE_PREFIX + directoryId + "-" + pathHash);
+  }
+
+  private ByteBuffer createFile(Path path, Entry entry) throws IOException {
+    byte[] header =
+        Header.CODEC.encodeToBytes(
+            new Header(Files.readString(bootIdFile), dataDirectory.toString(), entry.writerId()));
+    ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + Integer.BYTES + header.length);
+    bytes.putLong(entry.value()).putInt(FORMAT_VERSION).put(header);
+    Path temporaryPath = Files.createTempFile(memoryDirectory, FILE_PREFIX, null);
+    try (FileChannel channel =
+        FileChannel.open(temporaryPath, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      // Allocates the page. On a full file system, a store to an unallocated page raises SIGBUS.
+      Files.write(temporaryPath, bytes.array());
+      ByteBuffer mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES);
+      Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+      return mapping;
+    } finally {
+      Files.deleteIfExists(temporaryPath);
+    }
+  }
+
+  /** A file is orphaned if its data directory is gone, or has become this one under another id. */
+  private void deleteOrphanedFiles(Path ownPath) {
+    try (DirectoryStream<Path> paths =
+        Files.newDirectoryStream(memoryDirectory, FILE_PREFIX + "*")) {
+      for (Path path : paths) {
+        Contents contents = path.equals(ownPath) ? null : readFile(path);
+        if (contents != null
+            && (Path.of(contents.header().dataPath()).equals(dataDirectory)
+                || Files.notExists(Path.of(contents.header().dataPath())))) {
+          Files.deleteIfExists(path);
+        }
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot delete the orphaned files in {}: {}", memoryDirectory, e.toString());
+    }
+  }
+
+  /** Returns null for a file that is absent, invalid or another user's. Any user can create one. */
+  private @Nullable Contents readFile(Path path) {
+    try {
+      UserPrincipal user = Files.getOwner(dataDirectory.resolve(DataDirectoryLock.FILE_NAME));
+      if (!Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)
+          || !Files.getOwner(path, LinkOption.NOFOLLOW_LINKS).equals(user)) {
+        return null;
+      }
+      var bytes = Unpooled.wrappedBuffer(Files.readAllBytes(path));
+      long value = bytes.readLong();
+      return bytes.readInt() == FORMAT_VERSION
+          ? new Contents(Header.CODEC.decodeFully(bytes), value)
+          : null;
+    } catch (IOException | MalformedMessageException | IndexOutOfBoundsException _) {
+      return null;
+    }
+  }
+}

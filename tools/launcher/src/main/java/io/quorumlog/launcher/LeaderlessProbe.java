@@ -1,0 +1,59 @@
+package io.quorumlog.launcher;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import io.quorumlog.metadata.LeaderlessSummary;
+import io.quorumlog.node.NodeRole;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLConnection;
+import org.jspecify.annotations.Nullable;
+
+/** Reads from the controllers' dashboards why partitions have no leader. */
+public final class LeaderlessProbe {
+  private static final int TIMEOUT_MILLIS = 2000;
+
+  private LeaderlessProbe() {}
+
+  /** Returns the view of the running controller with the latest metadata, or null without one. */
+  public static @Nullable LeaderlessSummary fetchSummary(ClusterDirectory directory)
+      throws IOException {
+    ObjectMapper mapper = JsonFiles.createMapper();
+    ClusterProcesses processes = new ClusterProcesses(directory);
+    JsonNode latest = null;
+    for (NodeEntry node : directory.readManifest().listNodes(NodeRole.CONTROLLER)) {
+      JsonNode health =
+          processes.isRunning(node) ? fetchHealth(mapper, directory.readHttpUrl(node.id())) : null;
+      if (health != null && (latest == null || getOffset(health) > getOffset(latest))) {
+        latest = health;
+      }
+    }
+    return latest == null
+        ? null
+        : mapper.treeToValue(latest.get("leaderless"), LeaderlessSummary.class);
+  }
+
+  private static @Nullable JsonNode fetchHealth(ObjectMapper mapper, @Nullable String baseUrl) {
+    if (baseUrl == null) {
+      return null;
+    }
+    try {
+      URLConnection connection =
+          URI.create(baseUrl).resolve("/dashboard.json").toURL().openConnection(Proxy.NO_PROXY);
+      connection.setConnectTimeout(TIMEOUT_MILLIS);
+      connection.setReadTimeout(TIMEOUT_MILLIS);
+      try (InputStream body = connection.getInputStream()) {
+        return mapper.readTree(body).get("health");
+      }
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  private static long getOffset(JsonNode health) {
+    return health.path("metadataOffset").asLong();
+  }
+}
