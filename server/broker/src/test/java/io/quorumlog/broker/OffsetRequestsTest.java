@@ -60,7 +60,7 @@ class OffsetRequestsTest {
    * one that a client has already seen.
    */
   @Test
-  void neverReportsLatestOffsetThatMayBeStale() {
+  void neverReportsOffsetThatMayBeStale() {
     broker.getReplica(0).highWatermarkCurrent = false;
     assertThat(listOffset(-1, 5).errorCode()).isEqualTo(Errors.OFFSET_NOT_AVAILABLE.code());
     assertThat(listOffset(-1, 4).errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
@@ -68,7 +68,7 @@ class OffsetRequestsTest {
     broker.getReplica(0).highWatermarkCurrent = true;
     broker.getReplica(0).confirmsLeadership = false;
     assertThat(listOffset(-1, 7).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
-    assertThat(listOffset(-2, 7).errorCode()).isZero();
+    assertThat(listOffset(-2, 7).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
   }
 
   @ParameterizedTest

@@ -24,12 +24,6 @@ public interface ControllerSession {
   boolean isQuorumReachable();
 
   /**
-   * Returns how much longer than usual a live broker may be silent, because this broker has itself
-   * been slow recently.
-   */
-  long getTimeoutExtensionNanos();
-
-  /**
    * Sends a heartbeat at once, because a replication link has closed. The controller fences a
    * crashed broker only after a peer has confirmed the crash.
    */
@@ -42,6 +36,12 @@ public interface ControllerSession {
    * @param callback receives one outcome for each proposal, in order
    */
   void proposeIsrChanges(List<IsrProposal> proposals, Consumer<List<IsrProposal.Outcome>> callback);
+
+  /**
+   * Proposes that the given peers, once they are fenced or shut down, leave the ISR and the ELR of
+   * every partition that this broker then leads. It replaces the previous proposal.
+   */
+  void proposeRemovals(int[] peerIds);
 
   /**
    * Runs an administrative request on the active controller, and repeats it across failovers, so it

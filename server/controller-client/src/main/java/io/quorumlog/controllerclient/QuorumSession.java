@@ -1,6 +1,5 @@
 package io.quorumlog.controllerclient;
 
-import io.quorumlog.common.DelayHistory;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
@@ -51,8 +50,10 @@ public final class QuorumSession implements ControllerSession {
   private long registrationNanos;
   private Runnable heartbeatTrigger = () -> {};
   private boolean quorumReachable;
-  private long timeoutExtensionNanos;
+
   private boolean stopping;
+  private int @Nullable [] unsentRemovalIds;
+  private boolean isRemovalPending;
 
   public QuorumSession(
       NodeRuntime runtime,
@@ -114,11 +115,6 @@ public final class QuorumSession implements ControllerSession {
   }
 
   @Override
-  public long getTimeoutExtensionNanos() {
-    return timeoutExtensionNanos;
-  }
-
-  @Override
   public boolean isQuorumReachable() {
     return quorumReachable;
   }
@@ -140,6 +136,28 @@ public final class QuorumSession implements ControllerSession {
           }
           callback.accept(result.outcomes());
         });
+  }
+
+  @Override
+  public void proposeRemovals(int[] peerIds) {
+    unsentRemovalIds = peerIds;
+    sendRemovals();
+  }
+
+  /** One request at a time keeps the proposals in order, and bounds them during an outage. */
+  private void sendRemovals() {
+    if (unsentRemovalIds != null && !isRemovalPending) {
+      var request =
+          new ControllerRequest.ProposeRemovals(brokerId, getBrokerEpoch(), unsentRemovalIds);
+      unsentRemovalIds = null;
+      isRemovalPending = true;
+      channel.sendRequest(
+          request,
+          _ -> {
+            isRemovalPending = false;
+            sendRemovals();
+          });
+    }
   }
 
   @Override
@@ -313,7 +331,7 @@ public final class QuorumSession implements ControllerSession {
   private final class Reporter implements HeartbeatSender.Source, ProbeHandler.ReplicaDescriber {
     private final LocalReplicas localReplicas;
     private final ReplaceabilityCheck replaceability = new ReplaceabilityCheck(brokerId);
-    private final DelayHistory syncDelays = new DelayHistory();
+
     private boolean starved;
 
     Reporter(LocalReplicas localReplicas) {
@@ -323,7 +341,7 @@ public final class QuorumSession implements ControllerSession {
     @Override
     public HeartbeatSender.Sample takeSample() {
       long nowNanos = loop.getNanos();
-      syncDelays.recordDelay(nowNanos, localReplicas.getSyncStallNanos());
+
       return new HeartbeatSender.Sample(
           nowNanos,
           brokerId,
@@ -339,11 +357,6 @@ public final class QuorumSession implements ControllerSession {
 
     @Override
     public void setStarved(boolean isStarved) {
-      timeoutExtensionNanos =
-          Math.clamp(
-              8 * (syncDelays.getMaxDelayNanos(loop.getNanos()) - 100_000_000),
-              0,
-              TimeUnit.SECONDS.toNanos(8));
       if (isStarved && !starved) {
         LOG.warn(
             "This process is suspended for most of the time; check for CPU throttling, swapping and"

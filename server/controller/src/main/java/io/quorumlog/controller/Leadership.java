@@ -4,6 +4,7 @@ import io.quorumlog.controller.leadership.BrokerTransitions;
 import io.quorumlog.controller.leadership.IsrChanges;
 import io.quorumlog.controller.leadership.PartitionTracker;
 import io.quorumlog.controller.leadership.Registrations;
+import io.quorumlog.controller.leadership.RemovalProposals;
 import io.quorumlog.controller.liveness.FencingDecision;
 import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
@@ -47,6 +48,7 @@ final class Leadership {
   private final PartitionRecovery recovery;
   private final CommitBoundRecorder commitBounds;
   private final OriginFilter originFilter;
+  private final RemovalProposals removals = new RemovalProposals();
   private int openRequestCount;
 
   Leadership(ControllerContext context, int leaderEpoch) {
@@ -137,6 +139,10 @@ final class Leadership {
           pipeline.submitDecision(
               IsrChanges.decideProposals(image, tracker::getLeaderCount, changeIsrs),
               response -> respondOnceStable(response, responder));
+      case ControllerRequest.ProposeRemovals proposal -> {
+        pipeline.appendRecords(removals.recordProposal(image, proposal));
+        responder.accept(new ControllerResponse.Completed());
+      }
       case ControllerRequest.ShutDown shutDown ->
           pipeline.submitDecision(
               new Decision<>(planShutdown(shutDown), new ControllerResponse.Completed()),
@@ -170,7 +176,8 @@ final class Leadership {
             decision.suspectedBrokerIds().contains(brokerId)
                 ? SUSPECT_LEADER_COUNT
                 : context.tracker().getLeaderCount(brokerId);
-    BrokerTransitions transitions = new BrokerTransitions(pipeline.getImage(), leaderCounts);
+    BrokerTransitions transitions =
+        new BrokerTransitions(pipeline.getImage(), leaderCounts, removals);
     int brokerCount = 0;
     for (FencingDecision.Failure failure : decision.failures()) {
       BrokerRegistration broker =
@@ -245,7 +252,7 @@ final class Leadership {
       return List.of();
     }
     BrokerTransitions transitions =
-        new BrokerTransitions(pipeline.getImage(), context.tracker()::getLeaderCount);
+        new BrokerTransitions(pipeline.getImage(), context.tracker()::getLeaderCount, removals);
     transitions.changeState(broker, State.SHUTTING_DOWN, broker.walPosition());
     List<MetadataRecord> records = transitions.buildRecords();
     LOG.info(

@@ -223,6 +223,9 @@ final class ClientConnection implements ConnectionHandler {
         sharedFrameBytes = transport.isWritable() ? 0 : response.heapBytes();
       }
       inFlightRequestBytes -= inFlightRequests.removeFirst().heapBytes;
+      if (oldest.closeReason != null) {
+        abortConnection("protocol.closed_by_handler", oldest.closeReason);
+      }
     }
     handleBufferChange();
   }

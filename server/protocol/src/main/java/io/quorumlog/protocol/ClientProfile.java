@@ -14,10 +14,16 @@ final class ClientProfile {
   private String clientSoftwareName = "";
   private boolean lastRequestWasEpochQuery;
   private boolean hasFetched;
+  private long requestCount;
 
   void recordRequest(ApiKeys apiKey) {
     lastRequestWasEpochQuery = apiKey == ApiKeys.OFFSET_FOR_LEADER_EPOCH;
     hasFetched |= apiKey == ApiKeys.FETCH;
+    if (apiKey != ApiKeys.API_VERSIONS
+        && apiKey != ApiKeys.SASL_HANDSHAKE
+        && apiKey != ApiKeys.SASL_AUTHENTICATE) {
+      requestCount++;
+    }
   }
 
   boolean wasLastRequestEpochQuery() {
@@ -35,6 +41,11 @@ final class ClientProfile {
 
   boolean hasFetched() {
     return hasFetched;
+  }
+
+  /** Returns the number of requests, without those of the handshake. */
+  long getRequestCount() {
+    return requestCount;
   }
 
   ProducerProfile getProducerProfile() {

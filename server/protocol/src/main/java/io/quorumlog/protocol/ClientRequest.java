@@ -23,11 +23,15 @@ final class ClientRequest implements RequestContext {
   private final boolean followsEpochQuery;
   private @Nullable Runnable disconnectListener;
   private @Nullable Runnable leaderQueryListener;
+  private final boolean isFirstRequest;
   private boolean completed;
   private boolean suspendsReading;
 
   /** The encoded response while it waits for its turn. Managed by the connection. */
   @Nullable BufferedResponse bufferedResponse;
+
+  /** Why the connection closes after the response, or null if it stays open. */
+  @Nullable String closeReason;
 
   /** What the connection charges for this request while it is in flight. */
   final long heapBytes;
@@ -44,6 +48,7 @@ final class ClientRequest implements RequestContext {
     this.header = header;
     this.heapBytes = heapBytes;
     this.followsEpochQuery = followsEpochQuery;
+    isFirstRequest = connection.getProfile().getRequestCount() == 0;
   }
 
   @Override
@@ -197,6 +202,16 @@ final class ClientRequest implements RequestContext {
   @Override
   public boolean isConsumerConnection() {
     return connection.getProfile().hasFetched();
+  }
+
+  @Override
+  public boolean isFirstRequest() {
+    return isFirstRequest;
+  }
+
+  @Override
+  public void closeAfterResponse(String reason) {
+    closeReason = reason;
   }
 
   void handleLeaderQuery() {

@@ -87,6 +87,14 @@ public interface RequestContext {
     return false;
   }
 
+  /** Returns whether the connection has carried no other request, apart from its handshake. */
+  default boolean isFirstRequest() {
+    return true;
+  }
+
+  /** Closes the connection once the response to this request has been sent. */
+  default void closeAfterResponse(String reason) {}
+
   /**
    * Completes the request with {@code response}, which is encoded at the request's version before
    * this method returns.

@@ -26,6 +26,10 @@ final class AckQueue {
     return syncedSequence;
   }
 
+  boolean isEmpty() {
+    return walPositions.isEmpty();
+  }
+
   void addFrame(boolean needsSync) {
     if (walPositions.size() >= MAX_FRAME_COUNT) {
       throw new MalformedMessageException(

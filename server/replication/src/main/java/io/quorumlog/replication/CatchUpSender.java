@@ -51,6 +51,10 @@ final class CatchUpSender implements ConnectionHandler {
         || readCount > 0;
   }
 
+  long getUnackedBytes() {
+    return unackedBytes;
+  }
+
   void enqueueSession(PushSession session) {
     if (!hasBacklog()) {
       window.handleCatchUpStart();

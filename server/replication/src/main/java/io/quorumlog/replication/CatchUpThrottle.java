@@ -6,6 +6,7 @@ import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.runtime.PauseAwareClock;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -29,13 +30,13 @@ final class CatchUpThrottle {
   private final Budget leaderBudget = new Budget();
   private final Budget followerBudget = new Budget();
   private final Budget reassignmentBudget = new Budget();
-  private long refreshNanos = LivenessClock.NEVER;
+  private long refreshNanos = PauseAwareClock.NEVER;
 
   /** A token bucket that may go into debt, because a batch cannot be split. */
   private final class Budget {
     private double bytesPerSecond = Double.POSITIVE_INFINITY;
     private double availableBytes;
-    private long refillNanos = LivenessClock.NEVER;
+    private long refillNanos = PauseAwareClock.NEVER;
 
     boolean isLimited() {
       return bytesPerSecond != Double.POSITIVE_INFINITY;
@@ -48,7 +49,7 @@ final class CatchUpThrottle {
           Math.max(
               MIN_CHUNK_BYTES, bytesPerSecond * 2 * context.config.getMonitorIntervalNanos() / 1e9);
       availableBytes =
-          refillNanos == LivenessClock.NEVER
+          refillNanos == PauseAwareClock.NEVER
               ? burstBytes
               : Math.min(
                   burstBytes, availableBytes + bytesPerSecond * (nowNanos - refillNanos) / 1e9);
@@ -116,7 +117,7 @@ final class CatchUpThrottle {
   }
 
   private void refreshShares() {
-    if (refreshNanos != LivenessClock.NEVER
+    if (refreshNanos != PauseAwareClock.NEVER
         && !context.clock.hasElapsed(refreshNanos, SHARE_REFRESH_NANOS)) {
       return;
     }

@@ -1,5 +1,7 @@
 package io.quorumlog.replication;
 
+import io.quorumlog.runtime.PauseAwareClock;
+
 /**
  * The limit on the unacknowledged catch-up bytes to one peer. A small window keeps the follower's
  * syncs, which live traffic shares, short. It doubles only while the backlogs together are sent at
@@ -9,7 +11,7 @@ package io.quorumlog.replication;
 final class CatchUpWindow {
   private final ReplicationContext context;
   private long sizeBytes;
-  private long overtakenNanos = LivenessClock.NEVER;
+  private long overtakenNanos = PauseAwareClock.NEVER;
   private long sampleStartNanos;
   private long sampledSentBytes;
   private double sampledGrowthBytes;
@@ -24,7 +26,7 @@ final class CatchUpWindow {
 
   /** Called when a backlog appears while there is no other. */
   void handleCatchUpStart() {
-    if (overtakenNanos == LivenessClock.NEVER
+    if (overtakenNanos == PauseAwareClock.NEVER
         || context.clock.hasElapsed(overtakenNanos, context.config.maxLagNanos())) {
       sizeBytes = Math.max(1, context.config.windowBytes() / 16);
     }

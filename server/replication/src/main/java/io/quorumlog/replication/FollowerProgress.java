@@ -1,6 +1,7 @@
 package io.quorumlog.replication;
 
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.runtime.PauseAwareClock;
 import org.jspecify.annotations.Nullable;
 
 /** What one leader knows about one follower, across the sessions that it opens in its epoch. */
@@ -30,14 +31,28 @@ final class FollowerProgress {
   /** Whether the latest session reported an undamaged log. It outlasts a leader's read failure. */
   private boolean reportedIntact;
 
-  private long blockedSinceNanos = LivenessClock.NEVER;
-  private long sessionLossNanos = LivenessClock.NEVER;
+  /** Whether writes have waited too long for a session that is not live. */
+  private boolean stalled;
+
+  /** Since when writes wait for a session that is not live. */
+  private long blockedSinceNanos = PauseAwareClock.NEVER;
+
+  /** When that session last sent more, and up to which offset. */
+  private long progressNanos;
+
+  private long progressOffset;
+
+  /** When the follower last stopped following this leader, or when this leader started. */
+  private long lastFollowingNanos;
+
+  private long sessionLossNanos = PauseAwareClock.NEVER;
 
   FollowerProgress(ReplicationContext context, LeaderState leader, Peer peer, int replicaBit) {
     this.context = context;
     this.leader = leader;
     this.peer = peer;
     this.replicaBit = replicaBit;
+    this.lastFollowingNanos = context.clock.getNanos();
     // Any other replica has been in sync since it was last added, so it knows of that addition.
     PartitionState state = leader.getIsr().getState();
     boolean needsMetadata =
@@ -81,18 +96,28 @@ final class FollowerProgress {
   }
 
   boolean holdsHighWatermark() {
-    return joining || isInMaximalIsr();
+    return joining || isElectable();
   }
 
-  /**
-   * Returns whether the follower is connected and intact, so that writes may as well wait for it.
-   */
+  /** Returns whether a controller could make the follower the next leader. */
+  boolean isElectable() {
+    return (leader.getIsr().getElectableMask() & replicaBit) != 0;
+  }
+
+  /** Returns whether the follower follows this epoch, apart from a brief change of session. */
+  boolean confirmsLeader() {
+    return !peer.isSilent()
+        && (isFollowing()
+            || !context.clock.hasElapsed(lastFollowingNanos, peer.getStallTimeoutNanos()));
+  }
+
+  /** Returns whether the follower may be merely slow, so that writes may as well wait for it. */
   boolean canStayInIsr() {
-    return !faulty && peer.isReachable() && !peer.isLost();
+    return !faulty && !peer.isLost();
   }
 
   boolean isLagging() {
-    return faulty || !peer.isResponsive();
+    return faulty || stalled || !peer.isResponsive();
   }
 
   /**
@@ -102,6 +127,7 @@ final class FollowerProgress {
    */
   boolean shouldLeaveIsr() {
     return faulty
+        || stalled
         || peer.isLost()
         || (peer.isDeparting() && !context.peers.isStopping())
         || (!peer.isResponsive() && leader.hasUncommittedWork());
@@ -200,7 +226,11 @@ final class FollowerProgress {
     syncedOffset = endOffset;
     if (isLive()) {
       faulty = false;
-      blockedSinceNanos = LivenessClock.NEVER;
+      stalled = false;
+      blockedSinceNanos = PauseAwareClock.NEVER;
+    }
+    if (leader.isUnconfirmed()) {
+      context.proposer.requestReview(leader);
     }
     if (!isInMaximalIsr() && !leader.isDeposed() && isCandidate()) {
       updateJoining();
@@ -242,17 +272,45 @@ final class FollowerProgress {
         && context.clock.hasElapsed(sessionLossNanos, context.config.stallTimeoutNanos())) {
       openSession();
     }
-    if (!isInMaximalIsr() || !leader.hasUncommittedWork()) {
-      blockedSinceNanos = LivenessClock.NEVER;
-    } else if (blockedSinceNanos == LivenessClock.NEVER) {
-      blockedSinceNanos = context.clock.getNanos();
-    } else if (context.clock.hasElapsed(blockedSinceNanos, context.getPeerSetupTimeoutNanos())) {
-      markFaulty();
+    if (isInMaximalIsr() && leader.hasUncommittedWork()) {
+      checkBlockedWrites();
+    } else {
+      blockedSinceNanos = PauseAwareClock.NEVER;
+    }
+    if (isElectable() && !context.controllerSession.isQuorumReachable()) {
+      context.proposer.requestReview(leader);
     }
     return false;
   }
 
+  /**
+   * A stalled follower leaves an ISR that can spare it. Only one that makes no progress for the
+   * maximum lag time is faulty, and leaves any ISR.
+   */
+  private void checkBlockedWrites() {
+    long nowNanos = context.clock.getNanos();
+    if (blockedSinceNanos == PauseAwareClock.NEVER) {
+      blockedSinceNanos = nowNanos;
+      progressNanos = nowNanos;
+    }
+    if (session != null && session.isCatchingUp() && session.getSentOffset() != progressOffset) {
+      progressOffset = session.getSentOffset();
+      progressNanos = nowNanos;
+    }
+    long maxLagNanos = context.config.maxLagNanos();
+    if (context.clock.hasElapsed(progressNanos, maxLagNanos)) {
+      markFaulty();
+    } else if (context.clock.hasElapsed(progressNanos, peer.getSetupTimeoutNanos())
+        || context.clock.hasElapsed(blockedSinceNanos, maxLagNanos)) {
+      stalled = true;
+      context.proposer.requestReview(leader);
+    }
+  }
+
   void closeSession() {
+    if (isFollowing()) {
+      lastFollowingNanos = context.clock.getNanos();
+    }
     if (session != null) {
       session.close();
       session = null;

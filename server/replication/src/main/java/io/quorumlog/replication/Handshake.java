@@ -83,6 +83,13 @@ final class Handshake implements ConnectionHandler {
   }
 
   @Override
+  public void handleIncompleteFrame(int frameBytes) {
+    if (link != null) {
+      link.handleIncompleteFrame();
+    }
+  }
+
+  @Override
   public void handleClose(CloseReason reason) {
     if (link != null) {
       link.getPeer().handleConnectionLoss(reason);

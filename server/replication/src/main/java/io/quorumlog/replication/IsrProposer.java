@@ -1,6 +1,7 @@
 package io.quorumlog.replication;
 
 import io.quorumlog.controllerclient.IsrProposal;
+import io.quorumlog.runtime.PauseAwareClock;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,7 +26,7 @@ final class IsrProposer {
 
   private boolean reviewScheduled;
   private boolean sliceScheduled;
-  private long quorumReachableSinceNanos = LivenessClock.NEVER;
+  private long quorumReachableSinceNanos = PauseAwareClock.NEVER;
 
   IsrProposer(ReplicationContext context) {
     this.context = context;
@@ -63,9 +64,10 @@ final class IsrProposer {
   void reviewLeaders() {
     reviewScheduled = false;
     boolean quorumReachable = context.controllerSession.isQuorumReachable();
-    if (quorumReachable != (quorumReachableSinceNanos != LivenessClock.NEVER)) {
-      quorumReachableSinceNanos = quorumReachable ? context.clock.getNanos() : LivenessClock.NEVER;
-      context.peers.reviewSilentPeers();
+    if (quorumReachable != (quorumReachableSinceNanos != PauseAwareClock.NEVER)) {
+      quorumReachableSinceNanos =
+          quorumReachable ? context.clock.getNanos() : PauseAwareClock.NEVER;
+      context.peers.reviewAllLeaders();
     }
     if (leadersToReview.isEmpty()) {
       return;

@@ -2,6 +2,7 @@ package io.quorumlog.replication;
 
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.runtime.PauseAwareClock;
 
 /**
  * A leader's committed ISR, its one pending proposal, and the rules that choose the next (KIP-497).
@@ -21,8 +22,8 @@ final class IsrState {
   /** The ISR of the pending proposal, or 0 without one. */
   private int proposedMask;
 
-  private long refusalNanos = LivenessClock.NEVER;
-  private long handoverRefusalNanos = LivenessClock.NEVER;
+  private long refusalNanos = PauseAwareClock.NEVER;
+  private long handoverRefusalNanos = PauseAwareClock.NEVER;
 
   IsrState(ReplicationContext context, LeaderState leader, PartitionState state, int minIsr) {
     this.context = context;
@@ -47,12 +48,9 @@ final class IsrState {
     return Integer.bitCount(state.isrMask()) < minIsr;
   }
 
-  /** Returns whether the high watermark must stand still, so that ELR members stay complete. */
-  boolean isCommitSuspended() {
-    return isBelowMinimum() || state.elrMask() != 0;
-  }
-
-  /** Returns whether commits wait only for a proposal, which may repeat the current ISR. */
+  /**
+   * Returns whether commits wait for ELR members that a proposal of the current ISR would release.
+   */
   boolean needsConfirmation() {
     return state.elrMask() != 0 && !isBelowMinimum();
   }
@@ -68,13 +66,22 @@ final class IsrState {
     return state.isrMask() | proposedMask;
   }
 
-  /** Returns the other replicas that a controller could make the next leader. */
+  /**
+   * Returns the replicas that must have every committed record. No controller elects a leader
+   * before one of them has learned that this epoch has ended.
+   */
+  int getElectableMask() {
+    return getMaximalMask() | state.elrMask();
+  }
+
+  /** Returns the other replicas whose logs an election would compare. */
   int getSuccessorMask() {
     return (getMaximalMask() | state.elrMask() | state.unverifiedMask()) & ~getLeaderBit();
   }
 
   /**
-   * Updates the leader's isolation and adds the ISR change that is due, if any, to {@code batch}.
+   * Updates whether the leader is confirmed, and adds the ISR change that is due, if any, to {@code
+   * batch}.
    *
    * @return false if a change is due that cannot be proposed yet
    */
@@ -83,19 +90,22 @@ final class IsrState {
     int leavingMask = 0;
     int retainableMask = 0;
     int joiningMask = 0;
-    boolean allSilent = true;
-    long shortestSilenceNanos = Long.MAX_VALUE;
+    boolean confirmedByFollowers = true;
+    boolean allSuspected = true;
+    boolean allTimedOut = true;
     for (FollowerProgress follower : leader.getFollowers()) {
       follower.reviewMembership();
       laggingMask |= follower.isLagging() ? follower.getReplicaBit() : 0;
       leavingMask |= follower.shouldLeaveIsr() ? follower.getReplicaBit() : 0;
       retainableMask |= follower.canStayInIsr() ? follower.getReplicaBit() : 0;
       joiningMask |= follower.canJoinIsr() ? follower.getReplicaBit() : 0;
-      allSilent &= follower.getPeer().isSilent();
-      shortestSilenceNanos = Math.min(shortestSilenceNanos, follower.getPeer().getSilenceNanos());
+      confirmedByFollowers &= !follower.isElectable() || follower.confirmsLeader();
+      Peer peer = follower.getPeer();
+      allSuspected &= peer.getSilenceNanos() > context.config.stallTimeoutNanos() / 2;
+      allTimedOut &= peer.getSilenceNanos() > 2 * peer.getStallTimeoutNanos();
     }
     boolean quorumReachable = context.controllerSession.isQuorumReachable();
-    leader.setIsolated(allSilent && !quorumReachable && getSuccessorMask() != 0);
+    leader.setConfirmed(quorumReachable || confirmedByFollowers);
     leader.advanceHighWatermark();
 
     int targetMask = (state.isrMask() & ~leavingMask) | joiningMask;
@@ -104,6 +114,7 @@ final class IsrState {
       // failed writes.
       targetMask |= state.isrMask() & retainableMask;
     }
+    boolean retainsLeavingFollower = (targetMask & leavingMask) != 0;
     boolean needsElection =
         leader.isIncomplete()
             || (leader.isDamaged()
@@ -112,7 +123,10 @@ final class IsrState {
                 && hasElectableElrMember());
     boolean shouldResign = needsElection || (leader.isDamaged() && hasFollowers());
     if (proposalPending
-        || (targetMask == state.isrMask() && !shouldResign && !needsConfirmation())) {
+        || (targetMask == state.isrMask()
+            && !shouldResign
+            && !needsConfirmation()
+            && !(allSuspected && retainsLeavingFollower))) {
       return true;
     }
     if (!quorumReachable || isRecent(refusalNanos, context.config.getMonitorIntervalNanos())) {
@@ -124,11 +138,10 @@ final class IsrState {
     if (needsElection || (mayHandOver && leader.isDamaged() && healthyFollowerMask != 0)) {
       // An empty ISR makes the controller compare the logs of all candidates.
       targetMask = healthyFollowerMask;
-    } else if (mayHandOver && shortestSilenceNanos > context.config.stallTimeoutNanos() / 2) {
+    } else if (mayHandOver && allSuspected) {
       // Either this broker is cut off or all followers failed. In the second case the controller
       // fences them during the additional timeout.
-      if (shortestSilenceNanos <= 2 * context.getPeerStallTimeoutNanos()
-          || !context.proposer.isQuorumStable()) {
+      if (!allTimedOut || !context.proposer.isQuorumStable()) {
         return false;
       }
       targetMask = state.isrMask() & ~getLeaderBit();
@@ -192,7 +205,7 @@ final class IsrState {
   }
 
   private boolean isRecent(long eventNanos, long durationNanos) {
-    return eventNanos != LivenessClock.NEVER
+    return eventNanos != PauseAwareClock.NEVER
         && !context.clock.hasElapsed(eventNanos, durationNanos);
   }
 

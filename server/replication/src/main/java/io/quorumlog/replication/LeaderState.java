@@ -24,8 +24,8 @@ final class LeaderState {
 
   private enum Mode {
     SERVING,
-    /** Hears neither a controller quorum nor a follower, so it may have been replaced. */
-    ISOLATED,
+    /** Neither a controller quorum nor all electable followers answer, so it may be replaced. */
+    UNCONFIRMED,
     /** The log may lack committed records, so no follower may be truncated to it. */
     INCOMPLETE,
     /** Deposed. Appends that the maximal ISR accepted in this epoch may still complete. */
@@ -107,9 +107,13 @@ final class LeaderState {
     return mode == Mode.SERVING;
   }
 
+  boolean isUnconfirmed() {
+    return mode == Mode.UNCONFIRMED;
+  }
+
   /** Returns whether this leader may send to followers. */
   boolean isReplicating() {
-    return mode == Mode.SERVING || mode == Mode.ISOLATED;
+    return mode == Mode.SERVING || mode == Mode.UNCONFIRMED;
   }
 
   boolean isDeposed() {
@@ -230,9 +234,11 @@ final class LeaderState {
     advanceHighWatermark();
   }
 
-  /** Commits what the maximal ISR has synced, unless an ELR member would fall behind (KIP-966). */
+  /**
+   * Commits what the maximal ISR and the ELR have synced, unless the ISR is too small (KIP-966).
+   */
   void advanceHighWatermark() {
-    if (mode == Mode.CLOSED || isr.isCommitSuspended()) {
+    if (mode == Mode.CLOSED || isr.isBelowMinimum()) {
       return;
     }
     long startOffset = localSyncedStartOffset;
@@ -254,13 +260,13 @@ final class LeaderState {
     finishDrainIfBlocked();
   }
 
-  void setIsolated(boolean isolated) {
-    if (isolated && mode == Mode.SERVING) {
-      mode = Mode.ISOLATED;
-      context.runtime.countEvent("replication.leader_isolated");
+  void setConfirmed(boolean confirmed) {
+    if (!confirmed && mode == Mode.SERVING) {
+      mode = Mode.UNCONFIRMED;
+      context.runtime.countEvent("replication.leader_unconfirmed");
       replica.publishRole();
       waiting.failRequests(Errors.NOT_LEADER_OR_FOLLOWER);
-    } else if (!isolated && mode == Mode.ISOLATED) {
+    } else if (confirmed && mode == Mode.UNCONFIRMED) {
       mode = Mode.SERVING;
       takeoverOffset = log.getEndOffset();
       replica.publishRole();

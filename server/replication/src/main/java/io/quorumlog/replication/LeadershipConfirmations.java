@@ -68,7 +68,7 @@ final class LeadershipConfirmations {
       if (link != null) {
         link.getPushStream().requestAck();
       }
-      if (isSuccessor(follower) && (link == null || follower.isLagging())) {
+      if (follower.isElectable() && (link == null || follower.isLagging())) {
         scheduleBarrier();
       }
     }
@@ -134,17 +134,13 @@ final class LeadershipConfirmations {
       return false;
     }
     for (FollowerProgress follower : request.leader.getFollowers()) {
-      if (isSuccessor(follower)
+      if (follower.isElectable()
           && !(follower.isFollowing()
               && follower.getPeer().getConfirmedRequestNumber() >= request.number)) {
         return passedBarrierNumber >= request.number;
       }
     }
     return true;
-  }
-
-  private static boolean isSuccessor(FollowerProgress follower) {
-    return (follower.getLeader().getIsr().getSuccessorMask() & follower.getReplicaBit()) != 0;
   }
 
   /** Starts one barrier for all requests up to the end of the current task. */

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.runtime.PauseAwareClock;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog;
 import java.util.Arrays;
@@ -36,7 +37,7 @@ final class PartitionReplica implements Replica {
   /** The previous leadership, which may still complete appends that were already replicated. */
   private @Nullable LeaderState deposedLeader;
 
-  private long depositionNanos = LivenessClock.NEVER;
+  private long depositionNanos = PauseAwareClock.NEVER;
   private @Nullable RangeRepair repair;
   private int lastRefusedEpoch = ReadableLog.NO_EPOCH;
   private int publishedEpoch;
@@ -64,8 +65,13 @@ final class PartitionReplica implements Replica {
   }
 
   @Override
+  public boolean isUnconfirmedLeader() {
+    return leader != null && leader.isUnconfirmed();
+  }
+
+  @Override
   public boolean wasDeposedWithin(long periodNanos) {
-    return depositionNanos != LivenessClock.NEVER
+    return depositionNanos != PauseAwareClock.NEVER
         && !context.clock.hasElapsed(depositionNanos, periodNanos);
   }
 

@@ -1,11 +1,12 @@
 package io.quorumlog.replication;
 
-import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.DelayHistory;
 import io.quorumlog.controllerclient.message.Observation;
 import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.PauseAwareClock;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +19,9 @@ import org.slf4j.LoggerFactory;
 final class Peer {
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
 
+  /** The time that a peer gets to receive, check and sync one byte: 10 MB/s. */
+  private static final long TIMEOUT_NANOS_PER_BYTE = 100;
+
   private enum Health {
     RESPONSIVE,
     /** It does not sync what it is sent, or has no link. */
@@ -26,11 +30,11 @@ final class Peer {
     SILENT
   }
 
-  /** The peer refused this broker as a leader, because it knew {@code laterLeaderEpoch}. */
-  private record Deposition(PartitionId partitionId, int laterLeaderEpoch) {}
-
   private final ReplicationContext context;
   private final int brokerId;
+
+  /** How long the peer has recently taken to make progress on the frames that it was sent. */
+  private final DelayHistory delays = new DelayHistory();
 
   /** The peer's replicas of the partitions that this broker leads. */
   private final Set<FollowerProgress> followers = new LinkedHashSet<>();
@@ -41,16 +45,17 @@ final class Peer {
   private int sharedReplicaCount;
   private @Nullable PeerLink link;
   private @Nullable Connection dialedConnection;
-  private long dialNanos = LivenessClock.NEVER;
+  private long dialNanos = PauseAwareClock.NEVER;
   private long lastHeardNanos;
   private long lastRequestNanos;
   private long lastFrameLoopNanos;
   private Health health = Health.RESPONSIVE;
-  private long lastResponsiveNanos;
+  private long lastProgressNanos;
   private boolean lost;
   private boolean departing;
   private long confirmedRequestNumber;
-  private @Nullable Deposition lastDeposition;
+  private boolean hasLostLink;
+  private boolean reachesQuorum;
 
   Peer(ReplicationContext context, int brokerId) {
     this.context = context;
@@ -58,7 +63,7 @@ final class Peer {
     // The peer may not know yet that it shares a partition with this broker.
     this.lastHeardNanos = context.clock.getNanos() + context.config.getSetupTimeoutNanos();
     this.lastFrameLoopNanos = context.loop.getNanos();
-    this.lastResponsiveNanos = context.clock.getNanos();
+    this.lastProgressNanos = context.clock.getNanos();
   }
 
   int getBrokerId() {
@@ -73,9 +78,60 @@ final class Peer {
     return health == Health.RESPONSIVE;
   }
 
-  /** Returns whether the peer has been unresponsive for the maximum lag time. */
+  /** Returns whether the peer has made no progress at all for the maximum lag time. */
   boolean isLost() {
     return lost;
+  }
+
+  /** Returns whether this broker proposes that the peer leaves all their ISRs if it is fenced. */
+  boolean isRemovable() {
+    return (link == null && hasLostLink)
+        || getSilenceNanos()
+            > context.config.getKeepAliveIntervalNanos() + context.config.getMonitorIntervalNanos()
+        || (departing && !context.peers.isStopping());
+  }
+
+  /**
+   * Returns how long the peer may make no progress. So that load is not taken for a failure, it
+   * grows with the peer's own recent delays, with the delay that most peers share, and with the
+   * bytes in flight. None of them explains a closed link.
+   */
+  long getStallTimeoutNanos() {
+    long minNanos = context.config.stallTimeoutNanos();
+    if (link == null) {
+      return minNanos;
+    }
+    long delayNanos =
+        Math.max(
+            delays.getMaxDelayNanos(context.clock.getNanos()), context.peers.getMedianDelayNanos());
+    long timeoutNanos =
+        Math.max(minNanos, DelayHistory.TIMEOUT_PER_DELAY * delayNanos)
+            + link.getUnackedBytes() * TIMEOUT_NANOS_PER_BYTE;
+    return Math.min(timeoutNanos, Math.max(minNanos, context.peers.getMaxLagNanos()));
+  }
+
+  /** Returns the longest recent or current delay of a peer that is alive, and 0 for any other. */
+  long getDelayNanos() {
+    return link == null || !isReachable()
+        ? 0
+        : Math.max(
+            delays.getMaxDelayNanos(context.clock.getNanos()),
+            link.getPushStream().getNanosWithoutProgress());
+  }
+
+  /** Returns the setup timeout, extended by as much as the stall timeout is. */
+  long getSetupTimeoutNanos() {
+    return context.config.getSetupTimeoutNanos()
+        - context.config.stallTimeoutNanos()
+        + getStallTimeoutNanos();
+  }
+
+  /** An outage is not load, so {@code delayNanos} counts only up to the current timeout. */
+  void recordDelay(long delayNanos) {
+    long nowNanos = context.clock.getNanos();
+    if (delayNanos > context.config.stallTimeoutNanos() / DelayHistory.TIMEOUT_PER_DELAY) {
+      delays.recordDelay(nowNanos, Math.min(delayNanos, getStallTimeoutNanos()));
+    }
   }
 
   /** Returns whether the peer has announced its shutdown on the current link. */
@@ -85,6 +141,7 @@ final class Peer {
 
   void handleDeparture() {
     departing = true;
+    context.removals.updateProposal();
     reviewLeaders();
   }
 
@@ -98,19 +155,13 @@ final class Peer {
     return health == Health.SILENT;
   }
 
-  void recordDeposition(PartitionId partitionId, int laterLeaderEpoch) {
-    lastDeposition = new Deposition(partitionId, laterLeaderEpoch);
+  void setReachesQuorum(boolean isQuorumReachable) {
+    reachesQuorum = isQuorumReachable;
   }
 
-  /**
-   * Returns whether the peer is alive and knows a leader epoch that this broker's metadata lacks.
-   */
-  boolean hasLaterMetadata() {
-    if (lastDeposition == null || isSilent()) {
-      return false;
-    }
-    PartitionReplica replica = context.replicas.get(lastDeposition.partitionId);
-    return replica != null && replica.getLeaderEpoch() < lastDeposition.laterLeaderEpoch;
+  /** Returns whether the peer is alive and reports that it reaches a controller quorum. */
+  boolean reachesQuorum() {
+    return reachesQuorum && isReachable();
   }
 
   boolean isReachable() {
@@ -157,6 +208,7 @@ final class Peer {
   }
 
   void recordFrame() {
+    recordDelay(getSilenceNanos() - context.config.getKeepAliveIntervalNanos());
     // On an idle link, silence starts when the peer's next, slower keep-alive is due. This end
     // expects that well before the peer slows down.
     long creditNanos =
@@ -176,10 +228,15 @@ final class Peer {
     }
   }
 
+  /** Returns whether the link has recently carried a request, so that its delay is known. */
+  boolean hasRecentRequest() {
+    return !context.clock.hasElapsed(lastRequestNanos, context.config.getSetupTimeoutNanos());
+  }
+
   long getKeepAliveIntervalNanos() {
-    return context.clock.hasElapsed(lastRequestNanos, context.config.getSetupTimeoutNanos())
-        ? context.config.getIdleKeepAliveIntervalNanos()
-        : context.config.getKeepAliveIntervalNanos();
+    return hasRecentRequest()
+        ? context.config.getKeepAliveIntervalNanos()
+        : context.config.getIdleKeepAliveIntervalNanos();
   }
 
   void changeSharedReplicaCount(int change) {
@@ -209,20 +266,24 @@ final class Peer {
     disconnect();
     PeerLink newLink = new PeerLink(context, this, connection, peerBrokerEpoch);
     link = newLink;
+    hasLostLink = false;
     recordRequest();
     recordFrame();
     updateHealth();
     newLink.sendClock();
     followers.forEach(FollowerProgress::openSession);
+    context.removals.updateProposal();
     return newLink;
   }
 
   void handleConnectionLoss(ConnectionHandler.CloseReason reason) {
     LOG.info("Lost the replication link to broker {}: {}", brokerId, reason);
     context.runtime.countEvent("replication.link_lost");
+    hasLostLink = true;
     disconnect();
+    context.removals.updateProposal();
     context.controllerSession.reportPeerLoss();
-    if (dialNanos != context.clock.getNanos()) {
+    if (context.clock.hasElapsed(dialNanos, context.config.getMonitorIntervalNanos())) {
       dialIfDisconnected();
     }
   }
@@ -245,7 +306,7 @@ final class Peer {
   }
 
   void checkHealth() {
-    long setupTimeoutNanos = context.getPeerSetupTimeoutNanos();
+    long setupTimeoutNanos = getSetupTimeoutNanos();
     // After a network cut, a new connection is faster than TCP's retransmission backoff.
     if (link != null
         ? getSilenceNanos() > setupTimeoutNanos
@@ -319,12 +380,10 @@ final class Peer {
 
   private void updateHealth() {
     Health previous = health;
-    // Congestion explains a late frame, but not a closed link.
-    long timeoutNanos =
-        link == null ? context.config.stallTimeoutNanos() : context.getPeerStallTimeoutNanos();
+    long timeoutNanos = getStallTimeoutNanos();
     if (getSilenceNanos() > timeoutNanos + context.config.getKeepAliveIntervalNanos()) {
       health = Health.SILENT;
-    } else if (link == null ? isUnreachable() : link.getPushStream().isStalled()) {
+    } else if (link == null ? isUnreachable() : link.getPushStream().isStalled(timeoutNanos)) {
       health = Health.STALLED;
     } else {
       health = Health.RESPONSIVE;
@@ -338,11 +397,14 @@ final class Peer {
           TimeUnit.NANOSECONDS.toMillis(Math.max(0, getSilenceNanos())),
           link != null);
     }
-    if (isResponsive()) {
-      lastResponsiveNanos = context.clock.getNanos();
+    if (!isUnreachable()
+        && (link == null
+            || link.getPushStream().getNanosWithoutProgress()
+                <= context.config.stallTimeoutNanos())) {
+      lastProgressNanos = context.clock.getNanos();
     }
     boolean wasLost = lost;
-    lost = context.clock.hasElapsed(lastResponsiveNanos, context.config.maxLagNanos());
+    lost = context.clock.hasElapsed(lastProgressNanos, context.config.maxLagNanos());
     if (health != previous || lost != wasLost) {
       reviewLeaders();
     }

@@ -28,6 +28,18 @@ final class PeerLink {
   /** The acknowledgement must wait until the receiver's WAL is synced up to this frame. */
   static final int SYNC_REQUESTED = 2;
 
+  /**
+   * The sender has no acknowledgement yet, but since its previous frame it has received part of a
+   * large frame, or completed a sync while frames wait for a later one.
+   */
+  private static final int PROGRESS_REPORTED = 4;
+
+  /** The sender reaches a controller quorum. */
+  private static final int QUORUM_REACHABLE = 8;
+
+  private static final int ALL_FLAGS =
+      ACK_REQUESTED | SYNC_REQUESTED | PROGRESS_REPORTED | QUORUM_REACHABLE;
+
   private final ReplicationContext context;
   private final Peer peer;
   private final Connection connection;
@@ -47,6 +59,7 @@ final class PeerLink {
   private @Nullable CatchUpReceiver catchUpReceiver;
   private boolean tickRequested;
   private boolean flushNeeded;
+  private boolean hasUnreportedProgress;
   private long heardTickNanos;
   private long lastSendNanos;
 
@@ -89,6 +102,11 @@ final class PeerLink {
 
   boolean isWritable() {
     return connection.isWritable();
+  }
+
+  /** Returns the live and catch-up bytes that the peer has not acknowledged. */
+  long getUnackedBytes() {
+    return pushStream.getUnackedBytes() + catchUpSender.getUnackedBytes();
   }
 
   void attachCatchUpReceiver(@Nullable CatchUpReceiver receiver) {
@@ -134,6 +152,7 @@ final class PeerLink {
   }
 
   void handleSync() {
+    hasUnreportedProgress |= !acks.isEmpty();
     sendAckIfSynced();
     if (catchUpReceiver != null) {
       catchUpReceiver.sendAckIfSynced();
@@ -142,7 +161,7 @@ final class PeerLink {
 
   void handleFrame(ByteBuf frame) {
     int flags = frame.isReadable() ? frame.readByte() : -1;
-    if ((flags & ~(ACK_REQUESTED | SYNC_REQUESTED)) != 0) {
+    if ((flags & ~ALL_FLAGS) != 0) {
       throw new MalformedMessageException("replication frame has flags=" + flags);
     }
     context.tickClock.advanceTo(Varints.readLong(frame));
@@ -164,8 +183,18 @@ final class PeerLink {
     }
     // After the control messages, which may exclude sessions from this acknowledgement.
     pushStream.handleAck(ackedSequence);
+    if ((flags & PROGRESS_REPORTED) != 0) {
+      pushStream.recordProgress();
+    }
+    peer.setReachesQuorum((flags & QUORUM_REACHABLE) != 0);
     peer.recordFrame();
     context.confirmations.handleFrame(peer);
+  }
+
+  /** A large frame is arriving, which holds back the peer's acknowledgements and keep-alives. */
+  void handleIncompleteFrame() {
+    hasUnreportedProgress = true;
+    peer.recordFrame();
   }
 
   /**
@@ -173,9 +202,11 @@ final class PeerLink {
    * due.
    */
   void checkTimeouts() {
+    // The interval is rounded to the nearest run of the monitor.
+    long keepAliveNanos =
+        peer.getKeepAliveIntervalNanos() - context.config.getMonitorIntervalNanos() / 2;
     flushNeeded |=
-        pushStream.hasSendableEntries()
-            || context.clock.getNanos() - lastSendNanos >= peer.getKeepAliveIntervalNanos();
+        pushStream.hasSendableEntries() || context.clock.hasElapsed(lastSendNanos, keepAliveNanos);
     if (!tickRequested) {
       flushIfNeeded();
     }
@@ -231,14 +262,17 @@ final class PeerLink {
     int flagsIndex = output.writerIndex();
     writeHeader(output);
     int flags = pushStream.writeEntries(output);
-    output.setByte(flagsIndex, flags);
+    output.setByte(flagsIndex, output.getByte(flagsIndex) | flags);
     if ((flags & ACK_REQUESTED) != 0) {
       peer.recordRequest();
     }
   }
 
   private void writeHeader(ByteBuf output) {
-    output.writeByte(0);
+    output.writeByte(
+        (hasUnreportedProgress ? PROGRESS_REPORTED : 0)
+            | (context.controllerSession.isQuorumReachable() ? QUORUM_REACHABLE : 0));
+    hasUnreportedProgress = false;
     Varints.writeLong(output, context.tickClock.getNanos());
     Varints.writeLong(output, acks.getSyncedSequence());
     Varints.writeLong(output, unsentControls.size());

@@ -1,8 +1,10 @@
 package io.quorumlog.replication;
 
+import io.quorumlog.common.DelayHistory;
 import io.quorumlog.controllerclient.message.PeerObservation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,6 +24,8 @@ final class Peers {
 
   private final ReplicationContext context;
   private final Map<Integer, Peer> peersById = new TreeMap<>();
+  private final DelayHistory localSyncDelays = new DelayHistory();
+  private long medianDelayNanos;
   private boolean stopping;
 
   Peers(ReplicationContext context) {
@@ -75,17 +79,43 @@ final class Peers {
 
   void checkPeers() {
     peersById.values().removeIf(Peer::closeIfUnused);
+    updateMedianDelay();
     for (Peer peer : List.copyOf(peersById.values())) {
       peer.checkHealth();
     }
   }
 
-  void reviewSilentPeers() {
+  /**
+   * Returns the median of the delays of this broker's disk and of its peers. No ISR change helps
+   * against a delay that most of them share.
+   */
+  long getMedianDelayNanos() {
+    return medianDelayNanos;
+  }
+
+  /** Returns how long a peer that makes progress may stay behind. */
+  long getMaxLagNanos() {
+    return Math.max(
+        context.config.maxLagNanos(), DelayHistory.TIMEOUT_PER_DELAY * medianDelayNanos);
+  }
+
+  private void updateMedianDelay() {
+    long nowNanos = context.clock.getNanos();
+    localSyncDelays.recordDelay(nowNanos, context.store.getSyncStallNanos());
+    long[] delays = new long[peersById.size() + 1];
+    int count = 0;
+    delays[count++] = localSyncDelays.getMaxDelayNanos(nowNanos);
     for (Peer peer : peersById.values()) {
-      if (peer.isSilent()) {
-        peer.reviewLeaders();
+      if (peer.hasRecentRequest()) {
+        delays[count++] = peer.getDelayNanos();
       }
     }
+    Arrays.sort(delays, 0, count);
+    medianDelayNanos = delays[(count - 1) / 2];
+  }
+
+  void reviewAllLeaders() {
+    peersById.values().forEach(Peer::reviewLeaders);
   }
 
   boolean isStopping() {

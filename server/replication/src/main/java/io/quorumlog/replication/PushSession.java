@@ -170,7 +170,7 @@ final class PushSession {
       finishOpening();
       state = State.FENCED;
       acceptedSequence = close.acceptedSequence();
-      link.getPeer().recordDeposition(leader.getReplica().getPartitionId(), close.knownEpoch());
+
       leader.getReplica().observeLeaderEpoch(close.knownEpoch());
     } else {
       follower.abortSession(close.faulty());

@@ -3,6 +3,7 @@ package io.quorumlog.replication;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
 import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.runtime.PauseAwareClock;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -13,10 +14,6 @@ import java.util.SequencedSet;
  * fit the window stay in the log, so a slow follower costs no further memory.
  */
 final class PushStream {
-  /**
-   * A frame can wait for a running sync and then for its own. A third timeout indicates a backlog.
-   */
-  private static final int STALL_TIMEOUTS_PER_FRAME = 3;
 
   private record SentFrame(int sizeBytes, long confirmationNumber, long sendNanos) {}
 
@@ -37,7 +34,7 @@ final class PushStream {
   private long unackedBytes;
   private boolean ackRequested;
   private long lastProgressNanos;
-  private long windowFullSinceNanos = LivenessClock.NEVER;
+  private long windowFullSinceNanos = PauseAwareClock.NEVER;
 
   PushStream(ReplicationContext context, PeerLink link) {
     this.context = context;
@@ -110,7 +107,7 @@ final class PushStream {
     if (!hasSendableEntries()) {
       return;
     }
-    if (windowFullSinceNanos == LivenessClock.NEVER) {
+    if (windowFullSinceNanos == PauseAwareClock.NEVER) {
       link.requestFlush();
     } else {
       link.resumeFlush();
@@ -122,17 +119,30 @@ final class PushStream {
   }
 
   /**
-   * Returns whether the peer has synced nothing for the stall timeout, lags by several of them, or
-   * has been a full window behind for the maximum lag time.
+   * Returns whether the peer has made no progress for {@code timeoutNanos}, or has been behind for
+   * the maximum lag time.
    */
-  boolean isStalled() {
-    long timeoutNanos = context.getPeerStallTimeoutNanos();
+  boolean isStalled(long timeoutNanos) {
+    long maxLagNanos = context.peers.getMaxLagNanos();
     SentFrame oldest = unackedFrames.peek();
-    return (oldest != null
-            && (context.clock.hasElapsed(lastProgressNanos, timeoutNanos)
-                || context.clock.hasElapsed(
-                    oldest.sendNanos, STALL_TIMEOUTS_PER_FRAME * timeoutNanos)))
-        || context.clock.hasElapsed(windowFullSinceNanos, context.config.maxLagNanos());
+    return getNanosWithoutProgress() > timeoutNanos
+        || (oldest != null && context.clock.hasElapsed(oldest.sendNanos, maxLagNanos))
+        || context.clock.hasElapsed(windowFullSinceNanos, maxLagNanos);
+  }
+
+  /** Returns 0 if the peer has acknowledged everything. */
+  long getNanosWithoutProgress() {
+    return unackedFrames.isEmpty() ? 0 : context.clock.getNanos() - lastProgressNanos;
+  }
+
+  /** Records that the peer has acknowledged a frame, or reports that it is working on one. */
+  void recordProgress() {
+    link.getPeer().recordDelay(getNanosWithoutProgress());
+    lastProgressNanos = context.clock.getNanos();
+  }
+
+  long getUnackedBytes() {
+    return unackedBytes;
   }
 
   /** Appends entries to a frame, and returns its flags. */
@@ -147,8 +157,8 @@ final class PushStream {
       readySessions.remove().writeLiveEntry(output, context.config.chunkBytes());
     }
     if (readySessions.isEmpty()) {
-      windowFullSinceNanos = LivenessClock.NEVER;
-    } else if (windowFullSinceNanos == LivenessClock.NEVER) {
+      windowFullSinceNanos = PauseAwareClock.NEVER;
+    } else if (windowFullSinceNanos == PauseAwareClock.NEVER) {
       windowFullSinceNanos = context.clock.getNanos();
     }
     boolean needsSync = unackedEntries.size() > previousEntryCount;
@@ -184,13 +194,13 @@ final class PushStream {
           "acknowledged sequence=%d is outside %d to %d"
               .formatted(sequence, ackedSequence, ackedSequence + unackedFrames.size()));
     }
+    recordProgress();
     while (ackedSequence < sequence) {
       SentFrame frame = unackedFrames.remove();
       ackedSequence++;
       unackedBytes -= frame.sizeBytes;
       link.getPeer().recordConfirmation(frame.confirmationNumber);
     }
-    lastProgressNanos = context.clock.getNanos();
     resumeSending();
     while (!unackedEntries.isEmpty() && unackedEntries.element().sequence <= sequence) {
       SentEntry entry = unackedEntries.remove();

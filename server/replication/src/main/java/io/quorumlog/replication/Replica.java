@@ -12,10 +12,18 @@ public interface Replica {
 
   /**
    * Returns whether this replica leads, and has learned of no later leader epoch from the log or
-   * from a peer. It is false while the leader is isolated, and may then become true again in the
-   * same epoch.
+   * from a peer. It is false for an {@linkplain #isUnconfirmedLeader unconfirmed leader}, and may
+   * then become true again in the same epoch.
    */
   boolean isLeader();
+
+  /**
+   * Returns whether this replica would lead, but reaches neither a controller quorum nor all the
+   * followers that could succeed it. It may serve committed records, and nothing else.
+   */
+  default boolean isUnconfirmedLeader() {
+    return false;
+  }
 
   /**
    * Returns whether this replica lost its leadership to a later epoch in the last {@code

@@ -14,8 +14,10 @@ import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Service;
 import io.quorumlog.storage.LogStore;
 import io.quorumlog.storage.PartitionLog;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.UUID;
@@ -31,6 +33,7 @@ public final class ReplicaManager implements Replicas {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
 
   private final ReplicationContext context;
+  private final UnconfirmedPartitions unconfirmedPartitions;
   private long brokerEpoch = ControllerSession.UNREGISTERED;
 
   /**
@@ -51,6 +54,7 @@ public final class ReplicaManager implements Replicas {
       MetadataView metadata,
       ControllerSession session) {
     context = new ReplicationContext(runtime, loop, settings, store, metadata, session);
+    unconfirmedPartitions = new UnconfirmedPartitions(context);
     metadata.addListener(this::applyDelta);
     new RetentionSweep(context, settings).scheduleSweep();
     store.addSyncListener(this::handleSync);
@@ -76,7 +80,14 @@ public final class ReplicaManager implements Replicas {
     }
     // A broker with only unreplicated partitions has no peers either, but nobody can replace it.
     boolean hearsNoPeer = context.replicas.isEmpty() || context.peers.areAllSilent();
-    return hearsNoPeer || context.peers.selectIds(Peer::hasLaterMetadata).length > 0;
+    return hearsNoPeer || context.peers.selectIds(Peer::reachesQuorum).length > 0;
+  }
+
+  @Override
+  public Map<UUID, IntSet> findUnconfirmedPartitions() {
+    return context.controllerSession.isQuorumReachable()
+        ? Map.of()
+        : unconfirmedPartitions.getIndexesByTopicId();
   }
 
   @Override
@@ -331,9 +342,11 @@ public final class ReplicaManager implements Replicas {
 
   private void runMonitor() {
     context.loop.scheduleAligned(context.config.getMonitorIntervalNanos(), this::runMonitor);
-    context.clock.advanceTo(context.loop.getNanos());
+    context.clock.recordTick(context.config.getMonitorIntervalNanos());
+    unconfirmedPartitions.invalidate();
     context.tickInterval.adaptToLoad(context.loop.getNanos(), context.peers.getPeerCount());
     context.peers.checkPeers();
+    context.removals.updateProposal();
     context.proposer.reviewLeaders();
     context.confirmations.checkTimeouts();
   }

@@ -2,6 +2,9 @@ package io.quorumlog.replication;
 
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controllerclient.LocalReplicas;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +20,18 @@ public interface Replicas extends LocalReplicas {
   @Nullable Replica getReplica(PartitionId partitionId);
 
   /**
-   * Returns whether this broker cannot vouch for its metadata: it hears from no controller quorum,
-   * and its peers are all silent or one of them knows a later leader.
+   * Returns whether this broker is cut off: it reaches no controller quorum, and its peers are all
+   * silent or one of them does reach a quorum.
    */
   boolean isIsolated();
+
+  /**
+   * Returns the indexes, by topic id, of the partitions whose leader in the local image may have
+   * been replaced. It is empty while a controller quorum is reachable. The result is immutable.
+   */
+  default Map<UUID, IntSet> findUnconfirmedPartitions() {
+    return Map.of();
+  }
 
   /**
    * Asks the leaders to remove this stopping broker from their ISRs, and calls back once they have

@@ -34,9 +34,12 @@ record ReplicationConfig(
     return 2 * getMonitorIntervalNanos();
   }
 
-  /** Returns the same for a link on which nothing has waited for a setup timeout. */
+  /**
+   * Returns the same for a link on which nothing has waited for a setup timeout. It is below the
+   * controllers' session timeout, so that an idle peer can contradict a fencing.
+   */
   long getIdleKeepAliveIntervalNanos() {
-    return 4 * getKeepAliveIntervalNanos();
+    return 2 * getKeepAliveIntervalNanos();
   }
 
   /**

@@ -7,6 +7,7 @@ import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.PauseAwareClock;
 import io.quorumlog.storage.LogStore;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -21,7 +22,7 @@ final class ReplicationContext {
   final ControllerSession controllerSession;
   final int brokerId;
   final Map<PartitionId, PartitionReplica> replicas = new LinkedHashMap<>();
-  final LivenessClock clock;
+  final PauseAwareClock clock;
   final TickInterval tickInterval;
   final TickClock tickClock;
   final FlushScheduler scheduler;
@@ -30,6 +31,7 @@ final class ReplicationContext {
   final DivergedRecords divergedRecords;
   final RetentionClock retentionClock;
   final IsrProposer proposer;
+  final RemovalProposer removals;
   final LeadershipConfirmations confirmations;
   private long lastSessionId;
 
@@ -47,7 +49,7 @@ final class ReplicationContext {
     this.metadata = metadata;
     this.controllerSession = controllerSession;
     this.brokerId = settings.get(NodeSettings.NODE_ID);
-    this.clock = new LivenessClock(loop.getNanos(), config.getMonitorIntervalNanos());
+    this.clock = new PauseAwareClock(loop, config.getMonitorIntervalNanos() / 2);
     this.tickInterval = new TickInterval(config, loop.getNanos());
     this.tickClock = new TickClock(loop);
     this.scheduler = new FlushScheduler(loop, store, tickInterval, tickClock);
@@ -56,21 +58,12 @@ final class ReplicationContext {
     this.divergedRecords = new DivergedRecords(runtime, loop, metadata);
     this.retentionClock = new RetentionClock(loop);
     this.proposer = new IsrProposer(this);
+    this.removals = new RemovalProposer(controllerSession, peers);
     this.confirmations = new LeadershipConfirmations(this);
   }
 
   /** Returns an id that this process never reuses, so that a late message names no live session. */
   long allocateSessionId() {
     return ++lastSessionId;
-  }
-
-  /** Returns the stall timeout, extended while the cluster is congested. */
-  long getPeerStallTimeoutNanos() {
-    return config.stallTimeoutNanos() + controllerSession.getTimeoutExtensionNanos();
-  }
-
-  /** Returns the setup timeout, extended while the cluster is congested. */
-  long getPeerSetupTimeoutNanos() {
-    return config.getSetupTimeoutNanos() + controllerSession.getTimeoutExtensionNanos();
   }
 }

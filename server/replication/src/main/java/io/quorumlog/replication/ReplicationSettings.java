@@ -11,14 +11,14 @@ public final class ReplicationSettings {
           "replica.stall.timeout.ms",
           350,
           70,
-          "How long a follower may be silent, or sync nothing that it was sent, before its leader proposes to remove it from the ISR of each partition in which a write waits. A follower that makes progress may take three times as long for one message.");
+          "How long a follower may be silent, or sync nothing that it was sent, before its leader proposes to remove it from the ISR of each partition in which a write waits.  The timeout grows to four times the longest delay in the last 5 to 10 s, of that follower or of most peers, plus 0.1 s for each MB in flight. A follower that the minimum ISR needs stays for replica.lag.time.max.ms.");
 
   public static final Setting<Duration> MAX_LAG_TIME =
       Setting.ofMillis(
           "replica.lag.time.max.ms",
           10_000,
           100,
-          "How long a follower that makes progress may stay a full window behind, or a stalled one may stay in the ISR of an idle partition, before its leader proposes to remove it from the ISR.");
+          "How long a follower that makes progress may stay behind, or a stalled one may stay in the ISR of an idle partition or in a minimum ISR, before its leader proposes to remove it from the ISR.");
   public static final Setting<Duration> MAX_TICK_INTERVAL =
       Setting.ofMillis(
           "replica.tick.max.ms",

@@ -29,18 +29,19 @@ class AuthorityTest {
   }
 
   @Test
-  void holdsWritesForLostFollowerWithoutControllerMajority() {
+  void refusesWritesUntilLostFollowerReturnsWithoutControllerMajority() {
     cluster.setQuorumReachable(false);
     cluster.cutLinks(3, 1, 2);
     TestCluster.Pending<TestCluster.AppendResult> append = cluster.startAppend(1, partition, 10);
     cluster.runMillis(10_000);
-    assertThat(append.isDone()).isFalse();
-    assertThat(cluster.getBroker(1).isLeader(partition)).isTrue();
+    assertThat(append.waitForResult().error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(cluster.getBroker(1).getReplica(partition).isUnconfirmedLeader()).isTrue();
     assertThat(listLivePeerIds(1)).containsExactly(2);
     assertThat(cluster.getBroker(1).replicas().listPeerObservations()).hasSize(2);
 
     cluster.simulator.getNetwork().heal();
-    assertThat(append.waitForResult().error()).isEqualTo(Errors.NONE);
+    cluster.appendValues(partition, 11);
+    cluster.assertReplicasHold(partition, 10, 11);
   }
 
   @Test
@@ -72,7 +73,8 @@ class AuthorityTest {
     deposed.session().setMetadataHeld(false);
     deposed.session().setQuorumReachable(true);
     cluster.runMillis(100);
-    deposed.session().setQuorumReachable(false);
+    cluster.setQuorumReachable(false);
+    cluster.runMillis(500);
     assertThat(deposed.replicas().isIsolated()).isFalse();
   }
 

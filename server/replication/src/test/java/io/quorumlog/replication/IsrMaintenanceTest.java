@@ -61,8 +61,8 @@ class IsrMaintenanceTest {
 
   /** The link delivers steadily, but more slowly than it is written to, and no window fills. */
   @Test
-  void removesFollowerThatFallsBehindWhileItMakesProgress() {
-    for (int elapsedMillis = 0; elapsedMillis < 3_600; elapsedMillis += 20) {
+  void removesFollowerThatFallsBehindByTheMaximumLagTime() {
+    for (int elapsedMillis = 0; elapsedMillis < 32_000; elapsedMillis += 20) {
       cluster
           .simulator
           .getNetwork()
@@ -123,21 +123,6 @@ class IsrMaintenanceTest {
   private void leaveFollowedIsrs(int brokerId) {
     var broker = cluster.getBroker(brokerId);
     broker.loop().execute(() -> broker.replicas().leaveFollowedIsrs(() -> {}));
-  }
-
-  @Test
-  void delaysShrinksAndHandoversWhileClusterIsCongested() {
-    cluster.getBroker(1).session().setTimeoutExtensionNanos(Duration.ofSeconds(2).toNanos());
-    cluster.getMachine(2).pause();
-    cluster.getMachine(3).pause();
-    var append = cluster.startAppend(1, partition, 10);
-    cluster.runMillis(1_900);
-    cluster.getMachine(2).resume();
-    cluster.runMillis(200);
-    assertThat(cluster.getBroker(1).session().getProposalRequestCount()).isZero();
-
-    assertThat(append.waitForResult(Duration.ofMillis(600)).error()).isEqualTo(Errors.NONE);
-    assertThat(cluster.getIsr(partition)).containsExactly(1, 2);
   }
 
   @Test

@@ -28,7 +28,7 @@ final class ScriptedSession implements ControllerSession {
   private final int brokerId;
   private final UUID incarnationId;
   private final List<Runnable> heldProposals = new ArrayList<>();
-  private long timeoutExtensionNanos;
+
   private boolean quorumReachable = true;
   private boolean metadataHeld;
   private boolean proposalsHeld;
@@ -76,15 +76,6 @@ final class ScriptedSession implements ControllerSession {
   }
 
   @Override
-  public long getTimeoutExtensionNanos() {
-    return timeoutExtensionNanos;
-  }
-
-  void setTimeoutExtensionNanos(long nanos) {
-    timeoutExtensionNanos = nanos;
-  }
-
-  @Override
   public void reportPeerLoss() {}
 
   @Override
@@ -99,6 +90,10 @@ final class ScriptedSession implements ControllerSession {
     heldProposals.add(() -> callback.accept(controller.decideProposals(proposals)));
     scheduleDelivery();
   }
+
+  /** The scripted controller releases the ELR at once, so it needs no such proposal. */
+  @Override
+  public void proposeRemovals(int[] peerIds) {}
 
   @Override
   public void waitForCurrentMetadata(long timeoutNanos, Consumer<Boolean> callback) {

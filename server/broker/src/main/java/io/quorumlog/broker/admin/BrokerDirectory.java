@@ -2,12 +2,14 @@ package io.quorumlog.broker.admin;
 
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.KafkaUuids;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.NodeRuntime;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,23 +41,51 @@ final class BrokerDirectory {
   }
 
   /**
-   * Returns the description, or closes the connection of {@code context} and returns null. An
-   * isolated broker would keep naming itself as a leader, and a client that trusts it would never
-   * find the real one; a closed connection sends the client to another broker.
+   * Returns the partitions of {@code topics}, by topic id, whose leaders a Metadata response must
+   * not name, and closes the connection after that response if there are any. A client keeps asking
+   * a broker that it is connected to and reconnects to a leader that it knows, so it takes both to
+   * make it ask elsewhere. The first request of a connection gets all leaders, so that a new client
+   * can read committed records during a controller outage.
+   */
+  Map<UUID, IntSet> selectWithheldLeaders(RequestContext context, Collection<TopicImage> topics) {
+    Map<UUID, IntSet> unconfirmed = replicas.findUnconfirmedPartitions();
+    if (unconfirmed.isEmpty()
+        || context.isFirstRequest()
+        || topics.stream().noneMatch(topic -> unconfirmed.containsKey(topic.getId()))) {
+      return Map.of();
+    }
+    runtime.countEvent("admin.leaders_withheld");
+    context.closeAfterResponse("no controller quorum confirms the leaders that it asked for");
+    return unconfirmed;
+  }
+
+  /**
+   * Returns the description, or closes the connection of {@code context} and returns null. The
+   * answers of an isolated broker may be stale; a closed connection sends the client to another
+   * one.
    */
   @Nullable ClusterDescription describeClusterOrDisconnect(RequestContext context) {
+    if (replicas.isIsolated()) {
+      refuseRequest(context, "this broker is isolated, so its metadata may be stale");
+      return null;
+    }
+    return describeLocalImageOrDisconnect(context);
+  }
+
+  /** Like {@link #describeClusterOrDisconnect}, but also answers on an isolated broker. */
+  @Nullable ClusterDescription describeLocalImageOrDisconnect(RequestContext context) {
     ClusterDescription description =
         descriptionsByListener.computeIfAbsent(
             context.getSession().getListenerName(), this::buildDescription);
-    if (description == null || replicas.isIsolated()) {
-      runtime.countEvent("admin.metadata_refused");
-      context.closeConnection(
-          description == null
-              ? "this broker knows no live broker yet"
-              : "this broker is isolated, so its metadata may be stale");
-      return null;
+    if (description == null) {
+      refuseRequest(context, "this broker knows no live broker yet");
     }
     return description;
+  }
+
+  private void refuseRequest(RequestContext context, String reason) {
+    runtime.countEvent("admin.metadata_refused");
+    context.closeConnection(reason);
   }
 
   private @Nullable ClusterDescription buildDescription(String listenerName) {

@@ -76,6 +76,7 @@ final class MetadataEncoder {
       short version,
       ClusterDescription cluster,
       Collection<TopicImage> topics,
+      Map<UUID, IntSet> withheldLeaders,
       List<TopicError> errors,
       @Nullable Access reportedTopicAccess,
       int clusterOperations) {
@@ -84,8 +85,13 @@ final class MetadataEncoder {
     parts.add(encodePrefix(version, cluster));
     parts.add(MetadataWriter.encodeTopicCount(version, topics.size() + errors.size()));
     for (TopicImage topic : topics) {
-      byte[] encoded = encodeTopic(version, topic, cluster.liveBrokerIds());
-      encodedBytes += reportedTopicAccess == null ? 0 : encoded.length;
+      IntSet withheldIndexes = withheldLeaders.get(topic.getId());
+      byte[] encoded =
+          withheldIndexes == null
+              ? encodeTopic(version, topic, cluster.liveBrokerIds())
+              : MetadataWriter.encodeTopic(
+                  version, topic, cluster.liveBrokerIds(), withheldIndexes, new IntOpenHashSet());
+      encodedBytes += reportedTopicAccess == null && withheldIndexes == null ? 0 : encoded.length;
       parts.add(
           reportedTopicAccess == null
               ? encoded
@@ -144,7 +150,8 @@ final class MetadataEncoder {
     EncodedTopic entry = cache.get(key);
     if (entry == null || !entry.isValidFor(topic, liveBrokerIds)) {
       IntSet replicaIds = new IntOpenHashSet();
-      byte[] bytes = MetadataWriter.encodeTopic(version, topic, liveBrokerIds, replicaIds);
+      byte[] bytes =
+          MetadataWriter.encodeTopic(version, topic, liveBrokerIds, IntSet.of(), replicaIds);
       sizeBytes += bytes.length + (entry == null ? ENTRY_OVERHEAD_BYTES : -entry.bytes.length);
       encodedBytes += bytes.length;
       entry = new EncodedTopic(topic, replicaIds.toIntArray(), liveBrokerIds, bytes);

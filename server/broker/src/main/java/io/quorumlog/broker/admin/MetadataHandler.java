@@ -19,9 +19,11 @@ import io.quorumlog.protocol.admin.AdminRequest.CreateTopics;
 import io.quorumlog.protocol.admin.AdminRequest.TopicCreation;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.MemoryBudget;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -187,7 +189,12 @@ final class MetadataHandler {
 
   private void sendResponse(
       MetadataRequestData request, RequestContext context, TopicSelection selection) {
-    ClusterDescription cluster = directory.describeClusterOrDisconnect(context);
+    Map<UUID, IntSet> withheldLeaders =
+        directory.selectWithheldLeaders(context, selection.topics());
+    ClusterDescription cluster =
+        withheldLeaders.isEmpty()
+            ? directory.describeClusterOrDisconnect(context)
+            : directory.describeLocalImageOrDisconnect(context);
     if (cluster == null) {
       return;
     }
@@ -205,6 +212,7 @@ final class MetadataHandler {
               version,
               cluster,
               selection.topics(),
+              withheldLeaders,
               selection.errors(),
               reportedAccess,
               clusterOperations);

@@ -45,9 +45,16 @@ final class MetadataWriter {
     return ByteBufUtil.getBytes(writer.output);
   }
 
-  /** Also adds the brokers that hold the topic's replicas to {@code replicaIds}. */
+  /**
+   * Reports no leader for {@code withheldIndexes}, and adds the brokers that hold the topic's
+   * replicas to {@code replicaIds}.
+   */
   static byte[] encodeTopic(
-      short version, TopicImage topic, IntSet liveBrokerIds, IntSet replicaIds) {
+      short version,
+      TopicImage topic,
+      IntSet liveBrokerIds,
+      IntSet withheldIndexes,
+      IntSet replicaIds) {
     var writer = new MetadataWriter(version);
     writer.writeTopicStart(Errors.NONE, topic.getName(), topic.getId(), topic.getPartitionCount());
     for (int index = 0; index < topic.getPartitionCount(); index++) {
@@ -55,7 +62,7 @@ final class MetadataWriter {
       for (int replicaId : partition.replicas()) {
         replicaIds.add(replicaId);
       }
-      writer.writePartition(index, partition, liveBrokerIds);
+      writer.writePartition(index, partition, liveBrokerIds, withheldIndexes.contains(index));
     }
     writer.writeTopicEnd();
     return ByteBufUtil.getBytes(writer.output);
@@ -137,9 +144,10 @@ final class MetadataWriter {
     fields.writeNoTaggedFields();
   }
 
-  private void writePartition(int partitionIndex, PartitionState partition, IntSet liveBrokerIds) {
+  private void writePartition(
+      int partitionIndex, PartitionState partition, IntSet liveBrokerIds, boolean withholdsLeader) {
     int[] replicas = partition.replicas();
-    boolean hasLeader = liveBrokerIds.contains(partition.leaderId());
+    boolean hasLeader = !withholdsLeader && liveBrokerIds.contains(partition.leaderId());
     output.writeShort((hasLeader ? Errors.NONE : Errors.LEADER_NOT_AVAILABLE).code());
     output.writeInt(partitionIndex);
     output.writeInt(hasLeader ? partition.leaderId() : PartitionState.NO_LEADER);

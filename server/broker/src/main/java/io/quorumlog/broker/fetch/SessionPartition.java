@@ -69,15 +69,19 @@ final class SessionPartition implements Replica.Listener {
   }
 
   /**
-   * Returns the replica if it leads in the epoch that the client expects. It is looked up only
-   * after a change.
+   * Returns the replica if it can serve the epoch and offset that the client expects. It is looked
+   * up only after a change.
    */
   @Nullable Replica findLeader(LeaderLookup leaders) {
     if (leader == null || !LeaderLookup.isLeaderInEpoch(leader, currentLeaderEpoch)) {
       unsubscribe();
-      leader =
-          leaders.findLeader(
-              key.findTopic(leaders.getImage()), key.partitionIndex(), currentLeaderEpoch);
+      TopicImage topic = key.findTopic(leaders.getImage());
+      leader = leaders.findLeader(topic, key.partitionIndex(), currentLeaderEpoch);
+      if (leader == null) {
+        leader =
+            leaders.findUnconfirmedLeaderWithRecords(
+                topic, key.partitionIndex(), currentLeaderEpoch, fetchOffset);
+      }
     }
     return leader;
   }

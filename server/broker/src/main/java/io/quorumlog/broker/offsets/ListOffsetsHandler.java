@@ -20,9 +20,8 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicR
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Handles ListOffsets. Every answer that depends on the end of the log is confirmed with the
- * followers first, so it covers all records acknowledged before the request, even if this leader
- * was deposed unawares.
+ * Handles ListOffsets. Every answer is confirmed with the followers first, so it covers all writes
+ * and deletions acknowledged before the request, even if this leader was deposed unawares.
  */
 public final class ListOffsetsHandler {
   private static final long LATEST_TIMESTAMP = -1;
@@ -79,7 +78,12 @@ public final class ListOffsetsHandler {
   private void findOffset(Replica leader, long timestamp, Answer answer) {
     ReadableLog log = leader.getLog();
     if (timestamp == EARLIEST_TIMESTAMP || timestamp == EARLIEST_LOCAL_TIMESTAMP) {
-      leader.confirmLeadership(_ -> reportStartOffset(leader, answer));
+      PartitionTasks.runIfConfirmed(
+          leader,
+          answer::reportError,
+          () ->
+              answer.reportOffset(
+                  log.getStartOffset(), -1, log.findEpochOfOffset(log.getStartOffset())));
     } else if (timestamp < MAX_TIMESTAMP) {
       answer.reportError(Errors.UNSUPPORTED_VERSION);
     } else {
@@ -99,20 +103,6 @@ public final class ListOffsetsHandler {
               searchLog(log, timestamp, answer);
             }
           });
-    }
-  }
-
-  /**
-   * A deposed or cut-off leader stops serving while its confirmation is pending. One that still
-   * serves after a failed confirmation has lost a follower and the controllers, and answers so that
-   * new consumers can read.
-   */
-  private static void reportStartOffset(Replica leader, Answer answer) {
-    if (leader.isLeader()) {
-      ReadableLog log = leader.getLog();
-      answer.reportOffset(log.getStartOffset(), -1, log.findEpochOfOffset(log.getStartOffset()));
-    } else {
-      answer.reportError(Errors.NOT_LEADER_OR_FOLLOWER);
     }
   }
 

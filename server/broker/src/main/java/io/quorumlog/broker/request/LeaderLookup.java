@@ -54,6 +54,23 @@ public final class LeaderLookup {
   }
 
   /**
+   * Returns the replica if it is an unconfirmed leader that has committed records at {@code
+   * offset}. Those are never wrong, whereas an empty response would keep the client from a
+   * successor.
+   */
+  public @Nullable Replica findUnconfirmedLeaderWithRecords(
+      @Nullable TopicImage topic, int partitionIndex, int expectedLeaderEpoch, long offset) {
+    Replica replica = findReplica(topic, partitionIndex);
+    return replica != null
+            && replica.isUnconfirmedLeader()
+            && (expectedLeaderEpoch < 0 || expectedLeaderEpoch == replica.getLeaderEpoch())
+            && offset >= replica.getLog().getStartOffset()
+            && offset < replica.getLog().getHighWatermark()
+        ? replica
+        : null;
+  }
+
+  /**
    * Returns whether this broker has just lost the partition's leadership. A client that still
    * addresses it is then behind the local image, not ahead of it.
    */

@@ -83,7 +83,15 @@ final class AdminApisFixture {
         createStub(ReadableLog.class, Map.of("getSizeBytes", _ -> PARTITION_SIZE_BYTES));
     Replica replica = createStub(Replica.class, Map.of("getLog", _ -> log));
     Replicas replicas =
-        createStub(Replicas.class, Map.of("isIsolated", _ -> isolated, "getReplica", _ -> replica));
+        createStub(
+            Replicas.class,
+            Map.of(
+                "isIsolated",
+                _ -> isolated,
+                "findUnconfirmedPartitions",
+                _ -> Map.of(),
+                "getReplica",
+                _ -> replica));
     Settings settings = new Settings(settingValues).withValue("node.id", "2");
     bindings =
         new AdminApis(

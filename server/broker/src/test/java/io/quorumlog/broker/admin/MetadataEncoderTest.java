@@ -25,7 +25,13 @@ class MetadataEncoderTest {
       broker.createTopic(topicId, "temporary", 1);
       encoder.removeStaleEntries(broker.getImage());
       encoder.encodeResponse(
-          (short) 13, CLUSTER, List.of(broker.getImage().getTopic(topicId)), List.of(), null, 0);
+          (short) 13,
+          CLUSTER,
+          List.of(broker.getImage().getTopic(topicId)),
+          Map.of(),
+          List.of(),
+          null,
+          0);
       entrySizeBytes = index == 1 ? encoder.getSizeBytes() : entrySizeBytes;
       broker.applyRecords(new MetadataRecord.DeleteTopic(topicId));
     }
@@ -55,6 +61,8 @@ class MetadataEncoderTest {
       MetadataEncoder encoder, List<TopicImage> topics, IntSet liveIds) {
     var cluster =
         new ClusterDescription("PLAINTEXT", "cluster", 1, List.of(), new IntOpenHashSet(liveIds));
-    return encoder.encodeResponse((short) 13, cluster, topics, List.of(), null, 0).encodedBytes();
+    return encoder
+        .encodeResponse((short) 13, cluster, topics, Map.of(), List.of(), null, 0)
+        .encodedBytes();
   }
 }

@@ -24,6 +24,7 @@ public final class BrokerTransitions {
   private final ClusterImage image;
   private final ChangeBatch batch;
   private final LeaderSelector selector;
+  private final RemovalProposals removals;
   private final IntSet changedBrokerIds = new IntAVLTreeSet();
 
   /** The brokers that are active after this batch. */
@@ -37,6 +38,13 @@ public final class BrokerTransitions {
    * partitions that it leads.
    */
   public BrokerTransitions(ClusterImage image, IntUnaryOperator leaderCounts) {
+    this(image, leaderCounts, new RemovalProposals());
+  }
+
+  /** Also releases the ELR of each partition whose leader has one of the {@code removals}. */
+  public BrokerTransitions(
+      ClusterImage image, IntUnaryOperator leaderCounts, RemovalProposals removals) {
+    this.removals = removals;
     this.image = image;
     this.batch = new ChangeBatch(image);
     this.selector = new LeaderSelector(leaderCounts);
@@ -101,6 +109,10 @@ public final class BrokerTransitions {
     PartitionChange change =
         PartitionTransitions.restrictToActive(
             partitionIndex, state, computeMask(state, activeBrokerIds), selector);
+    if (change.elrMask() != 0
+        && removals.permitsRelease(image, state, change, batch.getMinIsr(partitionId, state))) {
+      change = PartitionTransitions.releaseElr(change);
+    }
     for (int brokerId : restartedBrokerIds) {
       change = PartitionTransitions.markRestarted(change, state.getReplicaBit(brokerId));
     }

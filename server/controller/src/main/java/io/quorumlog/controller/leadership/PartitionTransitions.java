@@ -9,8 +9,8 @@ final class PartitionTransitions {
 
   /**
    * Sets the leader and the ISR, and moves the dropped members to the ELR. A leader commits nothing
-   * while the ELR is not empty, so they stay complete. If the remaining members have failed as
-   * well, as in a power loss, the order of fencing therefore disqualifies nobody.
+   * that an ELR member lacks, so they stay complete. If the remaining members have failed as well,
+   * as in a power loss, the order of fencing therefore disqualifies nobody.
    */
   static PartitionChange changeIsr(
       int partitionIndex, PartitionState state, int leaderId, int isrMask) {

@@ -24,6 +24,8 @@ record CachedSlice(
 
   @Override
   public void writeTo(ByteBuf output) {
+    // A large buffer grows by 4 MiB at a time, and each step copies it.
+    output.ensureWritable(getSizeBytes());
     for (int index = fromIndex; index < toIndex; index++) {
       buffer.copyBytes(tail.getPosition(index), tail.getSizeBytes(index), output);
     }

@@ -161,12 +161,13 @@ class BrokerDiskFaultTest {
     scenario.waitForIsr(1);
     // A checkpoint moves the uncommitted records from the WAL to a tail file.
     scenario.runForMillis(130_000);
-    // The restart empties the cache, and broker 1 wins the election with the longest log.
+    // The restart empties the cache, and broker 1 is elected again because it returns first.
     scenario.crashAndFence(1);
     scenario.cutLink(1, 2);
     scenario.cutLink(1, 3);
-    scenario.startBrokers(1, 2, 3);
+    scenario.startBrokers(1);
     scenario.waitForIsr(1);
+    scenario.startBrokers(2, 3);
     SimulatedDisk disk = scenario.getDisk(1);
     for (String path : listFiles(1, "tail-")) {
       for (long position = 100; position < disk.getWrittenBytes(path); position += 512) {

@@ -31,7 +31,9 @@ class ClientRecoveryTest {
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     assertThat(scenario.cluster.getBroker(1).getImage().getEndOffset())
         .isLessThan(scenario.cluster.getImage().getEndOffset());
-    // A closed connection makes a client ask another broker.
+    // An unknown leader and a closed connection make a client ask another broker.
+    assertThat(findLeader(scenario, 1).error()).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
+    scenario.runForMillis(10);
     assertThat(findLeader(scenario, 1).error()).isEqualTo(Errors.NETWORK_EXCEPTION);
     assertThat(findLeader(scenario, 4).getResult().brokerId()).isEqualTo(leaderId);
     scenario.produceValues("accepted");

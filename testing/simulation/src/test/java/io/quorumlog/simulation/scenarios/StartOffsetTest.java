@@ -30,13 +30,13 @@ class StartOffsetTest {
   }
 
   @Test
-  void reportsStartOffsetWithoutControllersAndOneFollower() {
+  void reportsNoStartOffsetWithoutControllersAndOneFollower() {
     scenario.produceValues("kept");
     scenario.getControllerMachines().forEach(SimulatedMachine::crash);
     scenario.getMachine(2).crash();
     scenario.runForMillis(3000);
 
-    assertThat(readStartOffset().getResult()).isZero();
+    assertThat(readStartOffset().error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
   }
 
   private Outcome<Long> readStartOffset() {

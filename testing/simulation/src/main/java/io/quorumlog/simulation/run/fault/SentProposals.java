@@ -13,8 +13,11 @@ import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -24,6 +27,9 @@ import java.util.Set;
 final class SentProposals {
   private final List<IsrProposal> proposals = new ArrayList<>();
   private final Set<Long> stoppingBrokerEpochs = new HashSet<>();
+
+  /** The latest removal proposal of each broker incarnation, by broker epoch. */
+  private final Map<Long, int[]> removedIdsBySenderEpoch = new HashMap<>();
 
   SentProposals(SimulatedCluster cluster) {
     Simulator simulator = cluster.getSimulator();
@@ -51,6 +57,12 @@ final class SentProposals {
         retainedMask &= ~state.getReplicaBit(broker.brokerId());
       }
     }
+    for (int brokerId : state.selectReplicas(state.isrMask())) {
+      BrokerRegistration sender = Objects.requireNonNull(image.getBroker(brokerId));
+      retainedMask &=
+          ~state.computeMask(
+              removedIdsBySenderEpoch.getOrDefault(sender.brokerEpoch(), new int[0]));
+    }
     for (IsrProposal proposal : proposals) {
       if (proposal.partitionId().equals(partitionId)
           && proposal.partitionEpoch() == state.partitionEpoch()) {
@@ -69,6 +81,8 @@ final class SentProposals {
         .request()) {
       case ControllerRequest.ChangeIsrs request -> proposals.addAll(request.proposals());
       case ControllerRequest.ShutDown request -> stoppingBrokerEpochs.add(request.brokerEpoch());
+      case ControllerRequest.ProposeRemovals request ->
+          removedIdsBySenderEpoch.put(request.brokerEpoch(), request.peerIds());
       default -> {}
     }
   }

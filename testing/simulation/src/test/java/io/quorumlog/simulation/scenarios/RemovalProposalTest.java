@@ -1,0 +1,99 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.runtime.Service;
+import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulation.ClusterNode;
+import java.time.Duration;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The metadata entries between the failure of a replica and the partition's next commit. */
+class RemovalProposalTest {
+  private final Scenario scenario = new Scenario();
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void releasesCrashedReplicaInTheFencingEntry(int brokerId) {
+    scenario.network.setDelay(Duration.ofMillis(1), Duration.ofMillis(1));
+    scenario.produceValues("before");
+    int partitionEpoch = scenario.getState().partitionEpoch();
+
+    scenario.crashAndFence(brokerId);
+
+    assertThat(scenario.getState().elrMask()).isZero();
+    scenario.produceValues("after");
+    assertThat(scenario.getState().partitionEpoch()).isEqualTo(partitionEpoch + 1);
+  }
+
+  @Test
+  void releasesSilentLeaderInTheFencingEntry() {
+    scenario.produceValues("before");
+    scenario.getMachine(1).losePower();
+    scenario.cluster.waitUntil("broker 1 is fenced", () -> scenario.cluster.isFenced(1));
+
+    assertThat(scenario.getState().elrMask()).isZero();
+  }
+
+  /** Only a leader that has outlasted a replica may end the eligibility of that replica. */
+  @Test
+  void keepsAllReplicasEligibleWhenTheyFailTogetherAfterALinkHasRecovered() {
+    scenario.produceValues("before");
+    scenario.network.resetConnections(scenario.getMachine(1), scenario.getMachine(2));
+    scenario.network.resetConnections(scenario.getMachine(1), scenario.getMachine(3));
+    scenario.runForMillis(200);
+
+    scenario.getMachine(2).losePower();
+    scenario.getMachine(3).losePower();
+    scenario.getMachine(1).crash();
+
+    scenario.cluster.waitUntil("the ISR is empty", () -> scenario.getState().isrMask() == 0);
+    assertThat(scenario.getState().elrMask()).isEqualTo(0b111);
+  }
+
+  @Test
+  void servesWritesWhenControllersFailAfterFencingFollowerThatResumes() {
+    scenario.produceValues("before");
+    scenario.getMachine(3).pause();
+    scenario.cluster.waitUntil("broker 1 applies the fencing", () -> !getLeaderView().isInSync(3));
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    scenario.getMachine(3).resume();
+    scenario.runForMillis(20_000);
+
+    scenario.produceValues("after");
+  }
+
+  @Test
+  void commitsWithEligibleReplicaWhenNoProposalReachesTheControllers() {
+    scenario.produceValues("before");
+    ClusterNode controller = scenario.waitForActiveController();
+    scenario.network.delayService(
+        scenario.getMachine(1),
+        controller.getMachine(),
+        Service.CONTROLLER,
+        Duration.ofSeconds(60));
+    scenario.getMachine(3).pause();
+    scenario.cluster.waitUntil("broker 1 applies the fencing", () -> !getLeaderView().isInSync(3));
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    assertThat(getLeaderView().elrMask()).isEqualTo(0b100);
+
+    var write = scenario.startProduce(1, "waiting");
+    scenario.runForMillis(100);
+    assertThat(scenario.getLog(1).getHighWatermark()).isEqualTo(1);
+    scenario.getMachine(3).resume();
+    write.waitForResult();
+    scenario.runForMillis(20_000);
+
+    scenario.produceValues("after");
+    assertThat(scenario.getLog(3).getEndOffset()).isEqualTo(3);
+  }
+
+  private PartitionState getLeaderView() {
+    return Objects.requireNonNull(scenario.cluster.getBroker(1).getImage().getTopic("orders"))
+        .getPartition(0);
+  }
+}

@@ -1,0 +1,140 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.check.Observation.StoredRecord;
+import io.quorumlog.simulation.client.AdminRequests;
+import io.quorumlog.simulation.client.Outcome;
+import io.quorumlog.simulation.client.SimulatedClient;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** A leader that neither a controller quorum nor all its possible successors confirm. */
+class UnconfirmedLeaderTest {
+  private final Scenario scenario = new Scenario();
+
+  @Test
+  void keepsNoClientWhenCutOffTogetherWithOneFollower() {
+    scenario.produceValues("deleted", "kept");
+    assertThat(findLeader(scenario.client, 2, scenario.partition).isSuccess()).isTrue();
+    List<SimulatedMachine> minority = List.of(scenario.getMachine(1), scenario.getMachine(2));
+    scenario.network.partition(
+        minority,
+        scenario.cluster.getNodes().stream()
+            .map(ClusterNode::getMachine)
+            .filter(machine -> !minority.contains(machine))
+            .toList());
+    scenario.runForMillis(2_000);
+
+    assertThat(fetchRecords(2).error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(findLeader(scenario.client, 1, scenario.partition).isSuccess()).isFalse();
+    assertThat(findLeader(scenario.client, 2, scenario.partition).isSuccess()).isFalse();
+    moveAndDeleteFirstRecord(3, 4, 5);
+    assertKeepsNoClient();
+  }
+
+  @Test
+  void doesNotResumeWhenOnlyItsLinksToBrokersReturn() {
+    scenario.produceValues("deleted", "kept");
+    scenario.cluster.isolateNode(scenario.cluster.getBroker(1));
+    scenario.waitForLeaderOtherThan(1);
+    moveAndDeleteFirstRecord(4, 5);
+
+    scenario.network.heal();
+    scenario.network.partition(List.of(scenario.getMachine(1)), scenario.getControllerMachines());
+
+    for (int second = 0; second < 5; second++) {
+      scenario.runForMillis(1_000);
+      assertKeepsNoClient();
+    }
+  }
+
+  @Test
+  void servesCommittedRecordsAndHealthyPartitionsWithoutControllersAndOneFollower() {
+    TopicPartition healthy = scenario.cluster.createPartition("healthy", List.of(1, 2));
+    scenario.produceValues("first", "second");
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    scenario.getMachine(3).pause();
+    scenario.runForMillis(3_000);
+
+    SimulatedClient newClient = scenario.cluster.createClient(Duration.ofSeconds(3));
+    assertThat(findLeader(newClient, 2, scenario.partition).getResult().brokerId()).isEqualTo(1);
+    assertThat(fetchRecords(0).getResult()).hasSize(2);
+    assertThat(fetchRecords(2).error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(findLeader(scenario.client, 1, healthy).getResult().brokerId()).isEqualTo(1);
+    assertThat(readStartOffset(healthy).getResult()).isZero();
+
+    scenario.getMachine(3).resume();
+    scenario.runForMillis(1_000);
+    scenario.produceValues("third");
+  }
+
+  @Test
+  void staysConfirmedWithoutControllersWhileAFormerIsrMemberIsDown() {
+    scenario.produceValues("first");
+    scenario.crashAndFence(3);
+    scenario.produceValues("second");
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    scenario.runForMillis(5_000);
+
+    scenario.produceValues("third");
+    assertThat(readStartOffset(scenario.partition).getResult()).isZero();
+    assertThat(findLeader(scenario.client, 1, scenario.partition).isSuccess()).isTrue();
+  }
+
+  private void assertKeepsNoClient() {
+    assertThat(readStartOffset(scenario.partition).error())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(fetchRecords(2).error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(scenario.startProduce(1, "refused").waitForResult().error())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(findLeader(scenario.client, 1, scenario.partition).isSuccess()).isFalse();
+    scenario.runForMillis(10);
+  }
+
+  private void moveAndDeleteFirstRecord(Integer... replicaIds) {
+    Outcome<AlterPartitionReassignmentsResponseData> move =
+        scenario.callClient(
+            callback ->
+                new AdminRequests(scenario.client, 4)
+                    .reassignPartition(scenario.partition, List.of(replicaIds), callback));
+    assertThat(move.error()).isEqualTo(Errors.NONE);
+    scenario.cluster.waitUntil(
+        "the move is complete",
+        () ->
+            Arrays.stream(scenario.getState().replicas())
+                .boxed()
+                .toList()
+                .equals(List.of(replicaIds)));
+    scenario.produceValues("after");
+    int leaderId = scenario.waitForLeader();
+    Outcome<DeleteRecordsResponseData> deletion =
+        scenario.callClient(
+            callback -> scenario.client.deleteRecords(leaderId, scenario.partition, 1, callback));
+    assertThat(deletion.error()).isEqualTo(Errors.NONE);
+  }
+
+  private Outcome<SimulatedClient.Leader> findLeader(
+      SimulatedClient client, int brokerId, TopicPartition partition) {
+    return scenario.callClient(callback -> client.findLeader(brokerId, partition, callback));
+  }
+
+  private Outcome<List<StoredRecord>> fetchRecords(long fetchOffset) {
+    return scenario.callClient(
+        callback ->
+            scenario.client.fetchRecords(
+                1, scenario.partition, -1, fetchOffset, 1 << 20, callback));
+  }
+
+  private Outcome<Long> readStartOffset(TopicPartition partition) {
+    return scenario.callClient(callback -> scenario.client.readStartOffset(1, partition, callback));
+  }
+}
