@@ -21,16 +21,11 @@ final class Batches {
     if (producerId < 0) {
       return ACCEPTED;
     }
-    int baseSequence = batch.getInt(batchIndex + BatchHeader.BASE_SEQUENCE);
-    // Sequences wrap from Integer.MAX_VALUE to 0.
-    int lastSequence =
-        (baseSequence + batch.getInt(batchIndex + BatchHeader.LAST_OFFSET_DELTA))
-            & Integer.MAX_VALUE;
     return log.checkSequence(
         producerId,
         batch.getShort(batchIndex + BatchHeader.PRODUCER_EPOCH),
-        baseSequence,
-        lastSequence);
+        batch.getInt(batchIndex + BatchHeader.BASE_SEQUENCE),
+        BatchHeader.getLastSequence(batch, batchIndex));
   }
 
   /**

@@ -153,7 +153,26 @@ final class LeaderState {
       WaitingRequests.failAppend(callback, admissionError);
       return;
     }
-    switch (Batches.checkSequence(log, batch)) {
+    applySequenceCheck(Batches.checkSequence(log, batch), batch, callback);
+  }
+
+  /** Continues an append whose producer was not in memory. It has been admitted before. */
+  void resumeAppend(
+      PartitionLog.SequenceCheck check, ByteBuf batch, Replica.AppendCallback callback) {
+    if (!isServing()) {
+      WaitingRequests.failAppend(callback, Errors.NOT_LEADER_OR_FOLLOWER);
+    } else if (isr.isBelowMinimum() || check instanceof PartitionLog.SequenceCheck.NotInMemory) {
+      WaitingRequests.failAppend(callback, Errors.NOT_ENOUGH_REPLICAS);
+    } else {
+      applySequenceCheck(check, batch, callback);
+    }
+  }
+
+  private void applySequenceCheck(
+      PartitionLog.SequenceCheck check, ByteBuf batch, Replica.AppendCallback callback) {
+    switch (check) {
+      case PartitionLog.SequenceCheck.NotInMemory _ ->
+          context.diskSequenceChecks.checkBatch(this, batch, callback);
       case PartitionLog.SequenceCheck.Accepted _ -> appendNewBatch(batch, callback);
       case PartitionLog.SequenceCheck.Duplicate original -> {
         context.runtime.countEvent("replication.duplicate_batch");

@@ -57,6 +57,7 @@ public final class ReplicaManager implements Replicas {
     unconfirmedPartitions = new UnconfirmedPartitions(context);
     metadata.addListener(this::applyDelta);
     new RetentionSweep(context, settings).scheduleSweep();
+    new CompactionSweep(context, settings).startSweeps();
     store.addSyncListener(this::handleSync);
     store.addDamageListener(partitionId -> loop.execute(() -> handleDamage(partitionId)));
     loop.getNetwork()

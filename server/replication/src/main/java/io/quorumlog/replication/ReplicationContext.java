@@ -30,6 +30,7 @@ final class ReplicationContext {
   final Peers peers;
   final DivergedRecords divergedRecords;
   final RetentionClock retentionClock;
+  final DiskSequenceChecks diskSequenceChecks;
   final IsrProposer proposer;
   final RemovalProposer removals;
   final LeadershipConfirmations confirmations;
@@ -57,6 +58,7 @@ final class ReplicationContext {
     this.peers = new Peers(this);
     this.divergedRecords = new DivergedRecords(runtime, loop, metadata);
     this.retentionClock = new RetentionClock(loop);
+    this.diskSequenceChecks = new DiskSequenceChecks(runtime.getMemoryBudget());
     this.proposer = new IsrProposer(this);
     this.removals = new RemovalProposer(controllerSession, peers);
     this.confirmations = new LeadershipConfirmations(this);

@@ -2,17 +2,14 @@ package io.quorumlog.replication;
 
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
-import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.metadata.TopicImage;
-import io.quorumlog.storage.CompactionPolicy;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies each topic's cleanup policy to this broker's replicas, once per interval and one
- * partition at a time. A partition in which nothing has expired costs no I/O.
+ * Applies each topic's retention to the partitions that this broker leads, once per interval and
+ * one partition at a time. A partition in which nothing has expired costs no I/O.
  */
 final class RetentionSweep {
   private static final int PARTITIONS_PER_TASK = 64;
@@ -20,7 +17,6 @@ final class RetentionSweep {
   private final ReplicationContext context;
   private final long intervalNanos;
   private final ArrayDeque<PartitionId> remainingPartitions = new ArrayDeque<>();
-  private int[] peerIds = {};
   private long nowMillis;
 
   RetentionSweep(ReplicationContext context, Settings settings) {
@@ -33,7 +29,7 @@ final class RetentionSweep {
   }
 
   private void startSweep() {
-    peerIds = context.peers.selectIds(_ -> true);
+    int[] peerIds = context.peers.selectIds(_ -> true);
     for (int peerId : peerIds) {
       PeerLink link = context.peers.findLink(peerId);
       if (link != null) {
@@ -53,10 +49,7 @@ final class RetentionSweep {
       }
       PartitionId partitionId = remainingPartitions.remove();
       PartitionReplica replica = context.replicas.get(partitionId);
-      TopicConfig config = findConfig(partitionId);
-      if (replica != null && config != null) {
-        replica.getLog().requestCompaction(createPolicy(config, replica.getState()));
-      }
+      TopicConfig config = findConfig(context, partitionId);
       if (replica != null && config != null && replica.isLeader() && config.deletionEnabled()) {
         if (config.retentionBytes() >= 0) {
           replica.expireRecordsBefore(
@@ -71,32 +64,13 @@ final class RetentionSweep {
     context.loop.execute(this::continueSweep);
   }
 
-  /**
-   * Tombstones stay while a replica is outside the ISR, which would otherwise have to copy the
-   * whole log again.
-   */
-  private CompactionPolicy createPolicy(TopicConfig config, PartitionState state) {
-    if (!config.compactionEnabled() || nowMillis == RetentionClock.UNKNOWN) {
-      return CompactionPolicy.DISABLED;
-    }
-    boolean isIsrComplete = Arrays.stream(state.replicas()).allMatch(state::isInSync);
-    return new CompactionPolicy(
-        context.retentionClock.getLatestMillis(peerIds),
-        config.minCompactionLagMillis() == 0
-            ? Long.MAX_VALUE
-            : nowMillis - config.minCompactionLagMillis(),
-        nowMillis - config.maxCompactionLagMillis(),
-        isIsrComplete ? nowMillis - config.tombstoneRetentionMillis() : Long.MIN_VALUE,
-        config.minDirtyRatio());
-  }
-
   private void expireByTime(PartitionReplica replica, TopicConfig config) {
     replica
         .getLog()
         .findExpiredOffset(
             nowMillis - config.retentionMillis(),
             offset -> {
-              if (config.equals(findConfig(replica.getPartitionId()))) {
+              if (config.equals(findConfig(context, replica.getPartitionId()))) {
                 replica.expireRecordsBefore(offset);
               }
               context.loop.execute(this::continueSweep);
@@ -104,7 +78,7 @@ final class RetentionSweep {
   }
 
   /** Returns null for a deleted topic and for the offsets topic, which its coordinator trims. */
-  private @Nullable TopicConfig findConfig(PartitionId partitionId) {
+  static @Nullable TopicConfig findConfig(ReplicationContext context, PartitionId partitionId) {
     TopicImage topic = context.metadata.getImage().getTopic(partitionId.topicId());
     return topic == null || topic.getName().equals(TopicImage.OFFSETS_TOPIC_NAME)
         ? null

@@ -37,6 +37,13 @@ public final class BatchHeader {
         + 1;
   }
 
+  /** Returns the sequence of the batch's last record. Sequences wrap from 2^31-1 to 0. */
+  public static int getLastSequence(ByteBuf buffer, int batchIndex) {
+    return (buffer.getInt(batchIndex + BASE_SEQUENCE)
+            + buffer.getInt(batchIndex + LAST_OFFSET_DELTA))
+        & Integer.MAX_VALUE;
+  }
+
   /**
    * Computes the value that the CRC field must have. It covers neither the base offset nor the
    * leader epoch.

@@ -5,7 +5,7 @@ package io.quorumlog.storage;
  *
  * @param maxNowMillis an upper bound of the current time, from which newly compacted tombstones age
  * @param recordCutoffMillis records with a later timestamp are not compacted yet
- * @param overdueCutoffMillis an uncompacted extent without a later timestamp makes a compaction due
+ * @param overdueCutoffMillis an uncompacted record without a later timestamp makes a compaction due
  * @param tombstoneCutoffMillis tombstones that were first compacted by this time are removed
  * @param minDirtyRatio the share of uncompacted bytes at which a compaction is due
  */
@@ -18,4 +18,14 @@ public record CompactionPolicy(
   /** Never due. It cancels a request that has not started. */
   public static final CompactionPolicy DISABLED =
       new CompactionPolicy(0, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 1);
+
+  /** Returns this policy with a {@code minDirtyRatio} of at most {@code maxRatio}. */
+  public CompactionPolicy limitDirtyRatio(double maxRatio) {
+    return new CompactionPolicy(
+        maxNowMillis,
+        recordCutoffMillis,
+        overdueCutoffMillis,
+        tombstoneCutoffMillis,
+        Math.min(minDirtyRatio, maxRatio));
+  }
 }

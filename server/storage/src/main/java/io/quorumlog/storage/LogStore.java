@@ -40,6 +40,9 @@ public interface LogStore {
    */
   void addSyncListener(Runnable listener);
 
+  /** Calls {@code listener} after each checkpoint, which can make a compaction due. */
+  void addCheckpointListener(Runnable listener);
+
   /** Returns false while unwritten data exceeds its bound. Callers then stop adding batches. */
   boolean isAcceptingAppends();
 

@@ -92,6 +92,18 @@ public interface PartitionLog extends ReadableLog {
   SequenceCheck checkSequence(
       long producerId, short producerEpoch, int baseSequence, int lastSequence);
 
+  /**
+   * Repeats a check that returned {@link SequenceCheck.NotInMemory}, with the state on disk as
+   * well. The callback runs in a later task, and its result holds for the log as it is then. That
+   * result is {@code NotInMemory} only after a transient read error.
+   */
+  void checkSequenceOnDisk(
+      long producerId,
+      short producerEpoch,
+      int baseSequence,
+      int lastSequence,
+      Consumer<SequenceCheck> callback);
+
   /** What is known to be wrong with a log. It is stored durably. */
   enum Damage {
     NONE,
@@ -121,6 +133,9 @@ public interface PartitionLog extends ReadableLog {
 
     /** The log has no state of the producer, and the batch does not start at sequence 0. */
     record UnknownProducer() implements SequenceCheck {}
+
+    /** The answer depends on state that has been spilled to disk. */
+    record NotInMemory() implements SequenceCheck {}
 
     /** The log has a batch with a higher producer epoch. */
     record StaleEpoch() implements SequenceCheck {}

@@ -22,7 +22,7 @@ public final class StorageSettings {
           64 * MIB,
           KIB,
           Integer.MAX_VALUE,
-          "The most off-heap memory that holds recent batches. It is allocated as traffic requires. Appends pause while half of it is unsynced.");
+          "The most off-heap memory that holds recent batches, or a quarter of the JVM's direct memory if that is less. It is allocated as traffic requires. Appends pause while half of it is unsynced.");
   public static final Setting<Duration> CACHE_RETENTION =
       Setting.ofMillis(
           "log.cache.retention.ms",
@@ -69,7 +69,7 @@ public final class StorageSettings {
           1024,
           1,
           Integer.MAX_VALUE,
-          "The segment count above which the smallest adjacent segments are merged up to log.segment.bytes. Below it, they are merged up to 1/32 of that size or of the store, whichever is less.");
+          "The segment count above which the smallest adjacent segments are merged up to log.segment.bytes. Below it, they are merged up to 1/32 of that size or of the store, whichever is less. Merges pause while the broker has written more than 2.6 bytes for each that it stored.");
   public static final Setting<Integer> CLEANER_MIN_DEAD_PERCENT =
       Setting.ofInt(
           "log.cleaner.min.dead.percent",
@@ -83,14 +83,14 @@ public final class StorageSettings {
           64 * MIB,
           KIB,
           Integer.MAX_VALUE,
-          "The rate at which the background cleaner reads segments.");
+          "The rate at which the background cleaner reads segments. Compaction may also read three times the bytes that are appended.");
   public static final Setting<Integer> CLEANER_MAX_KEYS =
       Setting.ofInt(
           "log.cleaner.max.keys",
-          700_000,
+          8_000_000,
           1,
           100_000_000,
-          "How many distinct new keys one compaction of a partition covers. The default needs 24 MiB of heap.");
+          "How many distinct new keys one compaction of a partition covers at most. A key takes about 21 bytes, and all of them at most a tenth of the heap.");
   public static final Setting<Long> MIN_FREE_BYTES =
       Setting.ofLong(
           "log.disk.min.free.bytes",

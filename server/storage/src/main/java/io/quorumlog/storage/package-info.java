@@ -2,8 +2,8 @@
  * The interfaces of a broker's record storage, starting at {@link io.quorumlog.storage.LogStore}.
  *
  * <p>The subpackages implement them, and each depends only on those before it: {@code file}, {@code
- * state}, {@code wal}, {@code segment}, {@code cleaner} and {@code engine}. Other modules use only
- * {@code engine}, to open a store.
+ * state}, {@code wal}, {@code segment}, {@code producer}, {@code cleaner} and {@code engine}. Other
+ * modules use only {@code engine}, to open a store.
  *
  * <p>Thread: confined to the broker's main event loop.
  *

@@ -47,6 +47,8 @@ public final class SimulatedDisk {
   private long maxSyncNanos = 1_000_000;
   private long busyNanos;
   private long syncCount;
+  private long totalReadBytes;
+  private long totalWrittenBytes;
   private int replacementCount;
   private boolean corrupted;
   private boolean stalled;
@@ -74,6 +76,19 @@ public final class SimulatedDisk {
   /** Returns the number of file and directory syncs so far. */
   public long getSyncCount() {
     return syncCount;
+  }
+
+  public long getTotalReadBytes() {
+    return totalReadBytes;
+  }
+
+  public long getTotalWrittenBytes() {
+    return totalWrittenBytes;
+  }
+
+  void countTransfer(int readBytes, int writtenBytes) {
+    totalReadBytes += readBytes;
+    totalWrittenBytes += writtenBytes;
   }
 
   /**

@@ -30,6 +30,7 @@ final class SimulatedFile implements DiskFile {
           "cannot read %d bytes at position %d of a file of %d bytes"
               .formatted(target.remaining(), position, contents.getSizeBytes()));
     }
+    disk.countTransfer(target.remaining(), 0);
     contents.read(position, target);
   }
 
@@ -38,6 +39,7 @@ final class SimulatedFile implements DiskFile {
     requireOpen();
     disk.beginOperation(Operation.WRITE, ownerAlive);
     disk.requireSpace(position + source.remaining() - contents.getSizeBytes());
+    disk.countTransfer(0, source.remaining());
     contents.write(position, source);
   }
 

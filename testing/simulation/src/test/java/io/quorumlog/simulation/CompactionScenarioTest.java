@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class CompactionScenarioTest {
-  private final SimulatedCluster cluster =
+  private SimulatedCluster cluster =
       SimulatedCluster.builder()
           .seed(7)
           .setting("log.retention.check.interval.ms", 500)
@@ -161,6 +161,20 @@ class CompactionScenarioTest {
 
     cluster.getSimulator().runFor(Duration.ofSeconds(60));
     assertRecordsOnAllReplicas("1:a=a1");
+  }
+
+  @Test
+  void compactsWithinSecondsOfShortMaxCompactionLagAtDefaultIntervals() {
+    cluster = SimulatedCluster.builder().seed(7).setting("log.checkpoint.bytes", 32 << 20).build();
+    createPartition(Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", 100));
+
+    for (int round = 0; round < 3; round++) {
+      produceRecord("a", "old");
+      produceRecord("a", "new");
+      cluster.getSimulator().runFor(Duration.ofSeconds(6));
+
+      assertRecordsOnAllReplicas((2 * round + 1) + ":a=new");
+    }
   }
 
   private void assertRecordsOnAllReplicas(String... expectedRecords) {

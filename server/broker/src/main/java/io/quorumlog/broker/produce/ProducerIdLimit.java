@@ -12,7 +12,7 @@ import java.util.LinkedHashMap;
 /**
  * Bounds the producer state that one client can make this broker and its followers hold. A
  * partition remembers each producer id for {@code producer.id.expiration.ms}, so an application
- * that creates a producer per record would otherwise exhaust the heap.
+ * that creates a producer per record would otherwise fill the disk.
  *
  * <p>Each client has a token bucket that refills in that time. A client is a principal, or an
  * address if it is anonymous.

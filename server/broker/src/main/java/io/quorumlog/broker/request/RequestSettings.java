@@ -87,10 +87,10 @@ public final class RequestSettings {
   public static final Setting<Integer> MAX_PRODUCER_IDS =
       Setting.ofInt(
           "max.producer.ids.per.client",
-          1_000_000,
+          1_000_000_000,
           1,
           Integer.MAX_VALUE,
-          "How many idempotent producers one user, or one anonymous address, may start on this broker per producer.id.expiration.ms. A producer counts once for each partition that it writes to. Further ones fail with POLICY_VIOLATION.");
+          "How many idempotent producers one user, or one anonymous address, may start on this broker per producer.id.expiration.ms. A producer counts once for each partition that it writes to, and takes about 25 bytes of disk space there. Further ones fail with POLICY_VIOLATION.");
 
   public static final List<Setting<?>> ALL =
       List.of(

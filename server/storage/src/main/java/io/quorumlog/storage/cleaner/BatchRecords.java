@@ -5,8 +5,10 @@ import io.netty.buffer.Unpooled;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.file.DamagedDataException;
 import java.io.BufferedInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.function.Predicate;
@@ -39,7 +41,7 @@ final class BatchRecords {
 
   private final ByteBuf batch;
 
-  /** {@code batch} holds one batch, from index 0. */
+  /** {@code batch} is a heap buffer that holds one batch, from index 0. */
   BatchRecords(ByteBuf batch) {
     this.batch = batch;
   }
@@ -54,20 +56,21 @@ final class BatchRecords {
         batch
             .nioBuffer(BatchHeader.SIZE_BYTES, batch.writerIndex() - BatchHeader.SIZE_BYTES)
             .slice();
-    try (InputStream input =
-        new BufferedInputStream(
-            getCompression()
-                .wrapForInput(payload, RecordBatch.MAGIC_VALUE_V2, BufferSupplier.NO_CACHING),
-            1024)) {
-      for (int index = 0; index < recordCount; index++) {
-        visitor.visitRecord(
-            decodeRecord(ByteBuffer.wrap(input.readNBytes(ByteUtils.readVarint(input)))));
+    try {
+      if (getCompressionType() == CompressionType.NONE) {
+        for (int index = 0; index < recordCount; index++) {
+          int sizeBytes = ByteUtils.readVarint(payload);
+          visitor.visitRecord(decodeRecord(payload.slice(payload.position(), sizeBytes)));
+          payload.position(payload.position() + sizeBytes);
+        }
+      } else {
+        visitCompressedRecords(payload, recordCount, visitor);
       }
     } catch (IOException
         | KafkaException
         | IllegalArgumentException
         | IndexOutOfBoundsException
-        | java.nio.BufferUnderflowException e) {
+        | BufferUnderflowException e) {
       throw new DamagedDataException(
           "cannot decode the batch with baseOffset=%d: %s"
               .formatted(batch.getLong(BatchHeader.BASE_OFFSET), e),
@@ -110,16 +113,30 @@ final class BatchRecords {
     return output.setInt(BatchHeader.CRC, BatchHeader.computeChecksum(output, 0));
   }
 
+  private void visitCompressedRecords(ByteBuffer payload, int recordCount, Visitor visitor)
+      throws IOException {
+    try (InputStream input =
+        new BufferedInputStream(
+            getCompression()
+                .wrapForInput(payload, RecordBatch.MAGIC_VALUE_V2, BufferSupplier.NO_CACHING),
+            1024)) {
+      for (int index = 0; index < recordCount; index++) {
+        visitor.visitRecord(
+            decodeRecord(ByteBuffer.wrap(input.readNBytes(ByteUtils.readVarint(input)))));
+      }
+    }
+  }
+
   private ByteBuffer encodeRecords(Predicate<Entry> isRetained) throws IOException {
     ByteBufferOutputStream bytes = new ByteBufferOutputStream(batch.writerIndex());
     try (var output =
-        new java.io.DataOutputStream(
-            getCompression().wrapForOutput(bytes, RecordBatch.MAGIC_VALUE_V2))) {
+        new DataOutputStream(getCompression().wrapForOutput(bytes, RecordBatch.MAGIC_VALUE_V2))) {
       visitRecords(
           entry -> {
             if (isRetained.test(entry)) {
               ByteUtils.writeVarint(entry.body().capacity(), output);
-              output.write(entry.body().array());
+              output.write(
+                  entry.body().array(), entry.body().arrayOffset(), entry.body().capacity());
             }
           });
     }
@@ -137,8 +154,10 @@ final class BatchRecords {
   }
 
   private Compression getCompression() {
-    return Compression.of(
-            CompressionType.forId(batch.getShort(BatchHeader.ATTRIBUTES) & CODEC_MASK))
-        .build();
+    return Compression.of(getCompressionType()).build();
+  }
+
+  private CompressionType getCompressionType() {
+    return CompressionType.forId(batch.getShort(BatchHeader.ATTRIBUTES) & CODEC_MASK);
   }
 }

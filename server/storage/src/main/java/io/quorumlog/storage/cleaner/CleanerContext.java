@@ -4,6 +4,8 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.storage.StorageSettings;
+import io.quorumlog.storage.producer.ProducerFileReader;
+import io.quorumlog.storage.producer.ProducerFileSet;
 import io.quorumlog.storage.segment.SegmentReader;
 import io.quorumlog.storage.segment.SegmentWriter;
 import io.quorumlog.storage.state.StoreState;
@@ -17,12 +19,16 @@ record CleanerContext(
     Settings settings,
     StoreState state,
     SegmentSet segmentSet,
+    ProducerFileSet producerFiles,
     SegmentUsage usage,
-    SegmentReader reader,
-    ByteBuffer window) {
+    SegmentReader reader) {
 
-  SegmentWriter createWriter(int fileNumber) throws IOException {
+  SegmentWriter createWriter(int fileNumber, ByteBuffer window) throws IOException {
     return new SegmentWriter(
         disk, fileNumber, settings.get(StorageSettings.INDEX_INTERVAL_BYTES), window);
+  }
+
+  ProducerFileReader createProducerReader() {
+    return new ProducerFileReader(runtime, reader);
   }
 }

@@ -75,7 +75,8 @@ public final class CleanerScheduler {
   private void completeStep(SegmentCleaner.Step step, long startNanos) {
     isRequested |= step.hasMoreWork();
     onStep.accept(step);
-    long nextStartNanos = startNanos + TimeUnit.SECONDS.toNanos(step.readBytes()) / bytesPerSecond;
+    long nextStartNanos =
+        startNanos + TimeUnit.SECONDS.toNanos(step.throttledBytes()) / bytesPerSecond;
     loop.schedule(Math.max(0, nextStartNanos - loop.getNanos()), this::startStepIfRequested);
   }
 }

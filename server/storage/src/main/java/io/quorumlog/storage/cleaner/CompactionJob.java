@@ -2,13 +2,16 @@ package io.quorumlog.storage.cleaner;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.runtime.Disk;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentWriter;
+import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,39 +21,63 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compacts logs, in partition order, into segments that hold compacted batches only. A compaction
  * therefore copies no batch of another topic, and leaves its input to {@link SegmentRewrite}.
+ *
+ * <p>Each segment takes effect when it is complete, so that its input is freed while the job runs.
  */
 final class CompactionJob implements CleanerJob {
+  /** A segment holds what remains of this fraction of {@code log.segment.bytes}. */
+  private static final int SEGMENT_INPUT_DIVISOR = 4;
+
   private final CleanerContext context;
   private final NavigableMap<PartitionId, CompactionRequest> requests;
-  private final int segmentBytes;
+  private final ByteBuffer window;
+  private final int maxInputBytes;
+
+  /** The compactions that may have written to the open segment. Only the last can be unfinished. */
   private final List<LogCompaction> compactions = new ArrayList<>();
-  private final List<Integer> fileNumbers = new ArrayList<>();
-  private final List<Segment> outputs = new ArrayList<>();
+
   private @Nullable SegmentWriter writer;
-  private long segmentSizeBytes;
+  private int fileNumber;
+  private long inputBytes;
   private boolean isFinished;
 
   /** The job removes from {@code requests} those that it starts. */
-  CompactionJob(CleanerContext context, NavigableMap<PartitionId, CompactionRequest> requests) {
+  CompactionJob(
+      CleanerContext context,
+      NavigableMap<PartitionId, CompactionRequest> requests,
+      ByteBuffer window) {
     this.context = context;
     this.requests = requests;
-    this.segmentBytes = context.settings().get(StorageSettings.SEGMENT_BYTES);
+    this.window = window;
+    this.maxInputBytes =
+        context.settings().get(StorageSettings.SEGMENT_BYTES) / SEGMENT_INPUT_DIVISOR;
   }
 
   @Override
   public long runStep(long maxBytes) throws IOException {
     long readBytes = 0;
     while (readBytes < maxBytes && !isFinished) {
-      if (!compactions.isEmpty() && !compactions.getLast().isFinished()) {
-        readBytes += compactions.getLast().runStep((int) maxBytes, this::writeBatch);
-      } else if (requests.isEmpty() || !outputs.isEmpty()) {
-        commitResults();
+      if (inputBytes >= maxInputBytes) {
+        commitSegment();
+      } else if (!compactions.isEmpty() && !compactions.getLast().isFinished()) {
+        boolean isCopying = compactions.getLast().isCopying();
+        long batchBytes = compactions.getLast().runStep((int) maxBytes, this::writeBatch);
+        inputBytes += isCopying ? batchBytes : 0;
+        readBytes += Math.max(batchBytes, Disk.UNCACHED_ALIGNMENT_BYTES);
+      } else if (requests.isEmpty()) {
+        commitSegment();
+        isFinished = true;
       } else {
         Map.Entry<PartitionId, CompactionRequest> entry = requests.pollFirstEntry();
         startCompaction(entry.getKey(), entry.getValue());
       }
     }
     return readBytes;
+  }
+
+  /** Returns the extents that the running compaction has yet to replace. */
+  List<Extent> listRemainingInputs() {
+    return compactions.isEmpty() ? List.of() : compactions.getLast().listRemainingInputs();
   }
 
   @Override
@@ -62,8 +89,6 @@ final class CompactionJob implements CleanerJob {
   public void abortJob() throws IOException {
     if (writer != null) {
       writer.close();
-    }
-    for (int fileNumber : fileNumbers) {
       context.disk().deleteFile(FileNames.getSegmentFileName(fileNumber));
     }
   }
@@ -78,12 +103,9 @@ final class CompactionJob implements CleanerJob {
   }
 
   private int writeBatch(PartitionId partitionId, ByteBuf batch) throws IOException {
-    if (segmentSizeBytes >= segmentBytes) {
-      finishSegment();
-    }
     if (writer == null) {
-      fileNumbers.add(context.segmentSet().allocateNumber());
-      writer = context.createWriter(fileNumbers.getLast());
+      fileNumber = context.segmentSet().allocateNumber();
+      writer = context.createWriter(fileNumber, window);
     }
     writer.indexBatch(
         partitionId,
@@ -92,31 +114,26 @@ final class CompactionJob implements CleanerJob {
         batch.nioBuffer(),
         false);
     writer.writeBytes(batch.nioBuffer().slice());
-    segmentSizeBytes += batch.writerIndex();
     return getRangeNumber();
   }
 
   /** Negative, so that compacted segments sort before all others and in order of creation. */
   private int getRangeNumber() {
-    return Integer.MIN_VALUE + fileNumbers.getLast();
+    return Integer.MIN_VALUE + fileNumber;
   }
 
-  private void finishSegment() throws IOException {
+  private void commitSegment() throws IOException {
+    inputBytes = 0;
     if (writer != null) {
-      outputs.add(writer.finishSegment().withRange(getRangeNumber(), getRangeNumber()));
+      Segment output = writer.finishSegment().withRange(getRangeNumber(), getRangeNumber());
       writer.close();
       writer = null;
-      segmentSizeBytes = 0;
+      context.segmentSet().addSegment(output);
+      context.usage().markStale(List.of(output));
+      for (LogCompaction compaction : compactions) {
+        compaction.commitProgress();
+      }
     }
-  }
-
-  private void commitResults() throws IOException {
-    finishSegment();
-    outputs.forEach(context.segmentSet()::addSegment);
-    for (LogCompaction compaction : compactions) {
-      compaction.commitResult();
-    }
-    context.usage().markStale(outputs);
-    isFinished = true;
+    compactions.removeIf(LogCompaction::isFinished);
   }
 }

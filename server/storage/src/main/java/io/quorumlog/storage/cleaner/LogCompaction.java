@@ -3,6 +3,7 @@ package io.quorumlog.storage.cleaner;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.CompactionPolicy;
 import io.quorumlog.storage.LogSlice;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One compaction of one log. It first maps the keys of the uncompacted batches, as far as memory
  * allows, and then copies what remains of all batches up to there.
+ *
+ * <p>The copy replaces the log from its start, part by part, so the extra disk space does not grow
+ * with the log. Every prefix is a valid result: a record is removed only if a later committed one
+ * has its key, and a tombstone only after the earlier records of its key.
  */
 final class LogCompaction {
   /** Receives a retained batch, and returns the range number of the segment that holds it. */
@@ -33,6 +38,9 @@ final class LogCompaction {
 
   /** Retention by size deletes whole extents, so the result is divided into several. */
   private static final int MAX_EXTENT_COUNT = 16;
+
+  /** Small enough for the young generation. */
+  private static final int MAX_READ_BYTES = 256 * 1024;
 
   private final CleanerContext context;
   private final PartitionId partitionId;
@@ -48,10 +56,14 @@ final class LogCompaction {
   private final long minTargetOffset;
 
   private final List<Extent> extents = new ArrayList<>();
-  private @Nullable KeyOffsetMap offsetsByKey = new KeyOffsetMap();
+  private final int maxKeyCount;
+  private final long maxKeyMapBytes;
+  private final RecentBatches recentBatches;
+  private @Nullable KeyOffsetMap offsetsByKey;
   private long targetOffset;
   private long mappedOffset;
   private long copiedOffset;
+  private long committedOffset;
   private long removedTombstoneOffset;
   private boolean hasRetainedTombstones;
 
@@ -75,6 +87,11 @@ final class LogCompaction {
     this.targetOffset = Math.max(targetOffset, minTargetOffset);
     this.expiredOffset = log.tombstones.findExpiredOffset(policy);
     this.mappedOffset = log.getCompactedOffset();
+    this.offsetsByKey = new KeyOffsetMap(Math.max(log.startOffset, mappedOffset));
+    this.maxKeyCount = context.settings().get(StorageSettings.CLEANER_MAX_KEYS);
+    this.maxKeyMapBytes =
+        context.runtime().getMemoryBudget().getLimitBytes(MemoryBudget.Pool.STORAGE_INDEXES);
+    this.recentBatches = new RecentBatches(context, partitionId, log);
     this.removedTombstoneOffset = log.tombstones.removedOffset();
   }
 
@@ -82,16 +99,29 @@ final class LogCompaction {
     return offsetsByKey == null || !isLogUnchanged();
   }
 
+  /** Returns whether the keys are mapped, so that steps now copy batches. */
+  boolean isCopying() {
+    return mappedOffset >= targetOffset;
+  }
+
+  /** Returns the extents that this compaction has yet to replace. */
+  List<Extent> listRemainingInputs() {
+    return log.extents.stream()
+        .filter(extent -> extent.endOffset() > getReplacedOffset())
+        .filter(extent -> extent.startOffset() < targetOffset)
+        .toList();
+  }
+
   /** Processes about {@code maxBytes}, and returns how many bytes it read. */
   long runStep(int maxBytes, Output output) throws IOException {
     KeyOffsetMap keys = Objects.requireNonNull(offsetsByKey);
-    boolean isMapping = mappedOffset < targetOffset;
+    boolean isMapping = !isCopying();
     ByteBuf batches = Unpooled.buffer();
     try {
       readBatches(
               Math.max(log.startOffset, isMapping ? mappedOffset : copiedOffset),
               isMapping ? log.getCheckpointedOffset() : targetOffset,
-              maxBytes)
+              Math.min(maxBytes, MAX_READ_BYTES))
           .writeTo(batches);
       while (batches.isReadable() && (!isMapping || mappedOffset < targetOffset)) {
         ByteBuf batch =
@@ -106,29 +136,43 @@ final class LogCompaction {
       log.markUnreadable(partitionId, e);
     }
     if (copiedOffset == targetOffset) {
+      recentBatches.clear();
       offsetsByKey = null;
     }
     return batches.writerIndex();
   }
 
-  /** Replaces the log's extents below the target offset, unless the compaction was abandoned. */
-  void commitResult() throws IOException {
-    if (copiedOffset != targetOffset || !isLogUnchanged()) {
+  /**
+   * Replaces the log's extents as far as batches have been written, unless the compaction was
+   * abandoned. The segments of those batches must be in the segment set.
+   */
+  void commitProgress() throws IOException {
+    long replacedOffset = getReplacedOffset();
+    if (replacedOffset <= log.startOffset || !isLogUnchanged()) {
       return;
     }
+    extents.removeIf(extent -> extent.endOffset() <= log.startOffset);
+    List<Extent> newExtents = new ArrayList<>(extents);
     for (Extent extent : log.extents) {
-      if (extent.startOffset() < targetOffset) {
+      if (extent.startOffset() < replacedOffset && extent.endOffset() > committedOffset) {
         context
             .usage()
             .markStale(Segment.selectSegments(context.segmentSet().getSegments(), extent));
       }
-      if (extent.endOffset() > targetOffset) {
-        extents.add(
-            ExtentSlicer.sliceExtent(context, partitionId, extent, targetOffset, Long.MAX_VALUE));
+      if (extent.endOffset() > replacedOffset) {
+        newExtents.add(
+            ExtentSlicer.sliceExtent(context, partitionId, extent, replacedOffset, Long.MAX_VALUE));
       }
     }
-    log.extents = List.copyOf(extents);
+    log.extents = List.copyOf(newExtents);
+    committedOffset = replacedOffset;
     TombstoneState previous = log.tombstones;
+    if (replacedOffset < targetOffset) {
+      log.tombstones =
+          new TombstoneState(
+              removedTombstoneOffset, previous.pendingOffset(), previous.pendingMillis());
+      return;
+    }
     // The minimum corrects a time that came from a clock which was ahead.
     log.tombstones =
         previous.pendingOffset() > expiredOffset
@@ -141,6 +185,11 @@ final class LogCompaction {
                 hasRetainedTombstones ? targetOffset : 0,
                 policy.maxNowMillis());
     context.runtime().countEvent("storage.log_compacted");
+  }
+
+  /** Returns the end of the last batch that was written. */
+  private long getReplacedOffset() {
+    return extents.isEmpty() ? 0 : extents.getLast().endOffset();
   }
 
   private boolean isLogUnchanged() {
@@ -173,7 +222,9 @@ final class LogCompaction {
     new BatchRecords(batch)
         .visitRecords(
             entry -> {
-              if (entry.key() != null) {
+              // A record below the start offset supersedes none that a reader can see.
+              if (entry.key() != null
+                  && entry.offset() >= Math.max(log.startOffset, mappedOffset)) {
                 keys.putOffset(entry.key(), entry.offset());
               }
             });
@@ -182,7 +233,7 @@ final class LogCompaction {
     // end.
     if (mappedOffset > targetOffset
         || (mappedOffset >= minTargetOffset
-            && keys.getKeyCount() >= context.settings().get(StorageSettings.CLEANER_MAX_KEYS))) {
+            && (keys.getKeyCount() >= maxKeyCount || keys.getMemoryBytes() >= maxKeyMapBytes))) {
       targetOffset = mappedOffset;
     }
   }
@@ -228,15 +279,9 @@ final class LogCompaction {
    * A replica that copies this log derives the epoch history and the producer state from batch
    * headers, and a reader needs a batch to reach the end of the compacted range.
    */
-  private boolean isHeaderNeeded(ByteBuf batch) {
-    int baseSequence = batch.getInt(BatchHeader.BASE_SEQUENCE);
+  private boolean isHeaderNeeded(ByteBuf batch) throws IOException {
     return copiedOffset == targetOffset
         || log.epochs.findEpochOfOffset(copiedOffset) != batch.getInt(BatchHeader.LEADER_EPOCH)
-        || log.producers.checkSequence(
-                batch.getLong(BatchHeader.PRODUCER_ID),
-                batch.getShort(BatchHeader.PRODUCER_EPOCH),
-                baseSequence,
-                (baseSequence + batch.getInt(BatchHeader.LAST_OFFSET_DELTA)) & Integer.MAX_VALUE)
-            instanceof PartitionLog.SequenceCheck.Duplicate;
+        || recentBatches.containsBatch(batch);
   }
 }

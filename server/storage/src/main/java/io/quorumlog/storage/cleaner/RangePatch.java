@@ -7,6 +7,7 @@ import io.quorumlog.storage.segment.SegmentWriter;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -49,14 +50,14 @@ public record RangePatch(
    * Changes the checkpoint worker's state, unless the two logs have removed different tombstones
    * from this range on. A key's record from one log could then outlive its tombstone in the other.
    */
-  boolean applyPatch(CleanerContext context) throws IOException {
+  boolean applyPatch(CleanerContext context, ByteBuffer window) throws IOException {
     LogState log = context.state().logs.get(partitionId);
     if (log == null
         || (log.getTombstoneHorizon() != sourceHorizon
             && Math.max(log.getTombstoneHorizon(), sourceHorizon) > fromOffset)) {
       return false;
     }
-    Extent patch = writeSegment(context);
+    Extent patch = writeSegment(context, window);
     List<Extent> extents = new ArrayList<>();
     for (Extent extent : log.extents) {
       if (extent.startOffset() < fromOffset) {
@@ -76,12 +77,12 @@ public record RangePatch(
     return true;
   }
 
-  private Extent writeSegment(CleanerContext context) throws IOException {
+  private Extent writeSegment(CleanerContext context, ByteBuffer window) throws IOException {
     int fileNumber = context.segmentSet().allocateNumber();
     int rangeNumber = Extent.FIRST_PATCH_NUMBER + fileNumber;
     long endOffset = fromOffset;
     long maxTimestampMillis = -1;
-    try (SegmentWriter writer = context.createWriter(fileNumber)) {
+    try (SegmentWriter writer = context.createWriter(fileNumber, window)) {
       for (ByteBuf remaining = batches.slice(); remaining.isReadable(); ) {
         ByteBuf batch =
             remaining.readSlice(BatchHeader.getBatchSizeBytes(remaining, remaining.readerIndex()));

@@ -4,10 +4,14 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.segment.Segment;
+import io.quorumlog.storage.state.Extent;
+import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Chooses adjacent segments to rewrite as one: first to free disk space, then to bound their count.
+ * Chooses adjacent segments to rewrite as one: first to free disk space, then to reduce their count
+ * as far as the limit on write amplification allows.
  */
 final class RewritePolicy {
   private static final int MAX_INPUT_COUNT = 16;
@@ -26,34 +30,83 @@ final class RewritePolicy {
    */
   private static final int SMALL_SEGMENT_DIVISOR = 32;
 
+  /** Merges stop while the store has written more than this many bytes for each that it stored. */
+  private static final double MAX_WRITE_AMPLIFICATION = 2.6;
+
+  /**
+   * Merges may write {@code log.checkpoint.bytes} more in this time. A nearly idle store exceeds
+   * any ratio by padding alone, and would otherwise keep a tiny segment of every checkpoint.
+   */
+  private static final long IDLE_ALLOWANCE_PERIOD_MILLIS = TimeUnit.HOURS.toMillis(1);
+
   private final SegmentUsage usage;
   private final int minDeadPercent;
   private final int segmentBytes;
   private final int mergeThreshold;
+  private final long checkpointBytes;
+
+  /** What merges may still write. */
+  private long creditBytes;
 
   RewritePolicy(Settings settings, SegmentUsage usage) {
     this.usage = usage;
     this.minDeadPercent = settings.get(StorageSettings.CLEANER_MIN_DEAD_PERCENT);
     this.segmentBytes = settings.get(StorageSettings.SEGMENT_BYTES);
     this.mergeThreshold = settings.get(StorageSettings.SEGMENT_MERGE_THRESHOLD);
+    this.checkpointBytes = settings.get(StorageSettings.CHECKPOINT_BYTES);
   }
 
-  /** Returns adjacent segments with at most {@code availableBytes} to copy, or none. */
-  List<Segment> selectInputs(List<Segment> segments, long availableBytes, boolean isSpaceLow) {
-    List<Segment> inputs = selectSparseSegments(segments, availableBytes, isSpaceLow);
-    if (!inputs.isEmpty()) {
-      return inputs;
+  void recordCheckpoint(CheckpointCost cost) {
+    long unusedBytes = (long) (MAX_WRITE_AMPLIFICATION * cost.storedBytes()) - cost.writtenBytes();
+    long idleBytes = checkpointBytes * cost.elapsedMillis() / IDLE_ALLOWANCE_PERIOD_MILLIS;
+    creditBytes = Math.min(2L * segmentBytes, creditBytes + Math.max(0, unusedBytes) + idleBytes);
+  }
+
+  /**
+   * Returns adjacent segments with at most {@code availableBytes} to copy, or none.
+   *
+   * @param compactionInputs extents that are about to be replaced, and so are not worth copying
+   */
+  List<Segment> selectInputs(
+      List<Segment> segments,
+      List<Extent> compactionInputs,
+      long availableBytes,
+      boolean isSpaceLow) {
+    BitSet excludedIndexes = new BitSet();
+    for (Extent extent : compactionInputs) {
+      excludedIndexes.set(
+          Segment.findFirstIndex(segments, extent.firstCheckpoint()),
+          Segment.findEndIndex(segments, extent));
     }
+    List<Segment> inputs =
+        selectSparseSegments(segments, excludedIndexes, availableBytes, isSpaceLow);
+    if (inputs.isEmpty()) {
+      inputs = selectMerge(segments, excludedIndexes, availableBytes);
+    }
+    creditBytes = Math.max(0, creditBytes - sumOutputBytes(inputs));
+    return inputs;
+  }
+
+  private List<Segment> selectMerge(
+      List<Segment> segments, BitSet excludedIndexes, long availableBytes) {
     long storeBytes = segments.stream().mapToLong(Segment::indexFileOffset).sum();
     long maxMergedBytes =
         segments.size() > mergeThreshold
             ? segmentBytes
             : Math.min(segmentBytes, storeBytes) / SMALL_SEGMENT_DIVISOR;
-    return selectSmallSegments(segments, Math.min(maxMergedBytes, availableBytes));
+    List<Segment> inputs =
+        selectSmallSegments(segments, excludedIndexes, Math.min(maxMergedBytes, availableBytes));
+    return sumOutputBytes(inputs) <= creditBytes ? inputs : List.of();
+  }
+
+  private long sumOutputBytes(List<Segment> inputs) {
+    return inputs.stream()
+        .mapToLong(input -> input.getFileBytes() - usage.getDeadBytes(input))
+        .sum();
   }
 
   private List<Segment> selectSparseSegments(
-      List<Segment> segments, long availableBytes, boolean isSpaceLow) {
+      List<Segment> segments, BitSet excludedIndexes, long availableBytes, boolean isSpaceLow) {
     int deadPercent =
         isSpaceLow ? Math.min(LOW_SPACE_DEAD_PERCENT, minDeadPercent) : minDeadPercent;
     long storeBytes = 0;
@@ -62,7 +115,9 @@ final class RewritePolicy {
     for (int index = 0; index < segments.size(); index++) {
       Segment segment = segments.get(index);
       storeBytes += segment.indexFileOffset();
-      if (getDeadPercent(segment) >= deadPercent && usage.getLiveBytes(segment) <= availableBytes) {
+      if (!excludedIndexes.get(index)
+          && getDeadPercent(segment) >= deadPercent
+          && usage.getLiveBytes(segment) <= availableBytes) {
         reclaimableBytes += usage.getDeadBytes(segment);
         if (bestIndex < 0 || getDeadPercent(segment) > getDeadPercent(segments.get(bestIndex))) {
           bestIndex = index;
@@ -82,7 +137,8 @@ final class RewritePolicy {
     while (liveBytes > 0 && endIndex < Math.min(segments.size(), bestIndex + MAX_INPUT_COUNT)) {
       Segment next = segments.get(endIndex);
       liveBytes += usage.getLiveBytes(next);
-      if (getDeadPercent(next) < deadPercent
+      if (excludedIndexes.get(endIndex)
+          || getDeadPercent(next) < deadPercent
           || liveBytes > Math.min(segmentBytes, availableBytes)
           || !next.canMergeWith(segments.get(bestIndex))) {
         break;
@@ -96,20 +152,25 @@ final class RewritePolicy {
    * Returns the run that copies the least per removed segment. No input exceeds two thirds of the
    * output, so the number of times that a byte is copied is logarithmic in the segment size.
    */
-  private List<Segment> selectSmallSegments(List<Segment> segments, long maxBytes) {
+  private List<Segment> selectSmallSegments(
+      List<Segment> segments, BitSet excludedIndexes, long maxBytes) {
+    long[] sizesBytes = new long[segments.size()];
+    for (int index = 0; index < sizesBytes.length; index++) {
+      Segment segment = segments.get(index);
+      sizesBytes[index] =
+          usage.isRewritable(segment) && !excludedIndexes.get(index)
+              ? Math.max(Disk.UNCACHED_ALIGNMENT_BYTES, usage.getLiveBytes(segment))
+              : maxBytes + 1;
+    }
     List<Segment> best = List.of();
     long bestCost = Long.MAX_VALUE;
     for (int first = 0; first < segments.size(); first++) {
       long totalBytes = 0;
       long largestBytes = 0;
       for (int last = first; last < Math.min(segments.size(), first + MAX_INPUT_COUNT); last++) {
-        Segment segment = segments.get(last);
-        long liveBytes = Math.max(Disk.UNCACHED_ALIGNMENT_BYTES, usage.getLiveBytes(segment));
-        totalBytes += liveBytes;
-        largestBytes = Math.max(largestBytes, liveBytes);
-        if (totalBytes > maxBytes
-            || !usage.isRewritable(segment)
-            || !segment.canMergeWith(segments.get(first))) {
+        totalBytes += sizesBytes[last];
+        largestBytes = Math.max(largestBytes, sizesBytes[last]);
+        if (totalBytes > maxBytes || !segments.get(last).canMergeWith(segments.get(first))) {
           break;
         }
         if (3 * largestBytes <= 2 * totalBytes && totalBytes / (last - first) < bestCost) {

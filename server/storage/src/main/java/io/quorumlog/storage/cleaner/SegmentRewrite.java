@@ -1,5 +1,6 @@
 package io.quorumlog.storage.cleaner;
 
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.file.FileNames;
@@ -11,6 +12,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the live blocks of adjacent segments into one segment with the union of their ranges. */
@@ -20,14 +23,17 @@ final class SegmentRewrite implements CleanerJob {
   private final CleanerContext context;
   private final List<Segment> inputs;
   private final List<InputBlock> blocks = new ArrayList<>();
+  private final ByteBuffer window;
   private final int fileNumber;
   private @Nullable SegmentWriter writer;
   private int copiedCount;
   private boolean isFinished;
 
-  SegmentRewrite(CleanerContext context, List<Segment> inputs) throws IOException {
+  SegmentRewrite(CleanerContext context, List<Segment> inputs, ByteBuffer window)
+      throws IOException {
     this.context = context;
     this.inputs = inputs;
+    this.window = window;
     this.fileNumber = context.segmentSet().allocateNumber();
     for (Segment segment : inputs) {
       context
@@ -36,14 +42,26 @@ final class SegmentRewrite implements CleanerJob {
           .forEach(block -> blocks.add(new InputBlock(segment, block)));
       isFinished |= !context.usage().isRewritable(segment);
     }
+    Map<PartitionId, Long> sizesByPartition =
+        blocks.stream()
+            .map(InputBlock::block)
+            .collect(
+                Collectors.groupingBy(
+                    SegmentBlock::partitionId, Collectors.summingLong(SegmentBlock::sizeBytes)));
     // The sort is stable, so each partition's blocks stay in offset order.
-    blocks.sort(Comparator.comparing(input -> input.block().partitionId()));
+    blocks.sort(
+        Comparator.comparing(
+            input -> input.block().partitionId(),
+            Comparator.comparing(
+                    (PartitionId id) ->
+                        !SegmentWriter.isSparse(sizesByPartition.getOrDefault(id, 0L)))
+                .thenComparing(Comparator.naturalOrder())));
   }
 
   @Override
   public long runStep(long maxBytes) throws IOException {
     // A checkpoint between two steps may have deleted an input.
-    if (isFinished || !context.segmentSet().getSegments().containsAll(inputs)) {
+    if (isFinished || !inputs.stream().allMatch(context.segmentSet()::containsSegment)) {
       abortJob();
       return 0;
     }
@@ -85,7 +103,7 @@ final class SegmentRewrite implements CleanerJob {
       isDamaged = true;
     }
     if (writer == null) {
-      writer = context.createWriter(fileNumber);
+      writer = context.createWriter(fileNumber, window);
     }
     writer.indexBatch(
         block.partitionId(),

@@ -30,6 +30,17 @@ public final class SegmentSet {
     return ++lastNumber;
   }
 
+  /** Returns the first of {@code count} consecutive numbers. */
+  public int allocateNumbers(int count) {
+    lastNumber += count;
+    return lastNumber - count + 1;
+  }
+
+  boolean containsSegment(Segment segment) {
+    int index = Segment.findFirstIndex(segments, segment.firstCheckpoint());
+    return index < segments.size() && segments.get(index).equals(segment);
+  }
+
   /** Returns a view, sorted by checkpoint range. */
   public List<Segment> getSegments() {
     return Collections.unmodifiableList(segments);
@@ -40,7 +51,9 @@ public final class SegmentSet {
   }
 
   void removeSegments(List<Segment> obsoleteSegments) {
-    segments.removeAll(new HashSet<>(obsoleteSegments));
+    if (!obsoleteSegments.isEmpty()) {
+      segments.removeAll(new HashSet<>(obsoleteSegments));
+    }
     removedSegments.addAll(obsoleteSegments);
   }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,15 +29,17 @@ final class SegmentUsage {
   private record LogSnapshot(TailIndex tail, long startOffset, List<Extent> extents) {}
 
   private final StoreState state;
+  private final SegmentSet segmentSet;
   private final Map<PartitionId, LogSnapshot> snapshots = new HashMap<>();
   private final Map<Segment, Long> deadBytesBySegment = new HashMap<>();
   private final Set<Segment> unreadableSegments = new HashSet<>();
-  private final Set<Segment> staleSegments = new java.util.LinkedHashSet<>();
+  private final Set<Segment> staleSegments = new LinkedHashSet<>();
 
-  SegmentUsage(StoreState state, List<Segment> segments) {
+  SegmentUsage(StoreState state, SegmentSet segmentSet) {
     this.state = state;
-    staleSegments.addAll(segments);
-    recordCheckpoint(segments);
+    this.segmentSet = segmentSet;
+    staleSegments.addAll(segmentSet.getSegments());
+    recordCheckpoint();
   }
 
   /**
@@ -48,9 +51,7 @@ final class SegmentUsage {
     }
     // Blocks from before a reset can have the same offsets, but lie in earlier checkpoints.
     for (Extent extent : log.extents) {
-      if (extent.firstCheckpoint() <= segment.lastCheckpoint()
-          && extent.lastCheckpoint() >= segment.firstCheckpoint()
-          && endOffset > extent.startOffset()) {
+      if (segment.overlapsExtent(extent) && endOffset > extent.startOffset()) {
         return true;
       }
     }
@@ -58,7 +59,8 @@ final class SegmentUsage {
   }
 
   /** Marks the segments in which logs have discarded batches since the previous call. */
-  void recordCheckpoint(List<Segment> segments) {
+  void recordCheckpoint() {
+    List<Segment> segments = segmentSet.getSegments();
     BitSet staleIndexes = new BitSet();
     snapshots.forEach(
         (partitionId, snapshot) -> {
@@ -78,10 +80,8 @@ final class SegmentUsage {
     state.logs.forEach(
         (partitionId, log) ->
             snapshots.put(partitionId, new LogSnapshot(log.tail, log.startOffset, log.extents)));
-    Set<Segment> currentSegments = new HashSet<>(segments);
-    deadBytesBySegment.keySet().retainAll(currentSegments);
-    unreadableSegments.retainAll(currentSegments);
-    staleSegments.retainAll(currentSegments);
+    deadBytesBySegment.keySet().removeIf(segment -> !segmentSet.containsSegment(segment));
+    unreadableSegments.removeIf(segment -> !segmentSet.containsSegment(segment));
   }
 
   void markStale(List<Segment> segments) {
@@ -93,13 +93,20 @@ final class SegmentUsage {
   }
 
   /**
-   * Reads the indexes of stale segments until {@code maxBytes} are read, and returns their size.
+   * Reads the indexes of stale segments until {@code maxBytes} are read, and returns their size. It
+   * removes the segments that no log needs.
    */
   long measureStaleSegments(SegmentReader reader, long maxBytes) throws IOException {
     long readBytes = 0;
     while (readBytes < maxBytes && hasStaleSegments()) {
       Segment segment = staleSegments.iterator().next();
-      readLiveBlocks(reader, segment);
+      if (!segmentSet.containsSegment(segment)) {
+        staleSegments.remove(segment);
+        continue;
+      }
+      if (readLiveBlocks(reader, segment).isEmpty() && isRewritable(segment)) {
+        segmentSet.removeSegments(List.of(segment));
+      }
       readBytes +=
           Math.max(
               Disk.UNCACHED_ALIGNMENT_BYTES, segment.getFileBytes() - segment.indexFileOffset());
@@ -149,8 +156,11 @@ final class SegmentUsage {
     if (followsDamage) {
       checkDamagedEntries(segment, previousId, null);
     }
-    deadBytesBySegment.put(
-        segment, isRewritable(segment) ? segment.indexFileOffset() - liveBytes : 0);
+    if (isRewritable(segment) && liveBytes < segment.indexFileOffset()) {
+      deadBytesBySegment.put(segment, segment.indexFileOffset() - liveBytes);
+    } else {
+      deadBytesBySegment.remove(segment);
+    }
     return liveBlocks;
   }
 

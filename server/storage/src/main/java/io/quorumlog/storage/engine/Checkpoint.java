@@ -9,9 +9,10 @@ import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.VersionedFile;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.file.FileNames;
+import io.quorumlog.storage.producer.ProducerFileSet;
+import io.quorumlog.storage.producer.SpilledProducers;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.state.LogState;
-import io.quorumlog.storage.state.ProducerTable;
 import io.quorumlog.storage.state.StoreState;
 import io.quorumlog.storage.wal.WalCursor;
 import io.quorumlog.storage.wal.WalFrame;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,21 +32,26 @@ import org.slf4j.LoggerFactory;
  * The state of the store at {@code walStart}, where replay begins.
  *
  * @param number counts the checkpoints; the segment and the tail file that one writes carry it
+ * @param runningMillis the {@link RunningClock}
  * @param segments sorted by checkpoint range
  * @param tailFrames the copies of the batches that were uncommitted, sorted by position
  * @param logs sorted by partition
  */
 record Checkpoint(
     int number,
+    long runningMillis,
     WalCursor walStart,
     boolean hasUnacknowledgedLoss,
     List<Segment> segments,
+    SpilledProducers spilledProducers,
     List<WalFrame> tailFrames,
     List<LogState.Stored> logs) {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpoint.class);
 
-  /** Covers the WAL, tail and segment files too, which are read only through a checkpoint. */
-  private static final int FORMAT_VERSION = 3;
+  /**
+   * Covers the WAL, tail, segment and producer files too, which are read only through a checkpoint.
+   */
+  private static final int FORMAT_VERSION = 4;
 
   private static final WireCodec<Checkpoint> CODEC = WireCodec.forType(Checkpoint.class);
 
@@ -53,7 +60,27 @@ record Checkpoint(
 
   /** Returns a checkpoint without logs. */
   static Checkpoint createEmpty(WalCursor walStart, boolean hasUnacknowledgedLoss) {
-    return new Checkpoint(0, walStart, hasUnacknowledgedLoss, List.of(), List.of(), List.of());
+    return new Checkpoint(
+        0,
+        0,
+        walStart,
+        hasUnacknowledgedLoss,
+        List.of(),
+        SpilledProducers.NONE,
+        List.of(),
+        List.of());
+  }
+
+  Checkpoint withoutLogs() {
+    return new Checkpoint(
+        number,
+        runningMillis,
+        walStart,
+        hasUnacknowledgedLoss,
+        segments,
+        spilledProducers,
+        tailFrames,
+        List.of());
   }
 
   /** Returns the newest readable copy, or null, after rewriting a copy that is older or damaged. */
@@ -75,7 +102,9 @@ record Checkpoint(
     List<Checkpoint> copies = new ArrayList<>();
     for (String name : FILE_NAMES) {
       try {
-        Checkpoint copy = getFile(name).read(disk);
+        Checkpoint copy =
+            getFile(name)
+                .read(disk, Map.of(CheckpointV3.FORMAT_VERSION, CheckpointV3::decodeCheckpoint));
         if (copy != null) {
           copies.add(copy);
         }
@@ -92,7 +121,7 @@ record Checkpoint(
    * checkpoint needs may be deleted afterwards.
    */
   int writeCopies(Disk disk) throws IOException {
-    // With many producers it has tens of megabytes, and growing it in the heap starts collections.
+    // With many partitions it has tens of megabytes, and growing it in the heap starts collections.
     ByteBuf contents = Unpooled.directBuffer();
     try {
       getFile(FILE_NAMES.getFirst()).encodeContents(this, contents);
@@ -103,15 +132,6 @@ record Checkpoint(
     } finally {
       contents.release();
     }
-  }
-
-  /** Returns the latest {@link RunningClock} time at which a producer wrote. */
-  long getRunningMillis() {
-    return logs.stream()
-        .flatMap(log -> log.producers().stream())
-        .mapToLong(ProducerTable.StoredProducer::lastAppendMillis)
-        .max()
-        .orElse(0);
   }
 
   /** Returns a mutable copy of the state, on which replay continues. */
@@ -136,9 +156,9 @@ record Checkpoint(
     return state;
   }
 
-  /** Returns the segment and tail files that this checkpoint refers to. */
+  /** Returns the segment, producer and tail files that this checkpoint refers to. */
   Set<String> listDataFileNames() {
-    Set<String> names = new HashSet<>();
+    Set<String> names = new HashSet<>(ProducerFileSet.listFileNames(spilledProducers.files()));
     segments.forEach(segment -> names.add(segment.getFileName()));
     if (!tailFrames.isEmpty()) {
       names.add(FileNames.getFrameFileName(-number));

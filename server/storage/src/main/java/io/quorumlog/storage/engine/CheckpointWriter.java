@@ -4,17 +4,22 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.StorageSettings;
+import io.quorumlog.storage.cleaner.CheckpointCost;
 import io.quorumlog.storage.cleaner.SegmentSet;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.file.OpenFiles;
 import io.quorumlog.storage.file.UncachedReader;
+import io.quorumlog.storage.producer.ProducerFileSet;
+import io.quorumlog.storage.producer.ProducerFileWriter;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentWriter;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
+import io.quorumlog.storage.state.SpillState;
 import io.quorumlog.storage.state.StoreState;
 import io.quorumlog.storage.state.TailIndex;
 import io.quorumlog.storage.state.TombstoneState;
@@ -29,6 +34,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,12 +54,15 @@ final class CheckpointWriter {
    * A durable checkpoint and its consequences.
    *
    * @param checkpoint without its logs, of which the event loop needs only {@code logs}
-   * @param obsoleteFileNames the segment and tail files that only the previous checkpoint needed
+   * @param obsoleteFileNames the files, other than the WAL's, that only the previous checkpoint
+   *     needed
    * @param obsoleteGenerations the WAL files that only the previous checkpoint needed
    */
   record Result(
       Checkpoint checkpoint,
       int checkpointFileBytes,
+      long totalSegmentBytes,
+      CheckpointCost cost,
       List<LogResult> logs,
       long producerCutoffMillis,
       List<String> obsoleteFileNames,
@@ -68,6 +77,7 @@ final class CheckpointWriter {
       PartitionId partitionId,
       List<Extent> extents,
       TombstoneState tombstones,
+      SpillState spill,
       PartitionLog.Damage damage,
       boolean hasExpiredProducers) {}
 
@@ -83,7 +93,9 @@ final class CheckpointWriter {
   private final ByteBuffer window;
   private final StoreState state;
   private final long minOverlapBytes;
+  private final long spillThresholdBytes;
   private final SegmentSet segmentSet;
+  private final ProducerFileSet producerFiles;
 
   /** Allocated only under heavy load, where the worker must not wait for each write. */
   private @Nullable ByteBuffer spareWindow;
@@ -94,7 +106,8 @@ final class CheckpointWriter {
   /**
    * Continues from {@code previous}, whose state, possibly advanced by replay, is {@code state}.
    */
-  CheckpointWriter(Disk disk, Settings settings, Checkpoint previous, StoreState state) {
+  CheckpointWriter(
+      Disk disk, Settings settings, MemoryBudget budget, Checkpoint previous, StoreState state) {
     this.disk = disk;
     this.indexIntervalBytes = settings.get(StorageSettings.INDEX_INTERVAL_BYTES);
     this.maxExtentCount = settings.get(StorageSettings.MAX_EXTENTS);
@@ -102,13 +115,19 @@ final class CheckpointWriter {
     this.readBuffer = ByteBuffer.allocateDirect(WalSector.getIoBufferBytes(settings));
     this.window = UncachedReader.allocateAlignedBuffer(WINDOW_BUFFER_COUNT * readBuffer.capacity());
     this.minOverlapBytes = 3L * settings.get(StorageSettings.CHECKPOINT_BYTES);
-    this.previous = previous;
+    this.spillThresholdBytes = ProducerLimits.derive(settings, budget).spillBytes();
+    this.producerFiles = new ProducerFileSet(previous.spilledProducers());
+    this.previous = previous.withoutLogs();
     this.state = state;
     this.segmentSet = new SegmentSet(previous.segments(), previous.number());
   }
 
   SegmentSet getSegmentSet() {
     return segmentSet;
+  }
+
+  ProducerFileSet getProducerFiles() {
+    return producerFiles;
   }
 
   /**
@@ -140,63 +159,101 @@ final class CheckpointWriter {
    */
   Result writeCheckpoint(List<WalFrame> frames, WalCursor walStart, long nowMillis)
       throws IOException {
-    int number = segmentSet.allocateNumber();
     SortedMap<PartitionId, LogState> logs = new TreeMap<>(state.logs);
+    long cutoffMillis = nowMillis - producerExpirationMillis;
+    Set<PartitionId> partitionsWithExpiry = new HashSet<>();
+    logs.forEach(
+        (partitionId, log) -> {
+          if (log.producers.removeIdleProducers(cutoffMillis, log.highWatermark)) {
+            partitionsWithExpiry.add(partitionId);
+          }
+        });
+    spillProducersIfLarge(logs);
+    producerFiles.expireFiles(cutoffMillis);
 
+    // Numbering continues from the checkpoint's number after a restart, so it must be the highest.
+    int number = segmentSet.allocateNumber();
+    long storedBytes = 0;
+    long writtenBytes = frames.stream().mapToLong(WalFrame::getDiskBytes).sum();
     List<WalFrame> tailFrames;
     try (OpenFiles files = new OpenFiles(disk)) {
       FrameReader reader = new FrameReader(files, readBuffer);
       if (logs.values().stream().anyMatch(log -> countCommittedBatches(log) > 0)) {
-        segmentSet.addSegment(writeSegment(number, logs, frames, reader));
+        Segment segment = writeSegment(number, logs, frames, reader);
+        segmentSet.addSegment(segment);
+        storedBytes = segment.indexFileOffset();
+        writtenBytes += segment.getFileBytes();
       }
       logs.values().forEach(log -> updateExtents(number, log));
       tailFrames = writeTailFile(number, logs, frames, reader);
     }
     disk.syncDirectory();
 
-    long cutoffMillis = nowMillis - producerExpirationMillis;
     List<LogResult> logResults = new ArrayList<>(logs.size());
     List<LogState.Stored> storedLogs = new ArrayList<>(logs.size());
     logs.forEach(
         (partitionId, log) -> {
-          boolean hasExpiredProducers =
-              log.producers.expireProducers(cutoffMillis, log.highWatermark);
           logResults.add(
               new LogResult(
-                  partitionId, log.extents, log.tombstones, log.damage, hasExpiredProducers));
+                  partitionId,
+                  log.extents,
+                  log.tombstones,
+                  log.spill,
+                  log.damage,
+                  partitionsWithExpiry.contains(partitionId)));
           storedLogs.add(log.toStored(partitionId));
         });
     segmentSet.removeUncoveredSegments(state.logs.values());
     Checkpoint checkpoint =
         new Checkpoint(
             number,
+            nowMillis,
             walStart,
             state.hasUnacknowledgedLoss,
             List.copyOf(segmentSet.getSegments()),
+            producerFiles.toStored(),
             tailFrames,
             storedLogs);
     int checkpointFileBytes = checkpoint.writeCopies(disk);
+    writtenBytes += (long) Checkpoint.FILE_NAMES.size() * checkpointFileBytes;
 
-    Set<String> obsoleteFileNames = previous.listDataFileNames();
-    obsoleteFileNames.addAll(segmentSet.drainRemovedFileNames());
-    obsoleteFileNames.removeAll(checkpoint.listDataFileNames());
-    List<Integer> obsoleteGenerations =
-        IntStream.range(previous.walStart().generation(), walStart.generation()).boxed().toList();
-    previous =
-        new Checkpoint(
-            number,
-            walStart,
-            state.hasUnacknowledgedLoss,
-            checkpoint.segments(),
-            tailFrames,
-            List.of());
-    return new Result(
-        previous,
-        checkpointFileBytes,
-        logResults,
-        cutoffMillis,
-        obsoleteFileNames.stream().sorted().toList(),
-        obsoleteGenerations);
+    Result result =
+        new Result(
+            checkpoint.withoutLogs(),
+            checkpointFileBytes,
+            checkpoint.segments().stream().mapToLong(Segment::getFileBytes).sum(),
+            new CheckpointCost(storedBytes, writtenBytes, nowMillis - previous.runningMillis()),
+            logResults,
+            cutoffMillis,
+            drainObsoleteFileNames(),
+            IntStream.range(previous.walStart().generation(), walStart.generation())
+                .boxed()
+                .toList());
+    previous = result.checkpoint();
+    return result;
+  }
+
+  /**
+   * Moves all committed producer state to a file, once it would make each checkpoint large. Later
+   * checkpoints then hold only what has changed since.
+   */
+  private void spillProducersIfLarge(SortedMap<PartitionId, LogState> logs) throws IOException {
+    if (logs.values().stream().mapToLong(log -> log.producers.getMemoryBytes()).sum()
+        >= spillThresholdBytes) {
+      int number = segmentSet.allocateNumbers(2);
+      try (ProducerFileWriter writer = new ProducerFileWriter(disk, number, window)) {
+        producerFiles.spillProducers(logs, number, writer);
+      }
+    }
+  }
+
+  private List<String> drainObsoleteFileNames() {
+    List<String> names = new ArrayList<>(segmentSet.drainRemovedFileNames());
+    names.addAll(producerFiles.drainRemovedFileNames());
+    if (!previous.tailFrames().isEmpty()) {
+      names.add(FileNames.getFrameFileName(-previous.number()));
+    }
+    return names;
   }
 
   private static int countCommittedBatches(LogState log) {
@@ -214,10 +271,15 @@ final class CheckpointWriter {
         writer.setSpareWindow(spareWindow);
       }
       BatchMover mover = new BatchMover(frames, reader, writer);
-      for (Map.Entry<PartitionId, LogState> entry : logs.entrySet()) {
-        int committedCount = countCommittedBatches(entry.getValue());
-        for (int index = 0; index < committedCount; index++) {
-          mover.addBatch(entry.getKey(), entry.getValue(), index);
+      for (boolean isSparse : List.of(true, false)) {
+        for (Map.Entry<PartitionId, LogState> entry : logs.entrySet()) {
+          LogState log = entry.getValue();
+          int committedCount = countCommittedBatches(log);
+          if (SegmentWriter.isSparse(log.tail.sumSizeBytes(0, committedCount)) == isSparse) {
+            for (int index = 0; index < committedCount; index++) {
+              mover.addBatch(entry.getKey(), log, index);
+            }
+          }
         }
       }
       mover.flushWindow();

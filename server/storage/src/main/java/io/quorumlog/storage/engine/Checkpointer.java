@@ -33,10 +33,16 @@ final class Checkpointer {
   /** The store's part in a checkpoint. */
   interface Listener {
     /** Appends the high watermarks that no WAL entry records yet. */
-    void appendHighWatermarks();
+    void appendHighWatermarks(Runnable onComplete);
 
     /** Stops referring to the files that {@code result} makes obsolete. */
-    void applyCheckpoint(CheckpointWriter.Result result);
+    void applyCheckpoint(CheckpointWriter.Result result, Runnable onComplete);
+
+    /** Runs when the logs and the WAL have adopted a checkpoint, or none was needed. */
+    void handleCheckpoint();
+
+    /** Calls {@code onClosed} once no read that was planned so far needs the named files. */
+    void closeFiles(List<String> names, Runnable onClosed);
   }
 
   /**
@@ -45,8 +51,8 @@ final class Checkpointer {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /**
-   * Many partitions or producers make the checkpoint file large, so it waits for this many times
-   * its size of WAL.
+   * Many partitions or segments make the checkpoint file large, so it waits for this many times its
+   * size of WAL.
    */
   private static final int MIN_WAL_TO_CHECKPOINT_RATIO = 16;
 
@@ -59,6 +65,7 @@ final class Checkpointer {
 
   private enum Phase {
     IDLE,
+    APPENDING_HIGH_WATERMARKS,
     AWAITING_SYNC,
     WRITING,
     CLOSED
@@ -70,7 +77,7 @@ final class Checkpointer {
   private final Settings settings;
   private final Disk disk;
   private final WriteAheadLog wal;
-  private final ColdReader coldReader;
+  private final ProducerMemory producerMemory;
   private final Listener listener;
   private final Worker worker;
   private final CleanerScheduler cleanerScheduler;
@@ -93,6 +100,7 @@ final class Checkpointer {
 
   private final List<Runnable> nextCheckpointCallbacks = new ArrayList<>();
   private @Nullable Timer timer;
+  private boolean isEarlyCheckpointScheduled;
 
   /**
    * Confined to the worker: the recovered checkpoint until the first use creates the writer from
@@ -110,7 +118,7 @@ final class Checkpointer {
       Settings settings,
       Recovery.Result recovered,
       WriteAheadLog wal,
-      ColdReader coldReader,
+      ProducerMemory producerMemory,
       Listener listener) {
     this.runtime = runtime;
     this.loop = loop;
@@ -118,7 +126,7 @@ final class Checkpointer {
     this.settings = settings;
     this.disk = recovered.disk();
     this.wal = wal;
-    this.coldReader = coldReader;
+    this.producerMemory = producerMemory;
     this.listener = listener;
     this.worker = loop.createWorker("checkpoint");
     this.checkpointBytes = settings.get(StorageSettings.CHECKPOINT_BYTES);
@@ -163,16 +171,18 @@ final class Checkpointer {
   }
 
   /**
-   * Returns whether checkpoints lag so far that appends must wait, which bounds the WAL and its
-   * in-memory index.
+   * Returns whether checkpoints lag so far that appends must wait, which bounds the WAL, its
+   * in-memory index and the producer state.
    */
   boolean isOverloaded() {
-    return wal.getDiskBytesSinceCheckpoint() >= BACKPRESSURE_SIZE_FACTOR * checkpointBytes;
+    return wal.getDiskBytesSinceCheckpoint() >= BACKPRESSURE_SIZE_FACTOR * checkpointBytes
+        || producerMemory.isOverloaded();
   }
 
   /** Returns whether more WAL waits than the running checkpoint and the next one should cover. */
   boolean isLagging() {
-    return wal.getDiskBytesSinceCheckpoint() >= LAGGING_SIZE_FACTOR * checkpointBytes;
+    return wal.getDiskBytesSinceCheckpoint() >= LAGGING_SIZE_FACTOR * checkpointBytes
+        || producerMemory.isLagging();
   }
 
   /** Ensures that a checkpoint starts within the configured interval. */
@@ -180,6 +190,19 @@ final class Checkpointer {
     if (timer == null && phase != Phase.CLOSED) {
       timer = loop.schedule(nextDelayNanos, this::requestCheckpoint);
       nextDelayNanos = intervalNanos;
+    }
+  }
+
+  /** Starts a checkpoint as soon as the minimum interval allows. */
+  void requestEarlyCheckpoint() {
+    if (!isEarlyCheckpointScheduled) {
+      isEarlyCheckpointScheduled = true;
+      loop.schedule(
+          Math.max(0, lastStartNanos + MIN_INTERVAL_NANOS - loop.getNanos()),
+          () -> {
+            isEarlyCheckpointScheduled = false;
+            requestCheckpoint();
+          });
     }
   }
 
@@ -194,15 +217,17 @@ final class Checkpointer {
     if (phase == Phase.IDLE && (isDue || hasEnoughData())) {
       isDue = false;
       cancelTimer();
-      phase = Phase.AWAITING_SYNC;
-      listener.appendHighWatermarks();
-      awaitedPosition = wal.getAppendedPosition();
-      wal.requestSync();
+      phase = Phase.APPENDING_HIGH_WATERMARKS;
+      producerMemory.startCheckpoint();
+      listener.appendHighWatermarks(this::awaitSync);
     }
     WalCursor end = wal.getSyncedCursor();
     if (phase == Phase.AWAITING_SYNC && end.position() >= awaitedPosition) {
       phase = end.equals(lastWalStart) && !hasCleanerChanges ? Phase.IDLE : Phase.WRITING;
-      if (phase == Phase.WRITING) {
+      if (phase == Phase.IDLE) {
+        producerMemory.finishCheckpoint();
+        loop.execute(listener::handleCheckpoint);
+      } else {
         lastStartNanos = loop.getNanos();
         lastWalStart = end;
         hasCleanerChanges = false;
@@ -213,10 +238,10 @@ final class Checkpointer {
         worker.submit(
             () -> {
               CheckpointWriter.Result result = getWriter().advanceTo(end, knownFrames, nowMillis);
-              getCleaner().recordCheckpoint();
+              getCleaner().recordCheckpoint(result.cost());
               return result;
             },
-            result -> completeCheckpoint(result, callbacks),
+            result -> applyCheckpoint(result, callbacks),
             runtime::halt);
       }
     }
@@ -241,9 +266,19 @@ final class Checkpointer {
         runtime::halt);
   }
 
+  private void awaitSync() {
+    if (phase != Phase.CLOSED) {
+      phase = Phase.AWAITING_SYNC;
+      awaitedPosition = wal.getAppendedPosition();
+      wal.requestSync();
+      startIfDue();
+    }
+  }
+
   private boolean hasEnoughData() {
     long walBytes = wal.getDiskBytesSinceCheckpoint();
-    return walBytes >= URGENT_SIZE_FACTOR * checkpointBytes
+    return producerMemory.needsCheckpoint()
+        || walBytes >= URGENT_SIZE_FACTOR * checkpointBytes
         || (walBytes >= checkpointBytes
             && walBytes >= MIN_WAL_TO_CHECKPOINT_RATIO * lastCheckpointFileBytes
             && loop.getNanos() - lastStartNanos >= MIN_INTERVAL_NANOS)
@@ -261,8 +296,10 @@ final class Checkpointer {
     if (writer == null) {
       Checkpoint checkpoint = Objects.requireNonNull(recoveredCheckpoint);
       StoreState state = checkpoint.createState();
-      writer = new CheckpointWriter(disk, settings, checkpoint, state);
-      cleaner = new SegmentCleaner(runtime, disk, settings, state, writer.getSegmentSet());
+      writer = new CheckpointWriter(disk, settings, runtime.getMemoryBudget(), checkpoint, state);
+      cleaner =
+          new SegmentCleaner(
+              runtime, disk, settings, state, writer.getSegmentSet(), writer.getProducerFiles());
       recoveredCheckpoint = null;
     }
     return writer;
@@ -282,6 +319,13 @@ final class Checkpointer {
     }
   }
 
+  private void applyCheckpoint(CheckpointWriter.Result result, List<Runnable> callbacks) {
+    if (phase != Phase.CLOSED) {
+      listener.applyCheckpoint(result, () -> completeCheckpoint(result, callbacks));
+    }
+  }
+
+  /** Retires the files, now that no log refers to them. */
   private void completeCheckpoint(CheckpointWriter.Result result, List<Runnable> callbacks) {
     if (phase == Phase.CLOSED) {
       return;
@@ -289,15 +333,15 @@ final class Checkpointer {
     runtime.countEvent("storage.checkpoint_written");
     lastCheckpointFileBytes = result.checkpointFileBytes();
     wal.applyCheckpoint(result.checkpoint().walStart(), result.checkpoint().tailFrames());
-    coldReader.setSegments(result.checkpoint().segments());
-    listener.applyCheckpoint(result);
+    producerMemory.finishCheckpoint();
+    listener.handleCheckpoint();
     callbacks.forEach(loop::execute);
     List<String> closedNames = new ArrayList<>(result.obsoleteFileNames());
     result
         .obsoleteGenerations()
         .forEach(generation -> closedNames.add(FileNames.getFrameFileName(generation)));
     // Reads that were planned before this checkpoint must end before their files go away.
-    coldReader.closeFiles(
+    listener.closeFiles(
         closedNames,
         () ->
             wal.recycleFiles(

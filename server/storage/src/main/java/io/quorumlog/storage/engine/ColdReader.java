@@ -5,9 +5,11 @@ import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.Worker;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
+import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.file.OpenFiles;
 import io.quorumlog.storage.segment.CopiedSlice;
 import io.quorumlog.storage.segment.PagePool;
@@ -45,7 +47,6 @@ final class ColdReader {
   private final Worker worker;
   private final int ioBufferBytes;
   private final PagePool pagePool = new PagePool();
-  private List<Segment> segments;
 
   // Confined to the worker.
   private final OpenFiles files;
@@ -53,25 +54,24 @@ final class ColdReader {
   private final SegmentReader segmentReader;
   private @Nullable FrameReader frameReader;
 
-  ColdReader(
-      Worker worker, Settings settings, Disk disk, WriteAheadLog wal, List<Segment> segments) {
+  ColdReader(Worker worker, Settings settings, Disk disk, WriteAheadLog wal, MemoryBudget budget) {
     this.wal = wal;
     this.worker = worker;
     this.ioBufferBytes = WalSector.getIoBufferBytes(settings);
-    this.segments = segments;
     this.files = new OpenFiles(disk);
-
-    this.segmentReader = new SegmentReader(disk);
-  }
-
-  void setSegments(List<Segment> segments) {
-    this.segments = segments;
+    this.segmentReader =
+        new SegmentReader(
+            OpenFiles.createUncached(disk),
+            Math.min(
+                settings.get(StorageSettings.CACHE_BYTES) * 2L,
+                budget.getLimitBytes(MemoryBudget.Pool.STORAGE_BUFFERS) / 2));
   }
 
   /** Implements {@code ReadableLog.readFromDisk}. */
   void readBatches(
       PartitionId partitionId,
       LogState log,
+      List<Segment> segments,
       long fromOffset,
       long toOffset,
       int maxBytes,
@@ -85,11 +85,9 @@ final class ColdReader {
         };
     if (fromOffset < log.getCheckpointedOffset()) {
       List<Extent> extents = log.extents;
-      List<Segment> plannedSegments = segments;
       worker.submit(
           () ->
-              segmentReader.readBatches(
-                  partitionId, extents, plannedSegments, slice, toOffset, maxBytes),
+              segmentReader.readBatches(partitionId, extents, segments, slice, toOffset, maxBytes),
           onFilled,
           onFailure);
       return;
@@ -115,12 +113,12 @@ final class ColdReader {
   void searchTimestamp(
       PartitionId partitionId,
       LogState log,
+      List<Segment> segments,
       TimestampScan scan,
       Consumer<TimestampSearch> onFound,
       Consumer<IOException> onFailure) {
     long startOffset = log.startOffset;
     List<Extent> extents = log.extents;
-    List<Segment> plannedSegments = segments;
     // The first match of the tail may lie below the start offset, in which case the second decides.
     List<TailBatch> batches = new ArrayList<>();
     int committedCount = log.tail.findBatch(log.highWatermark);
@@ -136,7 +134,7 @@ final class ColdReader {
           for (Extent extent : extents) {
             if (extent.endOffset() > startOffset && scan.canMatch(extent.maxTimestampMillis())) {
               segmentReader.visitBlocks(
-                  Segment.selectSegments(plannedSegments, extent),
+                  Segment.selectSegments(segments, extent),
                   partitionId,
                   Math.max(startOffset, extent.startOffset()),
                   (segment, block) -> {
@@ -171,6 +169,16 @@ final class ColdReader {
           segmentReader.close();
         },
         onClosed);
+  }
+
+  /** Frees the cached pages that no read has used since the previous call. */
+  void releaseUnusedPages() {
+    runAfterReads(segmentReader::releaseUnusedPages, () -> {});
+  }
+
+  /** Makes later reads come from the device. */
+  void clearCache() {
+    runAfterReads(segmentReader::clearCache, () -> {});
   }
 
   void close(Runnable onClosed) {

@@ -25,11 +25,11 @@ final class DiskSpaceMonitor {
   private final Disk disk;
   private final Worker worker;
   private final long minFreeBytes;
-  private long freeBytes;
   private final LongSupplier checkpointBacklogBytes;
   private final Runnable onPolled;
-  private boolean isFull;
 
+  private long freeBytes;
+  private boolean isFull;
   private boolean isNearlyFull;
   private boolean isPolling;
   private boolean isTimerPending;
@@ -55,6 +55,11 @@ final class DiskSpaceMonitor {
     this.checkpointBacklogBytes = checkpointBacklogBytes;
     this.onPolled = onPolled;
     recordUsableBytes(disk.getUsableBytes());
+  }
+
+  /** Returns how much more can be stored before producers are refused. */
+  long getHeadroomBytes() {
+    return Math.max(0, freeBytes - minFreeBytes);
   }
 
   boolean isFull() {

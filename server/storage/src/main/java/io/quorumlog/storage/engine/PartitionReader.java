@@ -4,12 +4,14 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import io.quorumlog.storage.file.DamagedDataException;
+import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.RetentionLimits;
 import io.quorumlog.storage.state.TailIndex;
 import io.quorumlog.storage.state.TimestampScan;
 import io.quorumlog.storage.wal.WalBuffer;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ final class PartitionReader {
   private final LogState state;
   private final Consumer<String> onDamage;
 
+  /** Those of the checkpoint that the log's extents come from. */
+  private List<Segment> segments;
+
   /** Counts resets and deletions, each of which discards all batches. */
   private int resetCount;
 
@@ -39,19 +44,25 @@ final class PartitionReader {
   private TimestampSearch.@Nullable Found firstUnexpiredRecord;
 
   /**
-   * @param onDamage receives the evidence when a read finds damaged batches
+   * @param onDamage receives the cause when a read finds damaged batches
    */
   PartitionReader(
       WalLogStore store,
       WalBuffer cache,
       PartitionId partitionId,
       LogState state,
+      List<Segment> segments,
       Consumer<String> onDamage) {
     this.store = store;
     this.cache = cache;
     this.partitionId = partitionId;
     this.state = state;
+    this.segments = segments;
     this.onDamage = onDamage;
+  }
+
+  void setSegments(List<Segment> segments) {
+    this.segments = segments;
   }
 
   /** Invalidates the running reads of uncommitted batches. */
@@ -97,6 +108,7 @@ final class PartitionReader {
         .readBatches(
             partitionId,
             state,
+            segments,
             fromOffset,
             toOffset,
             maxBytes,
@@ -147,6 +159,7 @@ final class PartitionReader {
         .searchTimestamp(
             partitionId,
             state,
+            segments,
             scan,
             result ->
                 callback.accept(

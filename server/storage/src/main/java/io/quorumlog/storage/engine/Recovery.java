@@ -23,9 +23,11 @@ import io.quorumlog.storage.wal.WalSector;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +37,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
+  /** Start-up opens only this many of the newest segments. A read finds an older truncated one. */
+  private static final int MAX_SIZE_CHECK_COUNT = 4096;
 
   /**
    * The recovered store.
@@ -47,8 +52,7 @@ final class Recovery {
       StoreState state,
       List<WalFrame> frames,
       WalCursor end,
-      WalFileWriter fileWriter,
-      long runningMillis) {}
+      WalFileWriter fileWriter) {}
 
   private final NodeRuntime runtime;
   private final Disk disk;
@@ -70,7 +74,7 @@ final class Recovery {
     if (checkpoint == null) {
       checkpoint = createFirstCheckpoint();
     }
-    long nowMillis = checkpoint.getRunningMillis();
+    long nowMillis = checkpoint.runningMillis();
     StoreState state = checkpoint.createState();
     List<WalFrame> frames = new ArrayList<>(checkpoint.tailFrames());
     WalCursor end;
@@ -96,7 +100,7 @@ final class Recovery {
     }
     if (hasNewDamage) {
       end = startNewWal(end);
-      new CheckpointWriter(disk, settings, checkpoint, state)
+      new CheckpointWriter(disk, settings, runtime.getMemoryBudget(), checkpoint, state)
           .writeCheckpoint(frames, end, nowMillis);
       checkpoint = Checkpoint.loadAndRepair(disk);
       if (checkpoint == null) {
@@ -106,7 +110,7 @@ final class Recovery {
     }
     WalFileWriter fileWriter = new WalFileWriter(disk, settings, end, buffer);
     deleteObsoleteFiles(checkpoint, fileWriter, hasNewDamage);
-    return new Result(disk, checkpoint, state, frames, end, fileWriter, nowMillis);
+    return new Result(disk, checkpoint, state, frames, end, fileWriter);
   }
 
   private Checkpoint createFirstCheckpoint() throws IOException {
@@ -146,8 +150,12 @@ final class Recovery {
   private boolean markUnreadableLogs(Checkpoint checkpoint, StoreState state, OpenFiles files)
       throws IOException {
     List<Segment> damagedSegments = new ArrayList<>();
+    Set<String> fileNames = new HashSet<>(disk.listFiles());
+    int uncheckedCount = checkpoint.segments().size() - MAX_SIZE_CHECK_COUNT;
     for (Segment segment : checkpoint.segments()) {
-      if (getFileBytes(segment.getFileName()) < segment.getFileBytes()) {
+      if (!fileNames.contains(segment.getFileName())
+          || (uncheckedCount-- <= 0
+              && getFileBytes(segment.getFileName()) < segment.getFileBytes())) {
         damagedSegments.add(segment);
       }
     }
@@ -174,9 +182,7 @@ final class Recovery {
       throws DamagedDataException {
     for (Segment segment : damagedSegments) {
       for (Extent extent : log.extents) {
-        if (extent.endOffset() > log.startOffset
-            && extent.firstCheckpoint() <= segment.lastCheckpoint()
-            && extent.lastCheckpoint() >= segment.firstCheckpoint()) {
+        if (extent.endOffset() > log.startOffset && segment.overlapsExtent(extent)) {
           throw new DamagedDataException(segment.getFileName() + " is missing or truncated");
         }
       }
@@ -215,7 +221,8 @@ final class Recovery {
                 : fileWriter.recycleFiles(oldGenerations));
     Set<String> liveNames = checkpoint.listDataFileNames();
     for (String name : disk.listFiles()) {
-      if ((name.startsWith(FileNames.SEGMENT_PREFIX) || name.startsWith(FileNames.TAIL_PREFIX))
+      if (Stream.of(FileNames.SEGMENT_PREFIX, FileNames.PRODUCERS_PREFIX, FileNames.TAIL_PREFIX)
+              .anyMatch(name::startsWith)
           && !liveNames.contains(name)) {
         obsoleteNames.add(name);
       }

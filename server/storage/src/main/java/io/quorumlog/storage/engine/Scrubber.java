@@ -5,9 +5,10 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.StorageSettings;
-import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads all committed batches at a low rate, so that damage in data that no client reads is found
@@ -21,15 +22,21 @@ final class Scrubber {
   private static final int MIN_CHARGED_BYTES = 64 * 1024;
 
   private final EventLoop loop;
-  private final Map<PartitionId, WalPartitionLog> logs;
+  private final ColdReader coldReader;
+  private final NavigableMap<PartitionId, WalPartitionLog> logs;
   private final long intervalNanos;
   private final long bytesPerSecond;
-  private final ArrayDeque<PartitionId> remainingPartitions = new ArrayDeque<>();
+  private @Nullable PartitionId lastPartitionId;
   private boolean isClosed;
 
   /** Schedules the first pass over {@code logs}, which is the store's live map. */
-  Scrubber(EventLoop loop, Settings settings, Map<PartitionId, WalPartitionLog> logs) {
+  Scrubber(
+      EventLoop loop,
+      Settings settings,
+      ColdReader coldReader,
+      NavigableMap<PartitionId, WalPartitionLog> logs) {
     this.loop = loop;
+    this.coldReader = coldReader;
     this.logs = logs;
     this.intervalNanos = settings.get(StorageSettings.SCRUB_INTERVAL).toNanos();
     this.bytesPerSecond = settings.get(StorageSettings.SCRUB_BYTES_PER_SECOND);
@@ -41,20 +48,29 @@ final class Scrubber {
   }
 
   private void startPass() {
-    remainingPartitions.addAll(logs.keySet());
+    if (isClosed) {
+      return;
+    }
+    coldReader.clearCache();
+    lastPartitionId = null;
     startNextLog();
   }
 
   private void startNextLog() {
-    while (!remainingPartitions.isEmpty()) {
-      PartitionLog log = logs.get(remainingPartitions.removeFirst());
-      if (log != null && log.getStartOffset() < log.getHighWatermark()) {
-        // The end is fixed now, or a log that grows faster than the rate would never finish.
-        readRange(log, log.getStartOffset(), log.getHighWatermark());
-        return;
-      }
+    Map.Entry<PartitionId, WalPartitionLog> next =
+        lastPartitionId == null ? logs.firstEntry() : logs.higherEntry(lastPartitionId);
+    if (next == null) {
+      loop.schedule(intervalNanos, this::startPass);
+      return;
     }
-    loop.schedule(intervalNanos, this::startPass);
+    lastPartitionId = next.getKey();
+    PartitionLog log = next.getValue();
+    if (log.getStartOffset() < log.getHighWatermark()) {
+      // The end is fixed now, or a log that grows faster than the rate would never finish.
+      readRange(log, log.getStartOffset(), log.getHighWatermark());
+    } else {
+      loop.execute(this::startNextLog);
+    }
   }
 
   private void readRange(PartitionLog log, long fromOffset, long toOffset) {

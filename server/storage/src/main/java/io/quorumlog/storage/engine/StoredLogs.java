@@ -34,6 +34,7 @@ import java.util.function.Predicate;
  */
 public final class StoredLogs implements Closeable {
   private static final int BUFFER_BYTES = 256 * 1024;
+  private static final int PAGE_CACHE_BYTES = 8 << 20;
 
   /** The offsets and the damage mark of one log. {@code highWatermark} is a lower bound. */
   public record Summary(
@@ -68,7 +69,7 @@ public final class StoredLogs implements Closeable {
     this.checkpoint = copies.getFirst();
     this.frames = new ArrayList<>(checkpoint.tailFrames());
     this.files = new OpenFiles(disk);
-    this.segmentReader = new SegmentReader(disk);
+    this.segmentReader = new SegmentReader(OpenFiles.createUncached(disk), PAGE_CACHE_BYTES);
     this.onDamage = onDamage;
     this.state = checkpoint.createState();
     WalScanner scanner = new WalScanner(disk, files, buffer, checkpoint.walStart());

@@ -6,17 +6,23 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.SliceScheduler;
 import io.quorumlog.runtime.Worker;
 import io.quorumlog.storage.LogStore;
 import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.file.FileNames;
+import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.state.WalEntry;
 import io.quorumlog.storage.wal.WriteAheadLog;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -29,22 +35,30 @@ import org.slf4j.LoggerFactory;
 public final class WalLogStore implements LogStore {
   private static final Logger LOG = LoggerFactory.getLogger(WalLogStore.class);
 
+  /** A compaction that frees less than this share of its log is not worth its copy. */
+  private static final double MIN_DIRTY_RATIO = 0.02;
+
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final RunningClock clock;
   private final WriteAheadLog wal;
   private final ColdReader coldReader;
+  private final ProducerMemory producerMemory;
+  private final ProducerLookup producerLookup;
   private final Checkpointer checkpointer;
   private final DiskSpaceMonitor diskSpace;
   private final Scrubber scrubber;
+  private final long checkpointIntervalMillis;
   private final boolean hasLostSyncedData;
-  private final Map<PartitionId, WalPartitionLog> logs = new LinkedHashMap<>();
-  private final List<WalPartitionLog> pendingHighWatermarks = new ArrayList<>();
+  private final NavigableMap<PartitionId, WalPartitionLog> logs = new TreeMap<>();
+  private final ArrayDeque<WalPartitionLog> pendingHighWatermarks = new ArrayDeque<>();
+  private final List<Runnable> checkpointListeners = new ArrayList<>();
   private final List<Runnable> syncListeners = new ArrayList<>();
   private final List<Consumer<PartitionId>> damageListeners = new ArrayList<>();
 
   private boolean hasUnacknowledgedLoss;
   private boolean wasAcceptingCatchUp;
+  private long totalSegmentBytes;
 
   /** The {@link RunningClock} at the first append after the last sync, or 0 until then. */
   private long coarseTimeMillis;
@@ -54,7 +68,8 @@ public final class WalLogStore implements LogStore {
       throws IOException {
     this.runtime = runtime;
     this.loop = loop;
-    this.clock = new RunningClock(loop, recovered.runningMillis());
+    this.clock = new RunningClock(loop, recovered.checkpoint().runningMillis());
+    this.checkpointIntervalMillis = settings.get(StorageSettings.CHECKPOINT_INTERVAL).toMillis();
     this.wal =
         new WriteAheadLog(
             runtime,
@@ -67,11 +82,29 @@ public final class WalLogStore implements LogStore {
     wal.applyCheckpoint(recovered.checkpoint().walStart(), recovered.checkpoint().tailFrames());
     Worker readWorker = loop.createWorker("log-read");
     this.coldReader =
-        new ColdReader(
-            readWorker, settings, recovered.disk(), wal, recovered.checkpoint().segments());
+        new ColdReader(readWorker, settings, recovered.disk(), wal, runtime.getMemoryBudget());
+    this.producerMemory =
+        new ProducerMemory(ProducerLimits.derive(settings, runtime.getMemoryBudget()), clock);
+    this.producerLookup =
+        new ProducerLookup(
+            runtime,
+            loop,
+            clock,
+            settings.get(StorageSettings.PRODUCER_EXPIRATION).toMillis(),
+            recovered.disk(),
+            recovered.checkpoint().spilledProducers());
+    List<Segment> segments = recovered.checkpoint().segments();
+    this.totalSegmentBytes = segments.stream().mapToLong(Segment::getFileBytes).sum();
     this.checkpointer =
         new Checkpointer(
-            runtime, loop, clock, settings, recovered, wal, coldReader, new CheckpointListener());
+            runtime,
+            loop,
+            clock,
+            settings,
+            recovered,
+            wal,
+            producerMemory,
+            new CheckpointListener());
     this.diskSpace =
         new DiskSpaceMonitor(
             runtime,
@@ -86,8 +119,9 @@ public final class WalLogStore implements LogStore {
         .logs
         .forEach(
             (partitionId, state) ->
-                logs.put(partitionId, new WalPartitionLog(this, wal, partitionId, state)));
-    this.scrubber = new Scrubber(loop, settings, logs);
+                logs.put(
+                    partitionId, new WalPartitionLog(this, wal, partitionId, state, segments)));
+    this.scrubber = new Scrubber(loop, settings, coldReader, logs);
     this.hasUnacknowledgedLoss = recovered.state().hasUnacknowledgedLoss;
     this.hasLostSyncedData =
         hasUnacknowledgedLoss
@@ -131,7 +165,7 @@ public final class WalLogStore implements LogStore {
   public PartitionLog openLog(PartitionId partitionId) {
     WalPartitionLog log = logs.get(partitionId);
     if (log == null) {
-      log = new WalPartitionLog(this, wal, partitionId, null);
+      log = new WalPartitionLog(this, wal, partitionId, null, List.of());
       logs.put(partitionId, log);
       if (hasUnacknowledgedLoss) {
         log.applyMutation(WalEntry.Type.LOST_TAIL, 0);
@@ -145,7 +179,6 @@ public final class WalLogStore implements LogStore {
     return logs.entrySet().stream()
         .filter(entry -> entry.getValue().isStored())
         .map(Map.Entry::getKey)
-        .sorted()
         .toList();
   }
 
@@ -176,6 +209,11 @@ public final class WalLogStore implements LogStore {
   @Override
   public void addSyncListener(Runnable listener) {
     syncListeners.add(listener);
+  }
+
+  @Override
+  public void addCheckpointListener(Runnable listener) {
+    checkpointListeners.add(listener);
   }
 
   @Override
@@ -233,8 +271,8 @@ public final class WalLogStore implements LogStore {
     scrubber.close();
     checkpointer.close(
         () -> {
-          appendPendingHighWatermarks();
-          wal.close(() -> coldReader.close(onClosed));
+          pendingHighWatermarks.forEach(WalPartitionLog::appendHighWatermark);
+          wal.close(() -> producerLookup.closeFiles(() -> coldReader.close(onClosed)));
         });
   }
 
@@ -246,6 +284,22 @@ public final class WalLogStore implements LogStore {
     return coldReader;
   }
 
+  ProducerMemory getProducerMemory() {
+    return producerMemory;
+  }
+
+  ProducerLookup getProducerLookup() {
+    return producerLookup;
+  }
+
+  /**
+   * Returns the share of uncompacted bytes at which any log is due. If all logs reach it, they have
+   * used half of the free space, so compaction starts before writes are refused.
+   */
+  double getMaxDirtyRatio() {
+    return Math.max(MIN_DIRTY_RATIO, diskSpace.getHeadroomBytes() / (totalSegmentBytes + 1.0));
+  }
+
   long getCoarseTimeMillis() {
     if (coarseTimeMillis == 0) {
       coarseTimeMillis = clock.getMillis();
@@ -254,7 +308,7 @@ public final class WalLogStore implements LogStore {
   }
 
   void syncIfBufferFull() {
-    if (wal.isBufferFull()) {
+    if (wal.isBufferFull() || producerMemory.isOverloaded()) {
       wal.requestSync();
     }
   }
@@ -272,11 +326,6 @@ public final class WalLogStore implements LogStore {
     runtime.countEvent("storage.unreadable_range_found");
     wal.requestSync();
     loop.execute(() -> damageListeners.forEach(listener -> listener.accept(partitionId)));
-  }
-
-  private void appendPendingHighWatermarks() {
-    pendingHighWatermarks.forEach(WalPartitionLog::appendHighWatermark);
-    pendingHighWatermarks.clear();
   }
 
   private void handleSync() {
@@ -309,20 +358,80 @@ public final class WalLogStore implements LogStore {
   }
 
   private final class CheckpointListener implements Checkpointer.Listener {
-    @Override
-    public void appendHighWatermarks() {
-      appendPendingHighWatermarks();
+    private static final int PRODUCERS_PER_UNIT = 16;
+
+    private final SliceScheduler slices;
+    private long lastPageReleaseMillis;
+
+    CheckpointListener() {
+      slices = new SliceScheduler(loop);
     }
 
     @Override
-    public void applyCheckpoint(CheckpointWriter.Result result) {
-      for (CheckpointWriter.LogResult logResult : result.logs()) {
-        WalPartitionLog log = logs.get(logResult.partitionId());
-        if (log != null) {
-          log.applyCheckpoint(logResult, result);
-        }
+    public void appendHighWatermarks(Runnable onComplete) {
+      slices.processItems(
+          Collections.nCopies(pendingHighWatermarks.size(), pendingHighWatermarks),
+          queue -> {
+            queue.remove().appendHighWatermark();
+            return 0;
+          },
+          onComplete);
+    }
+
+    @Override
+    public void applyCheckpoint(CheckpointWriter.Result result, Runnable onComplete) {
+      producerLookup.setSpilledProducers(result.checkpoint().spilledProducers());
+      totalSegmentBytes = result.totalSegmentBytes();
+      slices.processItems(
+          result.logs(),
+          logResult -> {
+            WalPartitionLog log = logs.get(logResult.partitionId());
+            if (log == null) {
+              return 0;
+            }
+            log.applyCheckpoint(logResult, result);
+            return logResult.hasExpiredProducers()
+                ? log.getProducers().getProducerCount() / PRODUCERS_PER_UNIT
+                : 0;
+          },
+          () -> evictProducers(result.logs(), onComplete));
+    }
+
+    @Override
+    public void handleCheckpoint() {
+      if (clock.getMillis() - lastPageReleaseMillis >= checkpointIntervalMillis) {
+        lastPageReleaseMillis = clock.getMillis();
+        coldReader.releaseUnusedPages();
       }
       notifyIfAcceptingAgain();
+      checkpointListeners.forEach(loop::execute);
+    }
+
+    @Override
+    public void closeFiles(List<String> names, Runnable onClosed) {
+      coldReader.closeFiles(names, () -> producerLookup.closeFiles(onClosed));
+    }
+
+    /** Starts at a random log, so that the same partitions do not always lose their producers. */
+    private void evictProducers(List<CheckpointWriter.LogResult> results, Runnable onComplete) {
+      List<CheckpointWriter.LogResult> candidates =
+          new ArrayList<>(producerMemory.needsEviction() ? results : List.of());
+      if (!candidates.isEmpty()) {
+        Collections.rotate(candidates, loop.getRandom().nextInt(candidates.size()));
+      }
+      slices.processItems(
+          candidates,
+          candidate -> {
+            WalPartitionLog log = logs.get(candidate.partitionId());
+            return log == null ? 0 : log.getProducers().evictProducers() / PRODUCERS_PER_UNIT;
+          },
+          () -> {
+            if (producerMemory.finishEvictionPass()) {
+              evictProducers(results, onComplete);
+            } else {
+              onComplete.run();
+            }
+          });
     }
   }
 }

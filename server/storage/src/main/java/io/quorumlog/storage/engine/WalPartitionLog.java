@@ -9,8 +9,10 @@ import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.cleaner.CompactionRequest;
 import io.quorumlog.storage.cleaner.RangePatch;
+import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.RetentionLimits;
+import io.quorumlog.storage.state.SpillState;
 import io.quorumlog.storage.state.TailIndex;
 import io.quorumlog.storage.state.TimestampScan;
 import io.quorumlog.storage.state.WalEntry;
@@ -34,6 +36,7 @@ final class WalPartitionLog implements PartitionLog {
   private final PartitionId partitionId;
   private final LogState state;
   private final PartitionReader reader;
+  private final PartitionProducers producers;
 
   private boolean isStored;
   private boolean isDeleted;
@@ -46,6 +49,9 @@ final class WalPartitionLog implements PartitionLog {
 
   /** The WAL position after the last repair. A checkpoint below it has an outdated damage mark. */
   private long repairPosition;
+
+  /** The WAL position after the last deleted batch. No spill below it includes that batch. */
+  private long restorePosition;
 
   private boolean hasRequestedCompaction;
   private long loggedHighWatermark;
@@ -61,13 +67,18 @@ final class WalPartitionLog implements PartitionLog {
       WalLogStore store,
       WriteAheadLog wal,
       PartitionId partitionId,
-      @Nullable LogState recoveredState) {
+      @Nullable LogState recoveredState,
+      List<Segment> segments) {
     this.store = store;
     this.wal = wal;
     this.partitionId = partitionId;
     this.state = recoveredState == null ? new LogState() : recoveredState;
     this.reader =
-        new PartitionReader(store, wal.getBuffer(), partitionId, state, this::markUnreadable);
+        new PartitionReader(
+            store, wal.getBuffer(), partitionId, state, segments, this::markUnreadable);
+    this.producers =
+        new PartitionProducers(
+            store.getProducerMemory(), store.getProducerLookup(), partitionId, state);
     this.isStored = recoveredState != null;
     this.resetPosition = wal.getAppendedPosition();
     this.loggedHighWatermark = state.highWatermark;
@@ -123,7 +134,17 @@ final class WalPartitionLog implements PartitionLog {
   @Override
   public SequenceCheck checkSequence(
       long producerId, short producerEpoch, int baseSequence, int lastSequence) {
-    return state.producers.checkSequence(producerId, producerEpoch, baseSequence, lastSequence);
+    return producers.checkSequence(producerId, producerEpoch, baseSequence, lastSequence);
+  }
+
+  @Override
+  public void checkSequenceOnDisk(
+      long producerId,
+      short producerEpoch,
+      int baseSequence,
+      int lastSequence,
+      Consumer<SequenceCheck> callback) {
+    producers.checkSequenceOnDisk(producerId, producerEpoch, baseSequence, lastSequence, callback);
   }
 
   @Override
@@ -172,7 +193,8 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   @Override
-  public void requestCompaction(CompactionPolicy policy) {
+  public void requestCompaction(CompactionPolicy topicPolicy) {
+    CompactionPolicy policy = topicPolicy.limitDirtyRatio(store.getMaxDirtyRatio());
     long maxOffset = state.getCheckpointedOffset();
     boolean isDue = state.findCompactionOffset(policy, maxOffset) > 0;
     if (isDue || hasRequestedCompaction) {
@@ -181,6 +203,10 @@ final class WalPartitionLog implements PartitionLog {
           .requestCompaction(partitionId, new CompactionRequest(policy, maxOffset));
     }
     hasRequestedCompaction = isDue;
+    // Only a checkpoint gives the cleaner new batches, and readers the result of a compaction.
+    if (state.hasOverdueTail(policy) || (isDue && state.isCompactionOverdue(policy))) {
+      store.getCheckpointer().requestEarlyCheckpoint();
+    }
   }
 
   @Override
@@ -194,6 +220,7 @@ final class WalPartitionLog implements PartitionLog {
       loggedHighWatermark = state.highWatermark;
       index += sizeBytes;
     }
+    producers.handleAppend();
     store.syncIfBufferFull();
   }
 
@@ -205,6 +232,7 @@ final class WalPartitionLog implements PartitionLog {
       long batchBoundary = state.tail.getPreviousEndOffset(state.tail.findBatch(endOffset));
       reader.handleTruncation();
       applyMutation(WalEntry.Type.TRUNCATE, Math.max(batchBoundary, state.highWatermark));
+      producers.handleRemoval();
     }
   }
 
@@ -213,6 +241,7 @@ final class WalPartitionLog implements PartitionLog {
     applyMutation(WalEntry.Type.RESET, startOffset);
     resetPosition = wal.getAppendedPosition();
     loggedHighWatermark = startOffset;
+    producers.handleRemoval();
     reader.handleReset();
   }
 
@@ -283,9 +312,15 @@ final class WalPartitionLog implements PartitionLog {
           && state.producers.isNewBatch(headers, index)) {
         markStored();
         wal.appendDeletedBatch(partitionId, headers, index);
-        state.producers.addBatch(headers, index, state.highWatermark, store.getCoarseTimeMillis());
+        state.applyDeletedBatch(headers, index, store.getCoarseTimeMillis());
+        restorePosition = wal.getAppendedPosition();
       }
     }
+    producers.handleAppend();
+  }
+
+  PartitionProducers getProducers() {
+    return producers;
   }
 
   boolean isStored() {
@@ -317,6 +352,9 @@ final class WalPartitionLog implements PartitionLog {
     // The files may go away, so a reader that still holds this log finds it empty.
     state.extents = List.of();
     state.tail = new TailIndex(state.startOffset);
+    state.spill = SpillState.NONE;
+    state.producers.clear();
+    producers.handleRemoval();
   }
 
   /**
@@ -328,6 +366,11 @@ final class WalPartitionLog implements PartitionLog {
       return;
     }
     state.extents = stored.extents();
+    reader.setSegments(result.checkpoint().segments());
+    state.spill =
+        restorePosition > result.checkpoint().walStart().position()
+            ? stored.spill().withoutEndOffset()
+            : stored.spill();
     TailIndex tail = state.tail;
     state.tombstones = stored.tombstones();
     // The cache must not serve a record whose tombstone is gone.
@@ -337,7 +380,7 @@ final class WalPartitionLog implements PartitionLog {
             tail.findBatch(state.getCheckpointedOffset()),
             tail.countBatchesBefore(wal.getBuffer().getStartPosition())));
     if (stored.hasExpiredProducers()) {
-      state.producers.expireProducers(result.producerCutoffMillis(), state.highWatermark);
+      producers.expireProducers(result.producerCutoffMillis());
     }
     if (stored.damage() == Damage.UNREADABLE_RANGE
         && repairPosition <= result.checkpoint().walStart().position()) {
@@ -345,12 +388,12 @@ final class WalPartitionLog implements PartitionLog {
     }
   }
 
-  private void markUnreadable(String evidence) {
+  private void markUnreadable(String cause) {
     if (state.damage != Damage.UNREADABLE_RANGE) {
       LOG.error(
           "Partition {} has unreadable batches and must be copied from another replica: {}",
           partitionId,
-          evidence);
+          cause);
       applyMutation(WalEntry.Type.UNREADABLE_RANGE, 0);
       store.reportDamage(partitionId);
     }

@@ -10,6 +10,7 @@ public final class FileNames {
   public static final String WAL_PREFIX = "wal-";
   public static final String TAIL_PREFIX = "tail-";
   public static final String SEGMENT_PREFIX = "segment-";
+  public static final String PRODUCERS_PREFIX = "producers-";
 
   private FileNames() {}
 
@@ -20,8 +21,11 @@ public final class FileNames {
         : formatName(TAIL_PREFIX, -generation);
   }
 
+  /** A negative {@code fileNumber} names a file in the same layout that holds producer state. */
   public static String getSegmentFileName(int fileNumber) {
-    return formatName(SEGMENT_PREFIX, fileNumber);
+    return fileNumber < 0
+        ? formatName(PRODUCERS_PREFIX, -fileNumber)
+        : formatName(SEGMENT_PREFIX, fileNumber);
   }
 
   /** Returns the generations of the WAL files in {@code disk}, in ascending order. */

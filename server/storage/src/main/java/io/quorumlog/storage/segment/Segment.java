@@ -6,8 +6,8 @@ import io.quorumlog.storage.state.Extent;
 import java.util.List;
 
 /**
- * An immutable file of committed batches: blocks sorted by partition and offset, then one index
- * entry per block.
+ * An immutable file of committed batches: blocks grouped by partition, then one index entry per
+ * block, sorted by partition and offset.
  *
  * <p>Extents refer to checkpoint ranges, not to files. A segment can therefore be rewritten under a
  * new {@code fileNumber}, and adjacent segments merged into one with the union of their ranges,
@@ -24,13 +24,16 @@ public record Segment(
   }
 
   /**
-   * Compacted batches never share a segment with others. A patch shares one with nothing, because
-   * its offsets are in no order with those of its neighbors.
+   * Only the segments of checkpoints are merged. Compacted ones and patches can hold a partition's
+   * offsets in another order than their neighbors do.
    */
   public boolean canMergeWith(Segment other) {
-    return (firstCheckpoint >= 0 && other.firstCheckpoint >= 0)
-        || (firstCheckpoint < Extent.FIRST_PATCH_NUMBER
-            && other.firstCheckpoint < Extent.FIRST_PATCH_NUMBER);
+    return firstCheckpoint >= 0 && other.firstCheckpoint >= 0;
+  }
+
+  /** Returns whether this segment may hold batches of {@code extent}. */
+  public boolean overlapsExtent(Extent extent) {
+    return extent.firstCheckpoint() <= lastCheckpoint && extent.lastCheckpoint() >= firstCheckpoint;
   }
 
   public long getFileBytes() {

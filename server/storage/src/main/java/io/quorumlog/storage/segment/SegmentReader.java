@@ -44,23 +44,38 @@ public final class SegmentReader implements Closeable {
 
   private static final int MAX_REUSED_BLOCK_BYTES = 1 << 20;
 
+  /** From this size on, reading whole pages for one partition wastes at most half as much again. */
+  static final int MIN_UNCACHED_BYTES = 4 * Disk.UNCACHED_ALIGNMENT_BYTES;
+
   private final OpenFiles files;
   private final UncachedReader reader;
-  private final IndexCache indexCache;
+  private final PageCache pageCache;
+  private final ByteBuffer entryBuffer = ByteBuffer.allocate(SegmentBlock.ENCODED_BYTES);
   private byte[] blockBuffer = {};
 
-  public SegmentReader(Disk disk) {
-    this.files = OpenFiles.createUncached(disk);
+  /** Reads through {@code files}, and keeps up to {@code cacheBytes} of pages. */
+  public SegmentReader(OpenFiles files, long cacheBytes) {
+    this.files = files;
     this.reader = new UncachedReader(files);
-    this.indexCache = new IndexCache(reader);
+    this.pageCache = new PageCache(reader, cacheBytes);
   }
 
-  /** Closes all files and frees the cached index pages. Later reads open the files again. */
+  /** Closes all files. Later reads open them again. */
   @Override
   public void close() throws IOException {
     reader.clear();
-    indexCache.clear();
     files.close();
+  }
+
+  /** Frees the cached pages that were not used since the previous call. */
+  public void releaseUnusedPages() {
+    pageCache.releaseUnusedPages();
+  }
+
+  /** Makes later reads come from the device. */
+  public void clearCache() {
+    reader.clear();
+    pageCache.clear();
   }
 
   /**
@@ -147,6 +162,7 @@ public final class SegmentReader implements Closeable {
         }
       }
     } catch (DamagedDataException e) {
+      clearCache();
       // The next read begins at the damage, and reports it.
       if (slice.getSizeBytes() == 0) {
         throw e;
@@ -160,7 +176,12 @@ public final class SegmentReader implements Closeable {
     List<@Nullable SegmentBlock> blocks = new ArrayList<>();
     try {
       while (blocks.size() < segment.blockCount()) {
-        blocks.add(readEntryIfIntact(segment, blocks.size()));
+        reader.readRange(
+            segment.getFileName(),
+            getEntryFileOffset(segment, blocks.size()),
+            entryBuffer.clear(),
+            segment.getFileBytes());
+        blocks.add(decodeEntry(segment, entryBuffer.flip()));
       }
     } catch (DamagedDataException e) {
       blocks.add(null);
@@ -173,7 +194,10 @@ public final class SegmentReader implements Closeable {
     return readBlock(segment, block, 0);
   }
 
-  /** Also buffers the partition's next blocks, up to about {@code readAheadBytes} in total. */
+  /**
+   * Also buffers the partition's next blocks, up to about {@code readAheadBytes} in total. If that
+   * is positive and the blocks are small, their pages are cached for the adjacent partitions.
+   */
   public ByteBuf readBlock(Segment segment, SegmentBlock block, int readAheadBytes)
       throws IOException {
     return readBlock(segment, block, readAheadBytes, new byte[block.sizeBytes()]);
@@ -190,20 +214,39 @@ public final class SegmentReader implements Closeable {
     return blockBuffer;
   }
 
-  private ByteBuf readBlock(Segment segment, SegmentBlock block, int readAheadBytes, byte[] target)
+  /** Returns the verified bytes of {@code block}, whatever they encode. */
+  public ByteBuf readBytes(Segment segment, SegmentBlock block, int readAheadBytes)
+      throws IOException {
+    return readBytes(segment, block, readAheadBytes, new byte[block.sizeBytes()]);
+  }
+
+  private ByteBuf readBytes(Segment segment, SegmentBlock block, int readAheadBytes, byte[] target)
       throws IOException {
     ByteBuffer bytes = ByteBuffer.wrap(target, 0, block.sizeBytes());
-    reader.readRange(
-        segment.getFileName(),
-        block.fileOffset(),
-        bytes,
-        findReadAheadOffset(segment, block, readAheadBytes));
-    if (SegmentBlock.computeChecksum(bytes.flip()) != block.checksum()) {
-      throw new DamagedDataException(
-          "checksum mismatch in %s at fileOffset=%d"
-              .formatted(segment.getFileName(), block.fileOffset()));
+    String name = segment.getFileName();
+    if (reader.containsRange(name, block.fileOffset(), block.sizeBytes())) {
+      reader.readRange(name, block.fileOffset(), bytes, 0);
+    } else {
+      long readAheadOffset = findReadAheadOffset(segment, block, readAheadBytes);
+      if (readAheadBytes > 0
+          && Math.max(block.sizeBytes(), readAheadOffset - block.fileOffset())
+              < MIN_UNCACHED_BYTES) {
+        pageCache.readRange(segment, block.fileOffset(), bytes);
+      } else {
+        reader.readRange(name, block.fileOffset(), bytes, readAheadOffset);
+      }
     }
-    ByteBuf batches = Unpooled.wrappedBuffer(target).writerIndex(block.sizeBytes());
+    if (SegmentBlock.computeChecksum(bytes.flip()) != block.checksum()) {
+      clearCache();
+      throw new DamagedDataException(
+          "checksum mismatch in %s at fileOffset=%d".formatted(name, block.fileOffset()));
+    }
+    return Unpooled.wrappedBuffer(target).writerIndex(block.sizeBytes());
+  }
+
+  private ByteBuf readBlock(Segment segment, SegmentBlock block, int readAheadBytes, byte[] target)
+      throws IOException {
+    ByteBuf batches = readBytes(segment, block, readAheadBytes, target);
     for (int index = 0; index < block.sizeBytes(); ) {
       int remainingBytes = block.sizeBytes() - index;
       int batchBytes =
@@ -226,8 +269,7 @@ public final class SegmentReader implements Closeable {
    */
   private long findReadAheadOffset(Segment segment, SegmentBlock first, int maxBytes)
       throws IOException {
-    if (first.sizeBytes() >= maxBytes
-        || reader.containsRange(segment.getFileName(), first.fileOffset(), first.sizeBytes())) {
+    if (first.sizeBytes() >= maxBytes) {
       return 0;
     }
     int endIndex = findBlock(segment, first.partitionId(), Long.MAX_VALUE);
@@ -272,7 +314,8 @@ public final class SegmentReader implements Closeable {
         });
   }
 
-  private SegmentBlock readEntry(Segment segment, int index) throws IOException {
+  /** Returns the index entry at {@code index}, or throws if it is damaged. */
+  public SegmentBlock readEntry(Segment segment, int index) throws IOException {
     SegmentBlock block = readEntryIfIntact(segment, index);
     if (block == null) {
       throw new DamagedDataException(
@@ -282,7 +325,12 @@ public final class SegmentReader implements Closeable {
   }
 
   private @Nullable SegmentBlock readEntryIfIntact(Segment segment, int index) throws IOException {
-    return decodeEntry(segment, indexCache.readEntry(segment, index));
+    pageCache.readRange(segment, getEntryFileOffset(segment, index), entryBuffer.clear());
+    return decodeEntry(segment, entryBuffer.flip());
+  }
+
+  private static long getEntryFileOffset(Segment segment, int index) {
+    return segment.indexFileOffset() + (long) index * SegmentBlock.ENCODED_BYTES;
   }
 
   /** Returns null if the entry is damaged or points outside the segment's data. */

@@ -8,13 +8,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one segment from batches that arrive sorted by partition and offset. It writes whole pages
- * from an aligned buffer, so that the file can bypass the page cache. Blocks.
+ * Writes one segment from batches that arrive grouped by partition and sorted by offset. It writes
+ * whole pages from an aligned buffer, so that the file can bypass the page cache. Blocks.
  */
 public final class SegmentWriter implements Closeable {
   /** Small writes and frequent syncs keep a WAL sync from queueing behind a whole segment. */
@@ -36,7 +37,7 @@ public final class SegmentWriter implements Closeable {
 
   private Disk.BlockingIo writeWaiter = () -> {};
 
-  /** The bytes at the start of the window that do not fill a page. */
+  /** The bytes at the start of the window that are not written yet. */
   private int bufferedBytes;
 
   private long writtenBytes;
@@ -113,27 +114,41 @@ public final class SegmentWriter implements Closeable {
     window.put(0, filled, pageBytes, bufferedBytes);
   }
 
-  /** Appends a copy of all of {@code bytes}. */
+  /** Appends a copy of all of {@code bytes}. It writes only when the window is full. */
   public void writeBytes(ByteBuffer bytes) throws IOException {
     for (int index = 0; index < bytes.capacity(); ) {
       int length = Math.min(bytes.capacity() - index, window.capacity() - bufferedBytes);
       window.put(bufferedBytes, bytes, index, length);
-      commitFreeSpace(length);
+      bufferedBytes += length;
       index += length;
+      if (bufferedBytes == window.capacity()) {
+        commitFreeSpace(0);
+      }
     }
   }
 
   /** Writes the index and syncs the file, but not its directory. */
   public Segment finishSegment() throws IOException {
     finishBlock();
+    // The sort is stable, so each partition's blocks stay in offset order.
+    blocks.sort(Comparator.comparing(SegmentBlock::partitionId));
     ByteBuffer index = ByteBuffer.allocate(blocks.size() * SegmentBlock.ENCODED_BYTES);
     blocks.forEach(block -> block.encode(index));
     writeBytes(index);
     writeBytes(ByteBuffer.allocate(Math.floorMod(-bufferedBytes, Disk.UNCACHED_ALIGNMENT_BYTES)));
+    commitFreeSpace(0);
     writeWaiter.run();
     file.sync();
     return new Segment(
         checkpointNumber, checkpointNumber, checkpointNumber, blockFileOffset, blocks.size());
+  }
+
+  /**
+   * Returns whether a partition with {@code sizeBytes} in a segment is sparse. Sparse partitions
+   * are written first, so that they share their pages with each other and not with bulk data.
+   */
+  public static boolean isSparse(long sizeBytes) {
+    return sizeBytes < SegmentReader.MIN_UNCACHED_BYTES;
   }
 
   @Override

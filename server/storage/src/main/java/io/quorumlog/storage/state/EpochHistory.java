@@ -7,7 +7,7 @@ import java.util.List;
 /** The leader epochs of one log's batches (KIP-101). */
 public final class EpochHistory {
   /** An epoch and the offset at which its batches start. */
-  record EpochStart(int leaderEpoch, long startOffset) {}
+  public record EpochStart(int leaderEpoch, long startOffset) {}
 
   private final List<EpochStart> epochs;
   private int lastEpoch;

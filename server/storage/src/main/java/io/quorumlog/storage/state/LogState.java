@@ -21,9 +21,8 @@ public final class LogState {
   private static final Logger LOG = LoggerFactory.getLogger(LogState.class);
 
   /** The stored form. {@code tailFields} are those of {@link TailIndex}. */
-  @SuppressWarnings("ArrayRecordComponent")
-  public // Never compared; the array is the stored form.
-  record Stored(
+  @SuppressWarnings("ArrayRecordComponent") // Never compared; the array is the stored form.
+  public record Stored(
       PartitionId partitionId,
       long startOffset,
       long endOffset,
@@ -32,8 +31,8 @@ public final class LogState {
       Damage damage,
       boolean hasLostTail,
       List<EpochHistory.EpochStart> epochs,
-      long maxForgottenProducerId,
-      List<ProducerTable.StoredProducer> producers,
+      SpillState spill,
+      List<StoredProducer> producers,
       List<Extent> extents,
       long tailStartOffset,
       long[] tailFields,
@@ -50,7 +49,8 @@ public final class LogState {
   boolean hasLostTail;
 
   public EpochHistory epochs = new EpochHistory(List.of());
-  public ProducerTable producers = new ProducerTable(-1, List.of());
+  public ProducerTable producers = new ProducerTable(List.of());
+  public SpillState spill = SpillState.NONE;
 
   /** The committed batches that are in segments. The list is immutable, so workers may read it. */
   public List<Extent> extents = List.of();
@@ -72,7 +72,8 @@ public final class LogState {
     state.damage = stored.damage();
     state.hasLostTail = stored.hasLostTail();
     state.epochs = new EpochHistory(stored.epochs());
-    state.producers = new ProducerTable(stored.maxForgottenProducerId(), stored.producers());
+    state.producers = new ProducerTable(stored.producers());
+    state.spill = stored.spill();
     state.extents = stored.extents();
     state.tombstones = stored.tombstones();
     state.inheritedHorizon = stored.inheritedHorizon();
@@ -91,7 +92,7 @@ public final class LogState {
         damage,
         hasLostTail,
         epochs.copyEpochs(),
-        producers.getMaxForgottenProducerId(),
+        spill,
         producers.viewProducers(highWatermark),
         extents,
         tail.getStartOffset(),
@@ -123,9 +124,6 @@ public final class LogState {
    * {@code position}.
    */
   public void applyBatch(ByteBuf batches, int batchIndex, long position, long nowMillis) {
-    if (batches.getLong(batchIndex + BatchHeader.BASE_OFFSET) > endOffset) {
-      producers.markIncomplete();
-    }
     epochs.addBatch(batches.getInt(batchIndex + BatchHeader.LEADER_EPOCH), endOffset);
     producers.addBatch(batches, batchIndex, highWatermark, nowMillis);
     endOffset = BatchHeader.getEndOffset(batches, batchIndex);
@@ -134,6 +132,12 @@ public final class LogState {
         position,
         BatchHeader.getBatchSizeBytes(batches, batchIndex),
         BatchHeader.getIndexedTimestamp(batches, batchIndex));
+  }
+
+  /** Adds the header of a producer's batch that the log does not hold. */
+  public void applyDeletedBatch(ByteBuf headers, int headerIndex, long nowMillis) {
+    producers.addBatch(headers, headerIndex, highWatermark, nowMillis);
+    spill = spill.withoutEndOffset();
   }
 
   /** Applies the type and value of a WAL entry. */
@@ -189,14 +193,12 @@ public final class LogState {
     long targetOffset = 0;
     long cleanBytes = 0;
     long dirtyBytes = 0;
-    boolean isOverdue = false;
     for (Extent extent : extents) {
       if (extent.isCompacted()) {
         cleanBytes += extent.sizeBytes();
       } else if (extent.maxTimestampMillis() <= policy.recordCutoffMillis()
           && extent.startOffset() < maxOffset) {
         dirtyBytes += extent.sizeBytes();
-        isOverdue |= extent.maxTimestampMillis() <= policy.overdueCutoffMillis();
       } else {
         break;
       }
@@ -205,11 +207,35 @@ public final class LogState {
     }
     boolean isDue =
         (dirtyBytes > 0 && dirtyBytes >= policy.minDirtyRatio() * (cleanBytes + dirtyBytes))
-            || isOverdue
+            || (dirtyBytes > 0 && isCompactionOverdue(policy))
             || tombstones.findExpiredOffset(policy) > 0;
     return isDue && targetOffset > startOffset && damage != PartitionLog.Damage.UNREADABLE_RANGE
         ? targetOffset
         : 0;
+  }
+
+  /**
+   * Returns whether the first uncompacted record may be older than the maximum lag. An extent has
+   * only its largest timestamp, so that of the extent before it serves as its smallest.
+   */
+  public boolean isCompactionOverdue(CompactionPolicy policy) {
+    long previousMillis = -1;
+    for (Extent extent : extents) {
+      if (!extent.isCompacted()) {
+        return Math.min(previousMillis, extent.maxTimestampMillis())
+            <= policy.overdueCutoffMillis();
+      }
+      previousMillis = extent.maxTimestampMillis();
+    }
+    return false;
+  }
+
+  /** Returns whether an overdue batch waits for a checkpoint, without which it is not compacted. */
+  public boolean hasOverdueTail(CompactionPolicy policy) {
+    int index = tail.findBatch(getCheckpointedOffset());
+    return index < tail.findBatch(highWatermark)
+        && tail.getMaxTimestamp(index)
+            <= Math.min(policy.overdueCutoffMillis(), policy.recordCutoffMillis());
   }
 
   public void markUnreadable(PartitionId partitionId, DamagedDataException cause) {
@@ -227,7 +253,8 @@ public final class LogState {
     damage = damage == Damage.NONE ? Damage.NONE : Damage.LOST_TAIL;
     hasLostTail = damage == Damage.LOST_TAIL;
     epochs = new EpochHistory(List.of());
-    producers = new ProducerTable(offset == 0 ? -1 : Long.MAX_VALUE, List.of());
+    producers = new ProducerTable(List.of());
+    spill = SpillState.NONE;
     extents = List.of();
     tail = new TailIndex(offset);
     tombstones = TombstoneState.NONE;

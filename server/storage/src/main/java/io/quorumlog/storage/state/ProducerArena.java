@@ -26,6 +26,9 @@ public final class ProducerArena {
   /** Only a chunk with a single history is longer. */
   private static final int MAX_CHUNK_LENGTH = 1 << INDEX_BITS;
 
+  /** A slot of 12 bytes, in a table that is half full on average. */
+  private static final int MAP_ENTRY_BYTES = 24;
+
   private final Long2IntOpenHashMap addressesById = new Long2IntOpenHashMap(0);
   private long[][] chunks = NO_CHUNKS;
 
@@ -94,6 +97,7 @@ public final class ProducerArena {
     if (getProducerCount() == previousCount) {
       return false;
     }
+    addressesById.trim();
     releaseUnusedSpace();
     return true;
   }
@@ -114,6 +118,10 @@ public final class ProducerArena {
       }
     }
     measuredLength = allocatedLength;
+  }
+
+  long getMemoryBytes() {
+    return allocatedLength * Long.BYTES + (long) getProducerCount() * MAP_ENTRY_BYTES;
   }
 
   public long getAllocatedLength() {

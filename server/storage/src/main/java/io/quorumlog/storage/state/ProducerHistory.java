@@ -3,7 +3,6 @@ package io.quorumlog.storage.state;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.PartitionLog.SequenceCheck;
-import io.quorumlog.storage.state.ProducerTable.StoredProducer;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -15,6 +14,8 @@ import java.util.Objects;
  * <p>After a leader change, the last five batches of the earlier leader epoch stay too. A client
  * that still waits for the old leader's answer goes on sending later batches to the new one, and
  * retries the earlier batch afterwards.
+ *
+ * <p>A history may be only the newest part of what is known, if earlier batches have been spilled.
  */
 public final class ProducerHistory {
   public static final SequenceCheck ACCEPTED = new SequenceCheck.Accepted();
@@ -26,7 +27,7 @@ public final class ProducerHistory {
   private static final int RETAINED_EARLIER_EPOCH_COUNT = 3;
 
   /** How long they are kept. A client gives up on a batch after 2 to 5 minutes by default. */
-  private static final long EARLIER_EPOCH_RETENTION_MILLIS = 5 * 60 * 1000;
+  public static final long RETRY_PERIOD_MILLIS = 5 * 60 * 1000;
 
   private static final int BASE_OFFSET = 0;
   private static final int MAX_TIMESTAMP = 1;
@@ -37,7 +38,7 @@ public final class ProducerHistory {
   /** The leader epoch in the high half and the last offset delta in the low half. */
   private static final int LEADER_EPOCH_AND_DELTA = 3;
 
-  private static final int FIELD_COUNT = 4;
+  public static final int FIELD_COUNT = 4;
 
   // The header, which the batches follow.
   private static final int PRODUCER_ID = 0;
@@ -47,7 +48,10 @@ public final class ProducerHistory {
   /** The batch capacity in the high half and the batch count in the low half. */
   private static final int CAPACITY_AND_COUNT = 3;
 
-  private static final int HEADER_LENGTH = 4;
+  /** The log has every sequence of the newest producer epoch from this one on. */
+  private static final int FIRST_SEQUENCE = 4;
+
+  private static final int HEADER_LENGTH = 5;
 
   private final long[] fields;
   private final int startIndex;
@@ -64,12 +68,47 @@ public final class ProducerHistory {
   }
 
   static void restoreHistory(StoredProducer stored, ProducerArena arena) {
-    int count = stored.batchFields().length / FIELD_COUNT;
-    ProducerHistory history =
-        arena.allocateHistory(stored.producerId(), count, stored.lastAppendMillis());
-    System.arraycopy(
-        stored.batchFields(), 0, history.fields, history.getArrayIndex(0), count * FIELD_COUNT);
-    history.setSize(count, count);
+    arena
+        .allocateHistory(stored.producerId(), stored.getBatchCount(), stored.lastAppendMillis())
+        .loadBatches(stored);
+  }
+
+  /** Returns a history with an array of its own. */
+  static ProducerHistory fromStored(StoredProducer stored) {
+    var history = new ProducerHistory(new long[computeLength(stored.getBatchCount())], 0);
+    history.initialize(stored.producerId(), stored.getBatchCount(), stored.lastAppendMillis());
+    history.loadBatches(stored);
+    return history;
+  }
+
+  /**
+   * Returns the history of a producer of which {@code older} and {@code newer} are parts. They may
+   * have batches in common.
+   */
+  static StoredProducer joinParts(StoredProducer older, StoredProducer newer) {
+    ProducerHistory olderHistory = fromStored(older);
+    ProducerHistory newerHistory = fromStored(newer);
+    int firstSequence = newer.firstSequence();
+    if (olderHistory.getProducerEpoch(older.getBatchCount() - 1)
+            == newerHistory.getProducerEpoch(newer.getBatchCount() - 1)
+        && getDistance(older.firstSequence(), firstSequence)
+            <= getDistance(older.firstSequence(), olderHistory.getNextSequence())) {
+      firstSequence = older.firstSequence();
+    }
+    olderHistory.truncateTo(newerHistory.getField(0, BASE_OFFSET));
+    int olderLength = olderHistory.getBatchCount() * FIELD_COUNT;
+    long[] batchFields =
+        Arrays.copyOf(older.batchFields(), olderLength + newer.batchFields().length);
+    System.arraycopy(newer.batchFields(), 0, batchFields, olderLength, newer.batchFields().length);
+    return new StoredProducer(
+        newer.producerId(), newer.lastAppendMillis(), firstSequence, batchFields);
+  }
+
+  private void loadBatches(StoredProducer stored) {
+    int count = stored.getBatchCount();
+    System.arraycopy(stored.batchFields(), 0, fields, getArrayIndex(0), count * FIELD_COUNT);
+    fields[startIndex + FIRST_SEQUENCE] = stored.firstSequence();
+    setSize(count, count);
   }
 
   void initialize(long producerId, int batchCapacity, long nowMillis) {
@@ -83,6 +122,7 @@ public final class ProducerHistory {
     return new StoredProducer(
         getProducerId(),
         getLastAppendMillis(),
+        getFirstSequence(),
         Arrays.copyOfRange(fields, getArrayIndex(0), getArrayIndex(getBatchCount())));
   }
 
@@ -137,6 +177,10 @@ public final class ProducerHistory {
         fields, startIndex, target.fields, target.startIndex, computeLength(getBatchCount()));
   }
 
+  int getNewestBaseSequence() {
+    return getBaseSequence(getBatchCount() - 1);
+  }
+
   boolean isEmpty() {
     return getBatchCount() == 0;
   }
@@ -159,6 +203,9 @@ public final class ProducerHistory {
     if (getBatchCount() > 0
         && getLeaderEpoch(getBatchCount() - 1) != getLeaderEpoch(getBatchCount())) {
       fields[startIndex + LEADER_CHANGE_MILLIS] = nowMillis;
+    }
+    if (!followsPreviousBatch(getBatchCount())) {
+      fields[startIndex + FIRST_SEQUENCE] = getBaseSequence(getBatchCount());
     }
     setSize(getBatchCapacity(), getBatchCount() + 1);
     fields[startIndex + LAST_APPEND_MILLIS] = nowMillis;
@@ -185,8 +232,7 @@ public final class ProducerHistory {
   /** Removes the batches that no retry is expected for. Uncommitted batches supersede none. */
   void removeObsoleteBatches(long highWatermark) {
     int earlierEpochLimit =
-        getLastAppendMillis() - fields[startIndex + LEADER_CHANGE_MILLIS]
-                < EARLIER_EPOCH_RETENTION_MILLIS
+        getLastAppendMillis() - fields[startIndex + LEADER_CHANGE_MILLIS] < RETRY_PERIOD_MILLIS
             ? RETAINED_EARLIER_EPOCH_COUNT
             : 0;
     int committedCount = 0;
@@ -222,17 +268,19 @@ public final class ProducerHistory {
 
   void truncateTo(long endOffset) {
     while (getBatchCount() > 0 && getLastEndOffset() > endOffset) {
-      setSize(getBatchCapacity(), getBatchCount() - 1);
+      int newest = getBatchCount() - 1;
+      if (newest > 0 && !followsPreviousBatch(newest)) {
+        int first = newest - 1;
+        while (followsPreviousBatch(first)) {
+          first--;
+        }
+        fields[startIndex + FIRST_SEQUENCE] = getBaseSequence(first);
+      }
+      setSize(getBatchCapacity(), newest);
     }
   }
 
-  /**
-   * Classifies a batch.
-   *
-   * @param isComplete whether the log is known to have accepted this producer's sequences from 0
-   */
-  SequenceCheck checkSequence(
-      short producerEpoch, int baseSequence, int lastSequence, boolean isComplete) {
+  SequenceCheck checkSequence(short producerEpoch, int baseSequence, int lastSequence) {
     int newest = getBatchCount() - 1;
     if (producerEpoch < getProducerEpoch(newest)) {
       return new SequenceCheck.StaleEpoch();
@@ -241,7 +289,7 @@ public final class ProducerHistory {
       // A client raises its epoch locally and restarts its sequence (KIP-360).
       return baseSequence == 0 ? ACCEPTED : new SequenceCheck.OutOfOrder();
     }
-    if (baseSequence == addToSequence(getLastSequence(newest), 1)) {
+    if (baseSequence == getNextSequence()) {
       return ACCEPTED;
     }
     for (int index = newest; index >= 0; index--) {
@@ -252,7 +300,9 @@ public final class ProducerHistory {
             getField(index, BASE_OFFSET), getEndOffset(index), getField(index, MAX_TIMESTAMP));
       }
     }
-    return isComplete && precedesRecentBatches(producerEpoch, lastSequence)
+    return getDistance(getFirstSequence(), baseSequence)
+                < getDistance(getFirstSequence(), getNextSequence())
+            && precedesRecentBatches(producerEpoch, lastSequence)
         ? new SequenceCheck.OldDuplicate()
         : new SequenceCheck.OutOfOrder();
   }
@@ -273,6 +323,20 @@ public final class ProducerHistory {
     return index <= getBatchCount() - RETAINED_BATCH_COUNT
         && distance > 0
         && distance < Integer.MAX_VALUE / 2;
+  }
+
+  private boolean followsPreviousBatch(int index) {
+    return index > 0
+        && getProducerEpoch(index - 1) == getProducerEpoch(index)
+        && addToSequence(getLastSequence(index - 1), 1) == getBaseSequence(index);
+  }
+
+  private int getFirstSequence() {
+    return (int) fields[startIndex + FIRST_SEQUENCE];
+  }
+
+  private int getNextSequence() {
+    return addToSequence(getLastSequence(getBatchCount() - 1), 1);
   }
 
   private int getBatchCount() {
@@ -317,6 +381,10 @@ public final class ProducerHistory {
 
   private int getLastSequence(int index) {
     return addToSequence(getBaseSequence(index), getLastOffsetDelta(index));
+  }
+
+  private static int getDistance(int fromSequence, int toSequence) {
+    return addToSequence(toSequence, -fromSequence);
   }
 
   /** Sequences wrap from 2^31-1 to 0. */

@@ -8,34 +8,51 @@ import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The idempotent producers of one partition. */
+/** The idempotent producers of one partition, as far as they are in memory. */
 public final class ProducerTable {
 
   /** Bounds the result of {@link #encodeHeaders} to about 300 KB, or 1,000 producers. */
   private static final int MAX_ENCODED_BYTES = 5000 * BatchHeader.SIZE_BYTES;
 
-  /** The stored form of one {@link ProducerHistory}. */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared; the array is the stored form.
-  public record StoredProducer(long producerId, long lastAppendMillis, long[] batchFields) {}
-
   private final ProducerArena producers = new ProducerArena();
 
-  /**
-   * The largest producer id whose history may have been dropped. The log has accepted every
-   * sequence of a producer with a larger id, from 0 on.
-   */
-  private long maxForgottenProducerId;
-
-  ProducerTable(long maxForgottenProducerId, List<StoredProducer> storedProducers) {
-    this.maxForgottenProducerId = maxForgottenProducerId;
+  ProducerTable(List<StoredProducer> storedProducers) {
     for (StoredProducer stored : storedProducers) {
       ProducerHistory.restoreHistory(stored, producers);
     }
   }
 
-  long getMaxForgottenProducerId() {
-    return maxForgottenProducerId;
+  /** Estimates the heap that the histories occupy. */
+  public long getMemoryBytes() {
+    return producers.getMemoryBytes();
+  }
+
+  public @Nullable StoredProducer copyProducer(long producerId) {
+    ProducerHistory history = producers.findHistory(producerId);
+    return history == null ? null : history.toStored();
+  }
+
+  /**
+   * Returns the committed part of each history, sorted by producer id, and removes the histories
+   * that have no other.
+   */
+  public List<StoredProducer> extractCommitted(long highWatermark) {
+    List<StoredProducer> committed = new ArrayList<>(producers.getProducerCount());
+    producers.removeIf(
+        history -> {
+          history.removeObsoleteBatches(highWatermark);
+          boolean isCommitted = history.getLastEndOffset() <= highWatermark;
+          StoredProducer part =
+              isCommitted ? history.toStored() : history.toStored().truncateTo(highWatermark);
+          if (part != null) {
+            committed.add(part);
+          }
+          return isCommitted;
+        });
+    committed.sort(Comparator.comparingLong(StoredProducer::producerId));
+    return committed;
   }
 
   /** Returns the stored form as a view, which is valid until the next change. */
@@ -70,11 +87,6 @@ public final class ProducerTable {
             >= (history == null ? 0 : history.getLastEndOffset());
   }
 
-  /** Records that the log lacks batches, whose producers are unknown. */
-  void markIncomplete() {
-    maxForgottenProducerId = Long.MAX_VALUE;
-  }
-
   public void addBatch(ByteBuf batches, int batchIndex, long highWatermark, long nowMillis) {
     long producerId = batches.getLong(batchIndex + BatchHeader.PRODUCER_ID);
     if (producerId < 0) {
@@ -83,9 +95,6 @@ public final class ProducerTable {
     ProducerHistory history = producers.findHistory(producerId);
     if (history == null) {
       history = producers.allocateHistory(producerId, 1, nowMillis);
-      if (batches.getInt(batchIndex + BatchHeader.BASE_SEQUENCE) != 0) {
-        maxForgottenProducerId = Math.max(maxForgottenProducerId, producerId);
-      }
     }
     history.ensureFreeCapacity(producers, highWatermark).addBatch(batches, batchIndex, nowMillis);
   }
@@ -99,29 +108,30 @@ public final class ProducerTable {
   }
 
   /**
-   * Removes the producers whose batches are all committed and older than {@code cutoffMillis}, and
-   * returns whether there were any.
+   * Removes the producers whose last batch ends at or below {@code endOffset} and was appended
+   * before {@code cutoffMillis}, and returns whether there were any.
    */
-  public boolean expireProducers(long cutoffMillis, long highWatermark) {
+  public boolean removeIdleProducers(long cutoffMillis, long endOffset) {
     return producers.removeIf(
-        history -> {
-          boolean isExpired =
-              history.getLastAppendMillis() < cutoffMillis
-                  && history.getLastEndOffset() <= highWatermark;
-          if (isExpired) {
-            maxForgottenProducerId = Math.max(maxForgottenProducerId, history.getProducerId());
-          }
-          return isExpired;
-        });
+        history ->
+            history.getLastAppendMillis() < cutoffMillis
+                && history.getLastEndOffset() <= endOffset);
   }
 
-  public SequenceCheck checkSequence(
+  /** Classifies a batch by its producer's history in memory, or returns null if there is none. */
+  public @Nullable SequenceCheck checkHistory(
       long producerId, short producerEpoch, int baseSequence, int lastSequence) {
     ProducerHistory history = producers.findHistory(producerId);
-    if (history != null) {
-      return history.checkSequence(
-          producerEpoch, baseSequence, lastSequence, producerId > maxForgottenProducerId);
-    }
-    return baseSequence == 0 ? ProducerHistory.ACCEPTED : new SequenceCheck.UnknownProducer();
+    return history == null
+        ? null
+        : history.checkSequence(producerEpoch, baseSequence, lastSequence);
+  }
+
+  public int getProducerCount() {
+    return producers.getProducerCount();
+  }
+
+  public void clear() {
+    producers.removeIf(_ -> true);
   }
 }

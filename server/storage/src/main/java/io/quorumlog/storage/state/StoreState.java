@@ -30,8 +30,7 @@ public final class StoreState {
       log.applyEntry(type, entries.getLong(entryIndex + WalEntry.VALUE));
       int payloadBytes = entries.getInt(entryIndex + WalEntry.PAYLOAD_SIZE);
       if (type == WalEntry.Type.DELETED_BATCH && payloadBytes == BatchHeader.SIZE_BYTES) {
-        log.producers.addBatch(
-            entries, entryIndex + WalEntry.HEADER_BYTES, log.highWatermark, nowMillis);
+        log.applyDeletedBatch(entries, entryIndex + WalEntry.HEADER_BYTES, nowMillis);
       } else if (type == WalEntry.Type.BATCH) {
         if (payloadBytes < BatchHeader.SIZE_BYTES
             || payloadBytes

@@ -40,8 +40,7 @@ public final class WalBuffer {
   /** Chunks that reach beyond this position are not reused. */
   private long syncedPosition;
 
-  WalBuffer(EventLoop loop, Settings settings, long position) {
-    int cacheBytes = settings.get(StorageSettings.CACHE_BYTES);
+  WalBuffer(EventLoop loop, Settings settings, int cacheBytes, long position) {
     this.loop = loop;
     this.chunkBytes = Math.min(MAX_CHUNK_BYTES, cacheBytes / 16);
     this.maxChunkCount = cacheBytes / chunkBytes;

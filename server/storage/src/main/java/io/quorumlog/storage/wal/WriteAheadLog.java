@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Worker;
 import io.quorumlog.storage.BatchHeader;
@@ -63,8 +64,12 @@ public final class WriteAheadLog {
     this.syncWorker = loop.createWorker("wal-sync");
     this.fileWriter = fileWriter;
     this.syncedCursor = end;
-    this.buffer = new WalBuffer(loop, settings, syncedCursor.position());
-    this.maxUnsyncedBytes = settings.get(StorageSettings.CACHE_BYTES) / 2;
+    int cacheBytes =
+        runtime
+            .getMemoryBudget()
+            .limitBytes(MemoryBudget.Pool.RECORD_CACHE, settings.get(StorageSettings.CACHE_BYTES));
+    this.buffer = new WalBuffer(loop, settings, cacheBytes, syncedCursor.position());
+    this.maxUnsyncedBytes = cacheBytes / 2;
     this.onSynced = onSynced;
     this.frames = new ArrayList<>(frames);
   }

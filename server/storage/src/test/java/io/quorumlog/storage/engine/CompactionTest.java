@@ -148,7 +148,8 @@ class CompactionTest {
     for (KeyedRecord record : written.getFirst()) {
       int sequence = (int) record.offset();
       assertThat(
-              copy.checkSequence(1, (short) 0, sequence + 1, sequence + 1)
+              harness
+                  .checkSequence(copy, 1, (short) 0, sequence + 1, sequence + 1)
                   .equals(ProducerHistory.ACCEPTED))
           .isEqualTo(sequence + 1 == original.getEndOffset());
     }

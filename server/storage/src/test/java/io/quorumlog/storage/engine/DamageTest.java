@@ -161,7 +161,8 @@ class DamageTest {
 
   @Test
   void treatsOnlyPersistentReadErrorAsDamage() {
-    List<TestBatch> batches = harness.appendCheckpointed(0, 2, 100);
+    // Smaller batches would be read from the cache.
+    List<TestBatch> batches = harness.appendCheckpointed(0, 2, 20_000);
     harness.restartAfterPowerLoss();
 
     // This opens the segment, so that the errors hit reads.

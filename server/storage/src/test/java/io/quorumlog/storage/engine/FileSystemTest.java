@@ -10,6 +10,7 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.system.SystemRuntime;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TestBatch;
+import io.quorumlog.storage.file.OpenFiles;
 import io.quorumlog.storage.segment.SegmentReader;
 import io.quorumlog.storage.state.WalEntry;
 import io.quorumlog.storage.wal.WalCursor;
@@ -54,7 +55,7 @@ class FileSystemTest {
 
     try (SystemRuntime runtime =
             SystemRuntime.open(directory, new Endpoint("127.0.0.1", findFreePort()), _ -> {});
-        SegmentReader reader = new SegmentReader(runtime.getDisk())) {
+        SegmentReader reader = new SegmentReader(OpenFiles.createUncached(runtime.getDisk()), 0)) {
       Recovery.Result recovered = new Recovery(runtime, runtime.getDisk(), settings).recoverStore();
       WalCursor end;
       try (WalFileWriter writer = recovered.fileWriter()) {
@@ -63,7 +64,11 @@ class FileSystemTest {
       }
       Checkpoint checkpoint =
           new CheckpointWriter(
-                  runtime.getDisk(), settings, recovered.checkpoint(), recovered.state())
+                  runtime.getDisk(),
+                  settings,
+                  runtime.getMemoryBudget(),
+                  recovered.checkpoint(),
+                  recovered.state())
               .advanceTo(end, List.of(), 0)
               .checkpoint();
 

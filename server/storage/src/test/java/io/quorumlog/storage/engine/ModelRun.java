@@ -127,13 +127,7 @@ final class ModelRun {
     }
     TestBatch first = batches.getFirst();
     if (first.producerId() >= 0) {
-      assertThat(
-              log.checkSequence(
-                  first.producerId(),
-                  first.producerEpoch(),
-                  first.baseSequence(),
-                  first.getLastSequence()))
-          .isEqualTo(ProducerHistory.ACCEPTED);
+      assertThat(harness.checkSequence(log, first)).isEqualTo(ProducerHistory.ACCEPTED);
     }
     log.appendBatches(TestBatch.encodeAll(batches));
     return model;
@@ -216,13 +210,7 @@ final class ModelRun {
     for (TestBatch batch : model.selectBatches(model.startOffset(), model.endOffset())) {
       assertThat(log.findEpochOfOffset(batch.getEndOffset() - 1)).isEqualTo(batch.leaderEpoch());
       if (batch.producerId() >= 0) {
-        assertThat(
-                log.checkSequence(
-                    batch.producerId(),
-                    batch.producerEpoch(),
-                    batch.baseSequence(),
-                    batch.getLastSequence()))
-            .isIn(model.listRetryAnswers(batch));
+        assertThat(harness.checkSequence(log, batch)).isIn(model.listRetryAnswers(batch));
       }
     }
     checkUnlessUnreadable(

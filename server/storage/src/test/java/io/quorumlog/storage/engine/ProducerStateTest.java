@@ -208,8 +208,7 @@ class ProducerStateTest {
   }
 
   private SequenceCheck checkSequence(int producerEpoch, int baseSequence, int lastSequence) {
-    return harness
-        .openLog(0)
-        .checkSequence(PRODUCER_ID, (short) producerEpoch, baseSequence, lastSequence);
+    return harness.checkSequence(
+        harness.openLog(0), PRODUCER_ID, (short) producerEpoch, baseSequence, lastSequence);
   }
 }

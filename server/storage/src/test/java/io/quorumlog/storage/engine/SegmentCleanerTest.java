@@ -7,9 +7,7 @@ import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TestBatch;
 import io.quorumlog.storage.file.FileNames;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SegmentCleanerTest {
@@ -34,23 +32,34 @@ class SegmentCleanerTest {
   }
 
   @Test
-  void boundsSegmentCountAndWriteAmplification() {
+  void mergesSegmentsWithinWriteAmplificationOfThree() {
     harness.setValue(StorageSettings.SEGMENT_MERGE_THRESHOLD, 16);
+    harness.setValue(StorageSettings.CHECKPOINT_BYTES, 256 << 10);
+    harness.setValue(StorageSettings.WAL_FILE_BYTES, 256 << 10);
+    harness.setValue(StorageSettings.SEGMENT_BYTES, 4 << 20);
     harness.startStore();
-    Map<String, Long> sizesByPath = new HashMap<>();
-    harness.simulator.addInvariantCheck(
-        () ->
-            harness
-                .listPaths(FileNames.SEGMENT_PREFIX)
-                .forEach(path -> sizesByPath.put(path, harness.disk.getSizeBytes(path))));
+    int checkpointCount = 200;
+
+    for (int index = 0; index < checkpointCount; index++) {
+      retainedBatches.addAll(harness.appendCheckpointed(0, 2, 100_000));
+    }
+    harness.waitForCheckpoint();
+
+    assertThat((double) harness.disk.getTotalWrittenBytes() / sumSegmentBytes()).isLessThan(3);
+    assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX))
+        .hasSizeLessThan(checkpointCount * 2 / 3);
+    harness.assertContents(0, retainedBatches);
+  }
+
+  @Test
+  void mergesTinySegmentsOfNearlyIdleStore() {
+    harness.setValue(StorageSettings.SEGMENT_MERGE_THRESHOLD, 16);
+    harness.setValue(StorageSettings.CHECKPOINT_BYTES, 32 << 20);
+    harness.startStore();
 
     appendToBothLogs(200);
     harness.waitForCheckpoint();
 
-    double amplification =
-        (double) sizesByPath.values().stream().mapToLong(Long::longValue).sum() / sumSegmentBytes();
-
-    assertThat(amplification).isLessThan(4);
     assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX)).hasSizeLessThanOrEqualTo(16);
     harness.assertContents(0, retainedBatches);
   }
@@ -99,8 +108,6 @@ class SegmentCleanerTest {
   }
 
   private long sumSegmentBytes() {
-    return harness.listPaths(FileNames.SEGMENT_PREFIX).stream()
-        .mapToLong(harness.disk::getSizeBytes)
-        .sum();
+    return harness.sumFileBytes(FileNames.SEGMENT_PREFIX);
   }
 }

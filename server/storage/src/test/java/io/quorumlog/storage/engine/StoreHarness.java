@@ -14,6 +14,7 @@ import io.quorumlog.simulated.Simulator;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.LogStore;
 import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TestBatch;
@@ -137,6 +138,31 @@ final class StoreHarness {
     simulator.waitUntil("the callback has run", () -> !results.isEmpty());
     assertThat(results).hasSize(1);
     return results.getFirst();
+  }
+
+  /** Checks a batch as a leader does: in memory if possible. */
+  SequenceCheck checkSequence(PartitionLog log, TestBatch batch) {
+    return checkSequence(
+        log,
+        batch.producerId(),
+        batch.producerEpoch(),
+        batch.baseSequence(),
+        batch.getLastSequence());
+  }
+
+  SequenceCheck checkSequence(
+      PartitionLog log, long producerId, short producerEpoch, int baseSequence, int lastSequence) {
+    SequenceCheck check = log.checkSequence(producerId, producerEpoch, baseSequence, lastSequence);
+    return check instanceof SequenceCheck.NotInMemory
+        ? this.<SequenceCheck>waitForResult(
+            callback ->
+                log.checkSequenceOnDisk(
+                    producerId, producerEpoch, baseSequence, lastSequence, callback))
+        : check;
+  }
+
+  long sumFileBytes(String prefix) {
+    return listPaths(prefix).stream().mapToLong(disk::getSizeBytes).sum();
   }
 
   /** Reads as a fetch does: from memory if possible. */

@@ -23,6 +23,8 @@ class WalLogStoreModelTest {
     assertThat(runSeeds(false))
         .containsOnlyKeys(
             "storage.checkpoint_written",
+            "storage.producer_files_merged",
+            "storage.producer_lookup",
             "storage.segments_rewritten",
             "test.recovery_interrupted");
   }

@@ -13,25 +13,25 @@ class ProducerArenaTest {
   private static final int PRODUCER_COUNT = 300;
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final ProducerTable table = new ProducerTable(-1, List.of());
+  private final ProducerTable table = new ProducerTable(List.of());
   private final List<TestBatch> batches = new ArrayList<>();
   private final int[] nextSequences = new int[PRODUCER_COUNT];
 
   @Test
   void keepsEveryHistoryAndEarlierCopiesThroughGrowthAndRemoval() {
     for (int round = 0; round < 20; round++) {
-      List<ProducerTable.StoredProducer> copy = List.copyOf(table.viewProducers(0));
+      List<StoredProducer> copy = List.copyOf(table.viewProducers(0));
       List<TestBatch> copiedBatches = List.copyOf(batches);
 
       truncateTo(random.nextInt(batches.size() + 1));
       appendBatches(500);
 
       assertHolds(table, batches);
-      assertHolds(new ProducerTable(-1, copy), copiedBatches);
+      assertHolds(new ProducerTable(copy), copiedBatches);
       for (int producerId = 0; producerId < PRODUCER_COUNT; producerId++) {
         int sequence = nextSequences[producerId];
-        assertThat(table.checkSequence(producerId, (short) 0, sequence, sequence))
-            .isEqualTo(ProducerHistory.ACCEPTED);
+        assertThat(table.checkHistory(producerId, (short) 0, sequence, sequence))
+            .isEqualTo(sequence == 0 ? null : ProducerHistory.ACCEPTED);
       }
     }
   }
@@ -62,7 +62,7 @@ class ProducerArenaTest {
   private static void assertHolds(ProducerTable table, List<TestBatch> expected) {
     for (TestBatch batch : expected) {
       assertThat(
-              table.checkSequence(
+              table.checkHistory(
                   batch.producerId(), (short) 0, batch.baseSequence(), batch.baseSequence()))
           .isEqualTo(new SequenceCheck.Duplicate(batch.baseOffset(), batch.getEndOffset(), 7));
     }

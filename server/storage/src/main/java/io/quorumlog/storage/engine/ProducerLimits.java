@@ -1,0 +1,30 @@
+package io.quorumlog.storage.engine;
+
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.runtime.MemoryBudget;
+import io.quorumlog.storage.StorageSettings;
+
+/**
+ * Divides the heap for producer state. The event loop holds at most {@code cacheBytes} plus {@code
+ * maxGrowthBytes}, which is half of the pool, and the checkpoint worker only copies of those.
+ *
+ * @param cacheBytes above it, the event loop evicts producers that have been spilled
+ * @param checkpointGrowthBytes the growth at which a checkpoint starts
+ * @param maxGrowthBytes the growth at which appends wait for a checkpoint
+ * @param spillBytes the size at which a checkpoint spills the state that it holds
+ */
+record ProducerLimits(
+    long cacheBytes, long checkpointGrowthBytes, long maxGrowthBytes, long spillBytes) {
+
+  static ProducerLimits derive(Settings settings, MemoryBudget budget) {
+    long poolBytes =
+        Math.min(
+            budget.getLimitBytes(MemoryBudget.Pool.PRODUCER_STATE),
+            8L * settings.get(StorageSettings.CACHE_BYTES));
+    return new ProducerLimits(
+        poolBytes / 3,
+        poolBytes / 12,
+        poolBytes / 6,
+        Math.min(poolBytes / 16, settings.get(StorageSettings.CHECKPOINT_BYTES) / 8));
+  }
+}

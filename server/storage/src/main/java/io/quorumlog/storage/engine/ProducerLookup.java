@@ -1,0 +1,96 @@
+package io.quorumlog.storage.engine;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.Worker;
+import io.quorumlog.storage.file.OpenFiles;
+import io.quorumlog.storage.producer.ProducerFile;
+import io.quorumlog.storage.producer.ProducerFileReader;
+import io.quorumlog.storage.producer.SpilledProducers;
+import io.quorumlog.storage.segment.SegmentReader;
+import io.quorumlog.storage.state.SpillState;
+import io.quorumlog.storage.state.StoredProducer;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads spilled producers on a worker of its own, so that a produce request waits behind no backlog
+ * read. The worker starts with the first lookup.
+ */
+final class ProducerLookup {
+  /** The kernel caches the files, so this only saves system calls for their indexes. */
+  private static final int PAGE_CACHE_BYTES = 2 << 20;
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final RunningClock clock;
+  private final long expirationMillis;
+  private final ProducerFileReader reader;
+  private SpilledProducers spilled;
+  private @Nullable Worker worker;
+
+  ProducerLookup(
+      NodeRuntime runtime,
+      EventLoop loop,
+      RunningClock clock,
+      long expirationMillis,
+      Disk disk,
+      SpilledProducers spilled) {
+    this.runtime = runtime;
+    this.loop = loop;
+    this.clock = clock;
+    this.expirationMillis = expirationMillis;
+    this.reader =
+        new ProducerFileReader(runtime, new SegmentReader(new OpenFiles(disk), PAGE_CACHE_BYTES));
+    this.spilled = spilled;
+  }
+
+  void setSpilledProducers(SpilledProducers spilled) {
+    this.spilled = spilled;
+  }
+
+  boolean mayContain(long producerId) {
+    return spilled.mayContain(producerId);
+  }
+
+  /** Callbacks run in later tasks, in the order of the calls. */
+  void findProducer(
+      PartitionId partitionId,
+      SpillState spill,
+      long producerId,
+      Consumer<Optional<StoredProducer>> onFound,
+      Consumer<IOException> onFailure) {
+    if (worker == null) {
+      worker = loop.createWorker("producer-read");
+    }
+    runtime.countEvent("storage.producer_lookup");
+    List<ProducerFile> files = spilled.files();
+    long cutoffMillis = clock.getMillis() - expirationMillis;
+    worker.submit(
+        () ->
+            Optional.ofNullable(
+                reader.findProducer(files, partitionId, spill, producerId, cutoffMillis)),
+        onFound,
+        onFailure);
+  }
+
+  /** Closes all files and calls {@code onClosed}, both after all lookups submitted so far. */
+  void closeFiles(Runnable onClosed) {
+    if (worker == null) {
+      onClosed.run();
+      return;
+    }
+    worker.submit(
+        () -> {
+          reader.segmentReader().close();
+          return true;
+        },
+        _ -> onClosed.run(),
+        runtime::halt);
+  }
+}

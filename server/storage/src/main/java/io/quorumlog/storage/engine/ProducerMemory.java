@@ -1,0 +1,78 @@
+package io.quorumlog.storage.engine;
+
+import io.quorumlog.storage.state.ProducerHistory;
+
+/** Accounts for the producer state that the event loop holds, and decides what to evict. */
+final class ProducerMemory {
+  private final ProducerLimits limits;
+  private final RunningClock clock;
+  private long usedBytes;
+
+  /** The growth since the running or the last checkpoint started. */
+  private long recentGrowthBytes;
+
+  /** The growth that the running checkpoint covers. */
+  private long coveredGrowthBytes;
+
+  /** Whether evicting the idle producers did not suffice after the last checkpoint. */
+  private boolean evictsActiveProducers;
+
+  ProducerMemory(ProducerLimits limits, RunningClock clock) {
+    this.limits = limits;
+    this.clock = clock;
+  }
+
+  long getUsedBytes() {
+    return usedBytes;
+  }
+
+  /** Records the effect of appends, which only a checkpoint can make evictable. */
+  void addAppendedBytes(long changeBytes) {
+    usedBytes += changeBytes;
+    recentGrowthBytes += changeBytes;
+  }
+
+  void addBytes(long changeBytes) {
+    usedBytes += changeBytes;
+  }
+
+  boolean needsCheckpoint() {
+    return recentGrowthBytes >= limits.checkpointGrowthBytes();
+  }
+
+  boolean isOverloaded() {
+    return coveredGrowthBytes + recentGrowthBytes >= limits.maxGrowthBytes();
+  }
+
+  /** Turns true before {@link #isOverloaded} does, and only when a checkpoint is due or running. */
+  boolean isLagging() {
+    return 2 * (coveredGrowthBytes + recentGrowthBytes)
+        >= limits.checkpointGrowthBytes() + limits.maxGrowthBytes();
+  }
+
+  void startCheckpoint() {
+    coveredGrowthBytes = recentGrowthBytes;
+    recentGrowthBytes = 0;
+  }
+
+  boolean needsEviction() {
+    return usedBytes > limits.cacheBytes();
+  }
+
+  /** Returns the time before which a producer must have last written to be evicted. */
+  long getEvictionCutoffMillis() {
+    return evictsActiveProducers
+        ? Long.MAX_VALUE
+        : clock.getMillis() - ProducerHistory.RETRY_PERIOD_MILLIS;
+  }
+
+  /** Returns whether a second pass over the logs must follow, which spares no spilled producer. */
+  boolean finishEvictionPass() {
+    evictsActiveProducers = !evictsActiveProducers && needsEviction();
+    return evictsActiveProducers;
+  }
+
+  void finishCheckpoint() {
+    coveredGrowthBytes = 0;
+  }
+}

@@ -1,0 +1,63 @@
+package io.quorumlog.storage.state;
+
+import io.quorumlog.storage.PartitionLog.SequenceCheck;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable copy of a {@link ProducerHistory}, or of a part of one.
+ *
+ * @param firstSequence the log has every sequence of the newest producer epoch from this one on
+ * @param batchFields {@link ProducerHistory#FIELD_COUNT} values for each of one or more batches
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared; the array is the stored form.
+public record StoredProducer(
+    long producerId, long lastAppendMillis, int firstSequence, long[] batchFields) {
+
+  public StoredProducer {
+    if (batchFields.length == 0 || batchFields.length % ProducerHistory.FIELD_COUNT != 0) {
+      throw new IllegalArgumentException(
+          "producerId=%d has %d batch fields".formatted(producerId, batchFields.length));
+    }
+  }
+
+  /** Joins two parts of one producer's history, either of which may be absent. */
+  public static @Nullable StoredProducer joinParts(
+      @Nullable StoredProducer older, @Nullable StoredProducer newer) {
+    if (older == null || newer == null) {
+      return older == null ? newer : older;
+    }
+    return ProducerHistory.joinParts(older, newer);
+  }
+
+  /** Classifies a batch by the whole history of its producer, which is null if there is none. */
+  public static SequenceCheck checkSequence(
+      @Nullable StoredProducer producer, short producerEpoch, int baseSequence, int lastSequence) {
+    if (producer == null) {
+      return baseSequence == 0 ? ProducerHistory.ACCEPTED : new SequenceCheck.UnknownProducer();
+    }
+    return ProducerHistory.fromStored(producer)
+        .checkSequence(producerEpoch, baseSequence, lastSequence);
+  }
+
+  public int getBatchCount() {
+    return batchFields.length / ProducerHistory.FIELD_COUNT;
+  }
+
+  public int getNewestBaseSequence() {
+    return ProducerHistory.fromStored(this).getNewestBaseSequence();
+  }
+
+  /** Drops the batches that no retry is expected for. All must be committed. */
+  public StoredProducer removeObsoleteBatches() {
+    ProducerHistory history = ProducerHistory.fromStored(this);
+    history.removeObsoleteBatches(Long.MAX_VALUE);
+    return history.toStored();
+  }
+
+  /** Returns the batches that end at or below {@code endOffset}, or null if there are none. */
+  @Nullable StoredProducer truncateTo(long endOffset) {
+    ProducerHistory history = ProducerHistory.fromStored(this);
+    history.truncateTo(endOffset);
+    return history.isEmpty() ? null : history.toStored();
+  }
+}

@@ -1,0 +1,136 @@
+package io.quorumlog.storage.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.quorumlog.storage.CompactionPolicy;
+import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.storage.StorageSettings;
+import io.quorumlog.storage.file.FileNames;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One compacted partition, with all sizes and rates at about a hundredth of the defaults. */
+class CompactionScaleTest {
+  private static final int RECORDS_PER_BATCH = 100;
+  private static final int VALUE_BYTES = 100;
+  private static final int SEGMENT_BYTES = 2 << 20;
+  private static final CompactionPolicy DEFAULT_POLICY =
+      new CompactionPolicy(1, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 0.5);
+
+  private final StoreHarness harness = new StoreHarness(1);
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Map<Integer, Long> latestOffsetsByKey = new HashMap<>();
+  private long maxSegmentBytes;
+
+  @BeforeEach
+  void configureStore() {
+    harness.setValue(StorageSettings.CACHE_BYTES, 640 << 10);
+    harness.setValue(StorageSettings.CHECKPOINT_BYTES, 320 << 10);
+    harness.setValue(StorageSettings.SEGMENT_BYTES, SEGMENT_BYTES);
+    harness.setValue(StorageSettings.INDEX_INTERVAL_BYTES, 32 << 10);
+    harness.setValue(StorageSettings.MAX_EXTENTS, 64);
+    harness.setValue(StorageSettings.CLEANER_BYTES_PER_SECOND, 640 << 10);
+    harness.setValue(StorageSettings.MIN_FREE_BYTES, 5 << 20);
+  }
+
+  @Test
+  void needsExtraSpaceForLessThanOneSegment() {
+    harness.startStore();
+    int keyCount = 120_000;
+    for (int second = 0; second < 60; second++) {
+      appendForOneSecond(keyCount / 60, latestOffsetsByKey::size);
+    }
+    harness.waitForCheckpoint();
+    long initialBytes = harness.sumFileBytes(FileNames.SEGMENT_PREFIX);
+    harness.simulator.addInvariantCheck(this::measureSegments);
+
+    harness.openLog(0).requestCompaction(DEFAULT_POLICY);
+    harness.simulator.runFor(Duration.ofMinutes(2));
+
+    assertThat(harness.simulator.getEventCount("storage.log_compacted")).isOne();
+    assertThat(initialBytes).isGreaterThan(6L * SEGMENT_BYTES);
+    assertThat(maxSegmentBytes - initialBytes).isLessThan(SEGMENT_BYTES);
+    assertLatestRecordsAreStored();
+  }
+
+  /** The disk has no room for the log to become half uncompacted. */
+  @Test
+  void refusesNoWriteWhileLogFillsHalfOfTheDisk() {
+    harness.disk.setCapacityBytes(26 << 20);
+    harness.startStore();
+    int keyCount = 120_000;
+
+    for (int second = 0; second < 600; second++) {
+      appendForOneSecond(
+          500,
+          () ->
+              latestOffsetsByKey.size() < keyCount
+                  ? latestOffsetsByKey.size()
+                  : random.nextInt(keyCount));
+      harness.openLog(0).requestCompaction(DEFAULT_POLICY);
+    }
+
+    assertThat(harness.simulator.getEventCount("storage.disk_nearly_full")).isZero();
+    assertLatestRecordsAreStored();
+  }
+
+  /** The log grows faster than the cleaner's rate allows it to read each byte twice. */
+  @Test
+  void keepsUpWithUpdates() {
+    harness.startStore();
+    int keyCount = 20_000;
+
+    for (int second = 0; second < 200; second++) {
+      appendForOneSecond(4_000, () -> random.nextInt(keyCount));
+      harness.openLog(0).requestCompaction(DEFAULT_POLICY);
+      measureSegments();
+    }
+
+    assertThat(maxSegmentBytes).isLessThan(5L * keyCount * VALUE_BYTES);
+    assertLatestRecordsAreStored();
+  }
+
+  private void measureSegments() {
+    maxSegmentBytes = Math.max(maxSegmentBytes, harness.sumFileBytes(FileNames.SEGMENT_PREFIX));
+  }
+
+  private void appendForOneSecond(int recordCount, IntSupplier keys) {
+    PartitionLog log = harness.openLog(0);
+    for (int count = 0; count < recordCount; count += RECORDS_PER_BATCH) {
+      SimpleRecord[] records = new SimpleRecord[RECORDS_PER_BATCH];
+      for (int index = 0; index < records.length; index++) {
+        int key = keys.getAsInt();
+        latestOffsetsByKey.put(key, log.getEndOffset() + index);
+        records[index] =
+            new SimpleRecord(
+                1, ByteBuffer.allocate(Integer.BYTES).putInt(key).array(), new byte[VALUE_BYTES]);
+      }
+      log.appendBatches(
+          Unpooled.wrappedBuffer(
+              MemoryRecords.withRecords(log.getEndOffset(), Compression.NONE, 0, records)
+                  .buffer()));
+      log.advanceHighWatermark(log.getEndOffset());
+    }
+    harness.store.requestSync();
+    harness.simulator.runFor(Duration.ofSeconds(1));
+  }
+
+  private void assertLatestRecordsAreStored() {
+    harness.restartAfterPowerLoss();
+    Map<Integer, Long> storedOffsetsByKey = new HashMap<>();
+    MemoryRecords.readableRecords(harness.readAll(harness.openLog(0)).nioBuffer())
+        .records()
+        .forEach(record -> storedOffsetsByKey.put(record.key().getInt(), record.offset()));
+    assertThat(storedOffsetsByKey.equals(latestOffsetsByKey)).isTrue();
+  }
+}

@@ -1,0 +1,197 @@
+package io.quorumlog.storage.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.quorumlog.storage.CompactionPolicy;
+import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.storage.PartitionLog.SequenceCheck;
+import io.quorumlog.storage.StorageSettings;
+import io.quorumlog.storage.TestBatch;
+import io.quorumlog.storage.file.FileNames;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** More producers than fit in a pool of 512 KiB. */
+class ProducerSpillTest {
+  private static final int CACHE_BYTES = 64 << 10;
+  private static final int POOL_BYTES = 8 * CACHE_BYTES;
+  private static final int PARTITION_COUNT = 30;
+  private static final SequenceCheck ACCEPTED = new SequenceCheck.Accepted();
+
+  private record Append(int partitionIndex, TestBatch batch) {}
+
+  private final StoreHarness harness = new StoreHarness(1);
+  private final List<Append> appends = new ArrayList<>();
+  private int producerCount;
+
+  @BeforeEach
+  void startStore() {
+    harness.setValue(StorageSettings.CACHE_BYTES, CACHE_BYTES);
+    harness.setValue(StorageSettings.CHECKPOINT_BYTES, 1 << 20);
+    harness.startStore();
+  }
+
+  @Test
+  void boundsMemoryAndCheckpointsAndRecognizesEveryRetry() {
+    harness.simulator.addInvariantCheck(
+        () -> assertThat(harness.sumFileBytes("checkpoint-a")).isLessThan(16 << 10));
+    harness.simulator.addInvariantCheck(
+        () -> assertThat(getUsedBytes()).isLessThan(POOL_BYTES * 6 / 10));
+
+    runProducers(1_000);
+
+    assertThat(harness.simulator.getEventCount("storage.producer_lookup"))
+        .as("lookups for new producers")
+        .isZero();
+    harness.waitForCheckpoint();
+    assertThat(harness.listPaths(FileNames.PRODUCERS_PREFIX)).hasSizeLessThan(2 * 12);
+    assertThat(harness.sumFileBytes(FileNames.PRODUCERS_PREFIX))
+        .isLessThan(2L * 16 * appends.size());
+    assertRetriesAreDuplicates();
+  }
+
+  @Test
+  void continuesSequenceAndKeepsFiveBatchesAcrossSpillsAndRestarts() {
+    for (int sequence = 0; sequence < 8; sequence++) {
+      appendBatch(0, 1, sequence);
+      runProducers(100);
+      harness.waitForCheckpoint();
+      harness.restartAfterPowerLoss();
+    }
+
+    assertThat(harness.openLog(0).checkSequence(1, (short) 0, 8, 8))
+        .isEqualTo(new SequenceCheck.NotInMemory());
+    assertThat(checkSequence(0, 1, 8)).isEqualTo(ACCEPTED);
+    assertThat(checkSequence(0, 1, 9)).isEqualTo(new SequenceCheck.OutOfOrder());
+    assertThat(checkSequence(0, 1, 3)).isInstanceOf(SequenceCheck.Duplicate.class);
+    assertThat(checkSequence(0, 1, 0))
+        .isInstanceOfAny(SequenceCheck.Duplicate.class, SequenceCheck.OldDuplicate.class);
+  }
+
+  @Test
+  void forgetsSpilledProducersOfResetAndDeletedLogs() {
+    appendBatch(0, 1, 0);
+    appendBatch(1, 1, 0);
+    runProducers(100);
+
+    harness.openLog(0).resetTo(0);
+    harness.store.deleteLog(StoreHarness.getPartitionId(1));
+
+    for (int round = 0; round < 10; round++) {
+      assertThat(checkSequence(0, 1, 0)).isEqualTo(ACCEPTED);
+      assertThat(checkSequence(1, 1, 0)).isEqualTo(ACCEPTED);
+      runProducers(100);
+    }
+  }
+
+  @Test
+  void keepsRestoredProducerBelowTheSpilledOffset() {
+    runProducers(100);
+    TestBatch deleted = new TestBatch(0, 0, 1, (short) 0, 0, List.of(5L), 0);
+    harness.openLog(0).restoreProducerBatches(deleted.encode());
+
+    for (int round = 0; round < 10; round++) {
+      assertThat(checkSequence(0, 1, 0)).isEqualTo(new SequenceCheck.Duplicate(0, 1, 5));
+      runProducers(50);
+    }
+  }
+
+  @Test
+  void readsSecondCopyOfDamagedFile() {
+    runProducers(300);
+    harness.waitForCheckpoint();
+    harness.machine.losePower();
+    List<String> paths = harness.listPaths(FileNames.PRODUCERS_PREFIX);
+    for (int index = 0; index < paths.size(); index += 2) {
+      harness.disk.flipBit(paths.get(index), 10);
+    }
+    harness.startStore();
+
+    assertRetriesAreDuplicates();
+    assertThat(harness.simulator.getEventCount("storage.producer_file_damage_found")).isPositive();
+  }
+
+  @Test
+  void deletesFilesOfExpiredProducers() {
+    appendBatch(0, 1, 0);
+    runProducers(300);
+
+    harness.simulator.runFor(Duration.ofHours(25));
+    harness.appendCheckpointed(0, 1, 10);
+
+    assertThat(harness.listPaths(FileNames.PRODUCERS_PREFIX)).isEmpty();
+  }
+
+  /** A replica that copies the compacted log learns its producers from the batches' headers. */
+  @Test
+  void keepsHeaderOfSpilledProducerInCompactedLog() {
+    PartitionLog log = harness.openLog(0);
+    for (long producerId = 1; producerId <= 3; producerId++) {
+      SimpleRecord record = new SimpleRecord(5, new byte[1], new byte[1]);
+      log.appendBatches(
+          Unpooled.wrappedBuffer(
+              MemoryRecords.withIdempotentRecords(
+                      log.getEndOffset(), Compression.NONE, producerId, (short) 0, 0, 0, record)
+                  .buffer()));
+    }
+    runProducers(100);
+    harness.waitForCheckpoint();
+    log.requestCompaction(
+        new CompactionPolicy(1, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 0));
+    harness.waitForCheckpoint();
+
+    harness.openLog(PARTITION_COUNT).appendBatches(harness.readAll(log));
+
+    assertThat(harness.simulator.getEventCount("storage.log_compacted")).isOne();
+    assertThat(checkSequence(PARTITION_COUNT, 1, 0))
+        .isEqualTo(new SequenceCheck.Duplicate(0, 1, 5));
+  }
+
+  /** Each producer has its id from one of three broker epochs, and writes to every partition. */
+  private void runProducers(int count) {
+    for (int index = 0; index < count; index++, producerCount++) {
+      long producerId = ((long) (1 + producerCount % 3) << Integer.SIZE) + producerCount;
+      harness.simulator.waitUntil("appends are accepted", harness.store::isAcceptingAppends);
+      for (int partitionIndex = 0; partitionIndex < PARTITION_COUNT; partitionIndex++) {
+        assertThat(checkSequence(partitionIndex, producerId, 0)).isEqualTo(ACCEPTED);
+      }
+      for (int partitionIndex = 0; partitionIndex < PARTITION_COUNT; partitionIndex++) {
+        appendBatch(partitionIndex, producerId, 0);
+      }
+      harness.syncStore();
+    }
+  }
+
+  private void appendBatch(int partitionIndex, long producerId, int sequence) {
+    PartitionLog log = harness.openLog(partitionIndex);
+    TestBatch batch =
+        new TestBatch(log.getEndOffset(), 0, producerId, (short) 0, sequence, List.of(5L), 1);
+    log.appendBatches(batch.encode());
+    log.advanceHighWatermark(log.getEndOffset());
+    appends.add(new Append(partitionIndex, batch));
+  }
+
+  private void assertRetriesAreDuplicates() {
+    for (Append append : appends) {
+      TestBatch batch = append.batch();
+      assertThat(harness.checkSequence(harness.openLog(append.partitionIndex()), batch))
+          .isEqualTo(new SequenceCheck.Duplicate(batch.baseOffset(), batch.getEndOffset(), 5));
+    }
+  }
+
+  private SequenceCheck checkSequence(int partitionIndex, long producerId, int sequence) {
+    return harness.checkSequence(
+        harness.openLog(partitionIndex), producerId, (short) 0, sequence, sequence);
+  }
+
+  private long getUsedBytes() {
+    return ((WalLogStore) harness.store).getProducerMemory().getUsedBytes();
+  }
+}
