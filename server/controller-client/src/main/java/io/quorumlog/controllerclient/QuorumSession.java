@@ -30,9 +30,6 @@ public final class QuorumSession implements ControllerSession {
   /** Above this many pending requests, a request with a timeout fails at once. */
   private static final int MAX_PENDING_REQUEST_COUNT = 4096;
 
-  /** One more than an admin response waits for, so that one slow broker delays none. */
-  private static final int EAGER_WITNESS_COUNT = 3;
-
   private static final long PROBE_METADATA_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final NodeRuntime runtime;
@@ -90,8 +87,7 @@ public final class QuorumSession implements ControllerSession {
     metadata.addListener(
         delta -> {
           logFencings(delta);
-          reportWitnessCount(delta);
-          if (recordStateChange() || isEagerWitness()) {
+          if (recordStateChange()) {
             heartbeatTrigger.run();
           }
         });
@@ -258,36 +254,6 @@ public final class QuorumSession implements ControllerSession {
                 applied ->
                     callback.accept(
                         applied ? envelope.response() : new ControllerResponse.Unavailable())));
-  }
-
-  /**
-   * Returns whether this is one of the first unfenced brokers. They report each change at once, so
-   * that an admin response, which needs two witnesses, does not wait for a periodic heartbeat.
-   */
-  private boolean isEagerWitness() {
-    int rank = 0;
-    for (BrokerRegistration broker : metadata.getImage().getBrokers()) {
-      if (broker.state() != BrokerRegistration.State.FENCED) {
-        if (broker.brokerId() == brokerId) {
-          return reportedState != null;
-        }
-        if (++rank == EAGER_WITNESS_COUNT) {
-          break;
-        }
-      }
-    }
-    return false;
-  }
-
-  private void reportWitnessCount(MetadataDelta delta) {
-    if (delta.changedBrokerIds().isEmpty()) {
-      return;
-    }
-    int unfencedCount = 0;
-    for (BrokerRegistration broker : delta.image().getBrokers()) {
-      unfencedCount += broker.state() == BrokerRegistration.State.FENCED ? 0 : 1;
-    }
-    observer.setWitnessCount(unfencedCount);
   }
 
   private void logFencings(MetadataDelta delta) {

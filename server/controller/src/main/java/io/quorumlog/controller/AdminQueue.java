@@ -2,7 +2,6 @@ package io.quorumlog.controller;
 
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.controllerclient.message.ControllerResponse;
-import io.quorumlog.metadata.MetadataBatches;
 import io.quorumlog.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -78,8 +77,7 @@ final class AdminQueue {
     try {
       Decision<byte[]> decision = operations.decideRequest(pipeline.getImage(), answers, request);
       return new Decision<>(
-          MetadataBatches.markAdministrative(decision.records()),
-          new ControllerResponse.AdminResult(decision.response()));
+          decision.records(), new ControllerResponse.AdminResult(decision.response()));
     } catch (MalformedMessageException e) {
       return new Decision<>(
           List.of(),

@@ -16,5 +16,4 @@ record ControllerContext(
     MetadataView committed,
     PartitionTracker tracker,
     LivenessMonitor liveness,
-    StabilityBarrier stability,
     AdminOperations adminOperations) {}

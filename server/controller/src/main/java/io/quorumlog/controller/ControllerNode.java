@@ -96,11 +96,8 @@ public final class ControllerNode implements Node {
             identity,
             loop,
             new CommitNotifier(loader, () -> leadership),
-            new BrokerWitnesses(loader),
             new LeaderEvents());
     voter.watchVoters(liveness::setVoters);
-    StabilityBarrier stability = new StabilityBarrier();
-    voter.watchStableOffset(stability::advanceStableOffset);
     this.context =
         new ControllerContext(
             runtime,
@@ -110,7 +107,6 @@ public final class ControllerNode implements Node {
             loader,
             new PartitionTracker(),
             liveness,
-            stability,
             adminOperations);
     this.warmup = new FencingWarmup(loop, settings);
     this.loadReports = new LoadReports(runtime.createEventLoop("balancer"), settings);
@@ -206,7 +202,7 @@ public final class ControllerNode implements Node {
   /** Lets the brokers' requests travel while the first entry of a won epoch commits. */
   private final class LeaderEvents implements Voter.LeaderListener {
     @Override
-    public void handleVictory(int leaderEpoch) {
+    public void handleElectionWon(int leaderEpoch) {
       heldRequests = new ArrayList<>();
       context.liveness().announceVictory(leaderEpoch);
     }

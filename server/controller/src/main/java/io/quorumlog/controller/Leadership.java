@@ -49,6 +49,7 @@ final class Leadership {
   private final CommitBoundRecorder commitBounds;
   private final OriginFilter originFilter;
   private final RemovalProposals removals = new RemovalProposals();
+  private final WitnessMaintenance witnesses;
   private int openRequestCount;
 
   Leadership(ControllerContext context, int leaderEpoch) {
@@ -68,7 +69,8 @@ final class Leadership {
     pipeline.appendRecords(
         FeatureUpgrades.planInitialLevel(pipeline.getImage(), context.config().supportedLevels()));
     new LeaderlessReport(context, pipeline, recovery).scheduleReport();
-    new MaintenanceTasks(context, pipeline).scheduleRound();
+    this.witnesses = new WitnessMaintenance(context, pipeline);
+    new MaintenanceTasks(context, pipeline, witnesses).scheduleRound();
   }
 
   int getLeaderEpoch() {
@@ -81,12 +83,12 @@ final class Leadership {
    */
   void close() {
     pipeline.close();
-    context.stability().discardWaiters();
   }
 
   void handleDelta(MetadataDelta delta) {
     recovery.handleDelta(delta);
     commitBounds.handleDelta(delta);
+    witnesses.handleDelta(delta);
   }
 
   /** See {@link DecisionPipeline#findPendingDelta}. */
@@ -128,17 +130,10 @@ final class Leadership {
                   Objects.requireNonNull(context.committed().getClusterId()),
                   tracker::getLeaderCount,
                   register),
-              response -> {
-                if (response instanceof ControllerResponse.Completed) {
-                  respondOnceStable(response, responder);
-                } else {
-                  responder.accept(response);
-                }
-              });
+              responder);
       case ControllerRequest.ChangeIsrs changeIsrs ->
           pipeline.submitDecision(
-              IsrChanges.decideProposals(image, tracker::getLeaderCount, changeIsrs),
-              response -> respondOnceStable(response, responder));
+              IsrChanges.decideProposals(image, tracker::getLeaderCount, changeIsrs), responder);
       case ControllerRequest.ProposeRemovals proposal -> {
         pipeline.appendRecords(removals.recordProposal(image, proposal));
         responder.accept(new ControllerResponse.Completed());
@@ -156,10 +151,9 @@ final class Leadership {
               quorum ->
                   pipeline.submitDecision(
                       FeatureUpgrades.decideUpgrade(pipeline.getImage(), quorum, upgrade),
-                      response -> respondOnceWitnessed(response, responder)));
+                      responder));
       case ControllerRequest.Administer administer -> {
-        if (!adminQueue.offerRequest(
-            administer.request(), response -> respondOnceWitnessed(response, responder))) {
+        if (!adminQueue.offerRequest(administer.request(), responder)) {
           refuseRequest(responder);
         }
       }
@@ -241,7 +235,7 @@ final class Leadership {
             change,
             result -> {
               if (!pipeline.isClosed()) {
-                respondOnceWitnessed(new ControllerResponse.VoterChangeResult(result), responder);
+                responder.accept(new ControllerResponse.VoterChangeResult(result));
               }
             });
   }
@@ -270,22 +264,6 @@ final class Leadership {
   private @Nullable BrokerRegistration findIncarnation(int brokerId, long brokerEpoch) {
     BrokerRegistration broker = pipeline.getImage().getBroker(brokerId);
     return broker != null && broker.brokerEpoch() == brokerEpoch ? broker : null;
-  }
-
-  private void respondOnceStable(
-      ControllerResponse response, Consumer<ControllerResponse> responder) {
-    context
-        .stability()
-        .runOnceStable(
-            context.committed().getImage().getEndOffset(), () -> responder.accept(response));
-  }
-
-  private void respondOnceWitnessed(
-      ControllerResponse response, Consumer<ControllerResponse> responder) {
-    context
-        .liveness()
-        .waitForWitnesses(
-            context.committed().getImage().getEndOffset(), () -> responder.accept(response));
   }
 
   private void refuseRequest(Consumer<ControllerResponse> responder) {

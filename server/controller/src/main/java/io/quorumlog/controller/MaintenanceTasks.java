@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The active controller's periodic work: internal topics, repairs, reassignments, failback and WAL
- * position checkpoints.
+ * The active controller's periodic work: internal topics, witnesses, repairs, reassignments,
+ * failback and WAL position checkpoints.
  */
 final class MaintenanceTasks {
   private static final Logger LOG = LoggerFactory.getLogger(MaintenanceTasks.class);
@@ -25,12 +25,15 @@ final class MaintenanceTasks {
   private final ControllerContext context;
   private final EventLoop loop;
   private final DecisionPipeline pipeline;
+  private final WitnessMaintenance witnesses;
   private final Failback failback;
   private final long checkpointIntervalNanos;
   private long nextCheckpointNanos;
   private long nextFailbackNanos = Long.MIN_VALUE;
 
-  MaintenanceTasks(ControllerContext context, DecisionPipeline pipeline) {
+  MaintenanceTasks(
+      ControllerContext context, DecisionPipeline pipeline, WitnessMaintenance witnesses) {
+    this.witnesses = witnesses;
     this.context = context;
     this.loop = context.loop();
     this.pipeline = pipeline;
@@ -51,6 +54,7 @@ final class MaintenanceTasks {
             return;
           }
           pipeline.appendRecords(context.adminOperations().planInternalTopics(pipeline.getImage()));
+          witnesses.updateWitnesses();
           startRepairs();
           if (loop.getNanos() >= nextCheckpointNanos
               || ReassignmentCompletion.isDue(context.tracker())

@@ -26,19 +26,6 @@ public final class ClusterImages {
     return ColumnarImage.createEmpty(BrokerPartitionIndex.createForBroker(brokerId));
   }
 
-  /**
-   * Returns whether {@code delta} changes the registration or a partition of the broker that its
-   * images were {@linkplain #createEmptyForBroker created for}.
-   */
-  static boolean affectsOwnBroker(MetadataDelta delta) {
-    for (int brokerId : delta.changedBrokerIds()) {
-      if (((ColumnarImage) delta.image()).brokerIndex.coversBroker(brokerId)) {
-        return true;
-      }
-    }
-    return !delta.changedPartitions().isEmpty();
-  }
-
   /** Finds the difference between any two images. Topics that they share are skipped. */
   public static MetadataDelta compareImages(ClusterImage previous, ClusterImage image) {
     Set<Integer> changedBrokerIds = new TreeSet<>();

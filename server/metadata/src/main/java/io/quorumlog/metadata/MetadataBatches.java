@@ -23,7 +23,6 @@ public final class MetadataBatches {
   private static final int TYPICAL_RECORD_BYTES = 32;
   private static final int ADD_PARTITIONS_TAG = getTag(AddPartitions.class);
   private static final int CHANGE_PARTITIONS_TAG = getTag(ChangePartitions.class);
-  private static final int REGISTER_BROKER_TAG = getTag(MetadataRecord.RegisterBroker.class);
   private static final int CHANGE_BROKER_TAG = getTag(ChangeBroker.class);
   private static final List<BrokerRegistration.State> BROKER_STATES =
       List.of(BrokerRegistration.State.values());
@@ -74,36 +73,6 @@ public final class MetadataBatches {
     List<MetadataRecord> records = new ArrayList<>();
     readRecords(payload, records::add);
     return records;
-  }
-
-  /**
-   * Returns a batch with the effect of {@code records} that {@link #isAdministrative} accepts. If
-   * necessary, it starts with a record that changes nothing.
-   */
-  public static List<MetadataRecord> markAdministrative(List<MetadataRecord> records) {
-    if (records.isEmpty() || !isFailoverTag(getTag(records.getFirst().getClass()))) {
-      return records;
-    }
-    List<MetadataRecord> marked = new ArrayList<>(records);
-    marked.addFirst(new MetadataRecord.ChangeSecurity(List.of()));
-    return marked;
-  }
-
-  /**
-   * Returns whether a valid batch starts with a record that no failure or return of a broker
-   * produces. Every broker syncs such a batch before applying it, as its acknowledgement promises.
-   */
-  static boolean isAdministrative(byte[] payload) {
-    if (payload.length == 0) {
-      return false;
-    }
-    var input = new PayloadReader(payload, 0);
-    input.skipValues(1);
-    return input.readLength() > 0 && !isFailoverTag(input.readInt());
-  }
-
-  private static boolean isFailoverTag(int tag) {
-    return tag == CHANGE_PARTITIONS_TAG || tag == CHANGE_BROKER_TAG || tag == REGISTER_BROKER_TAG;
   }
 
   /** Like {@link #decode}, but passes the records to {@code handler}. */

@@ -70,13 +70,6 @@ public final class MetadataLoader implements StateMachine, MetadataView {
     publishDelta(prepareDelta(offset, payload));
   }
 
-  /** A broker stores nothing because of a failover that involves none of its partitions. */
-  @Override
-  public boolean requiresSync(long offset, byte[] payload) {
-    return ClusterImages.affectsOwnBroker(prepareDelta(offset, payload))
-        || MetadataBatches.isAdministrative(payload);
-  }
-
   /**
    * Supplies the result of the next entry, which its author has already computed. It is ignored
    * unless it follows the current image.

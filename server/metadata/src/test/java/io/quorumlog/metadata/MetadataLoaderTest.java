@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.common.Endpoint;
-import io.quorumlog.common.FeatureLevels;
-import io.quorumlog.common.FeatureRange;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.metadata.MetadataRecord.AddPartitions;
@@ -114,29 +112,6 @@ class MetadataLoaderTest {
   }
 
   @Test
-  void requiresSyncOnlyForOwnPartitionsAndAdministrativeChanges() {
-    var broker =
-        new MetadataLoader(
-            loop,
-            FeatureRange.createUpTo(FeatureLevels.LATEST),
-            ClusterImages.createEmptyForBroker(3));
-    createTopic(broker, FIRST_ID, "orders");
-    applyRecords(
-        broker, new AddPartitions(FIRST_ID, List.of(new NewPartition(new int[] {1, 3}, 1, 0b11))));
-
-    assertThat(applyAndReportSync(broker, createIsrChange(0))).isFalse();
-    assertThat(applyAndReportSync(broker, createIsrChange(1))).isTrue();
-    assertThat(applyAndReportSync(broker, MetadataBatches.markAdministrative(createIsrChange(0))))
-        .isTrue();
-    assertThat(
-            applyAndReportSync(
-                broker,
-                List.of(new MetadataRecord.SetTopicConfig(FIRST_ID, Map.of("retention.ms", "1")))))
-        .isTrue();
-    assertThat(broker.getImage().getTopic(FIRST_ID).getPartition(0).partitionEpoch()).isEqualTo(2);
-  }
-
-  @Test
   void refusesUnknownFormatVersions() {
     byte[] version2 = {4, 0};
 
@@ -153,20 +128,6 @@ class MetadataLoaderTest {
     assertThat(TopicConfigCatalog.getKeys())
         .isNotEmpty()
         .allMatch(key -> key.findValueError(key.getDefaultValue()) == null);
-  }
-
-  private static List<MetadataRecord> createIsrChange(int partitionIndex) {
-    return List.of(
-        new ChangePartitions(
-            FIRST_ID, List.of(new PartitionChange(partitionIndex, 1, false, 0b01, 0, 0))));
-  }
-
-  private static boolean applyAndReportSync(MetadataLoader node, List<MetadataRecord> records) {
-    long offset = node.getImage().getEndOffset();
-    byte[] payload = MetadataBatches.encode(records);
-    boolean isSyncRequired = node.requiresSync(offset, payload);
-    node.applyEntry(offset, payload);
-    return isSyncRequired;
   }
 
   private static void createTopic(MetadataLoader node, UUID topicId, String name) {

@@ -17,12 +17,9 @@ public interface Observer {
 
   /**
    * Reports that an entry has been applied which was appended after this process started. Until
-   * then an observer whose disk was empty or damaged supports no candidate as a witness.
+   * then an observer whose disk was empty or damaged counts toward no quorum as a witness.
    */
   void markCaughtUp();
-
-  /** Reports the number of witnesses, of which only a few sync every entry at once. */
-  void setWitnessCount(int witnessCount);
 
   /**
    * Reports the controllers that this observer connects to, now and after each change. They include

@@ -17,13 +17,13 @@ public final class RaftSettings {
           "controller.quorum.recovery.wait.ms",
           300,
           10,
-          "How long an election without a majority of verified voters waits for the remaining voters and brokers.");
+          "How long after its start a candidate without a majority of verified voters waits for the remaining voters and brokers.");
   public static final Setting<Duration> WITNESS_CONNECT_WAIT =
       Setting.ofMillis(
           "controller.quorum.witness.connect.wait.ms",
           2000,
           2000,
-          "How long after its start a candidate without a majority of verified voters waits for brokers that have not connected. A running broker replaces a dead connection within 1.6 s.");
+          "How long after its start a candidate without a majority of verified voters waits for a majority of the witnesses to connect. A running broker replaces a dead connection within 1.6 s.");
   public static final Setting<Duration> DISK_STALL_TIMEOUT =
       Setting.ofMillis(
           "controller.quorum.disk.stall.timeout.ms",

@@ -6,9 +6,9 @@ import io.quorumlog.raft.voter.QuorumMember;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.runtime.NodeRuntime;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** A controller's {@link Voter}, which passes calls and callbacks between two event loops. */
@@ -33,21 +33,13 @@ public final class RaftVoter implements Voter {
       NodeIdentity identity,
       EventLoop applicationLoop,
       StateMachine stateMachine,
-      Witnesses witnesses,
       Voter.LeaderListener leaderListener) {
     EventLoop raftLoop = runtime.createEventLoop("raft");
     return new RaftVoter(
         raftLoop,
         applicationLoop,
         new QuorumMember(
-            runtime,
-            settings,
-            identity,
-            raftLoop,
-            applicationLoop,
-            stateMachine,
-            witnesses,
-            leaderListener));
+            runtime, settings, identity, raftLoop, applicationLoop, stateMachine, leaderListener));
   }
 
   @Override
@@ -90,11 +82,8 @@ public final class RaftVoter implements Voter {
   }
 
   @Override
-  public void watchStableOffset(LongConsumer listener) {
-    raftLoop.execute(
-        () ->
-            member.watchStableOffset(
-                offset -> applicationLoop.execute(() -> listener.accept(offset))));
+  public void changeWitnesses(int leaderEpoch, List<Integer> witnessIds) {
+    raftLoop.execute(() -> member.changeWitnesses(leaderEpoch, witnessIds));
   }
 
   @Override

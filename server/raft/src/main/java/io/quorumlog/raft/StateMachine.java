@@ -17,14 +17,6 @@ public interface StateMachine {
    */
   void applyEntry(long offset, byte[] payload);
 
-  /**
-   * Returns whether an observer must sync the next entry before it applies it, because the entry
-   * may have effects that outlast the process.
-   */
-  default boolean requiresSync(long offset, byte[] payload) {
-    return true;
-  }
-
   /** Replaces all state with the state after the entries below {@code endOffset}. */
   void loadSnapshot(long endOffset, byte[] snapshot);
 

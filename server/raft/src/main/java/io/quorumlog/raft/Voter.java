@@ -1,9 +1,9 @@
 package io.quorumlog.raft;
 
 import io.quorumlog.common.Endpoint;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /**
  * A controller's member of the quorum. Called on the application's event loop, where all callbacks
@@ -28,7 +28,7 @@ public interface Voter {
      * Reports that this node has won {@code leaderEpoch}, but committed nothing in it yet. The next
      * {@link #handleLeaderChange} tells whether it leads.
      */
-    default void handleVictory(int leaderEpoch) {}
+    default void handleElectionWon(int leaderEpoch) {}
   }
 
   /**
@@ -57,14 +57,17 @@ public interface Voter {
   /** Reports the voters in this node's log, now and after each change. */
   void watchVoters(Consumer<SortedMap<Integer, Endpoint>> listener);
 
-  /** Reports the offset below which the applied entries are stable, now and after each rise. */
-  void watchStableOffset(LongConsumer listener);
+  /**
+   * Names the observers that can replace one voter in a quorum, if this node leads {@code
+   * leaderEpoch} and the previous change has committed. Each must be running and caught up.
+   */
+  void changeWitnesses(int leaderEpoch, List<Integer> witnessIds);
 
   void describeQuorum(Consumer<QuorumDescription> callback);
 
   /**
-   * Reports whether this voter knows a leader, or belongs to a new cluster that lacks only its
-   * first broker.
+   * Reports whether this voter knows a leader and is verified, or belongs to a new cluster that
+   * lacks only its first broker.
    */
   void checkReadiness(Consumer<Boolean> callback);
 

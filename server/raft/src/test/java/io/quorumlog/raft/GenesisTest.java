@@ -49,7 +49,7 @@ class GenesisTest {
     followers.forEach(SimulatedNode::startProcess);
     quorum.commitEntries(1);
     quorum.waitForConvergence();
-    assertThat(quorum.getEventCount("elected_by_witnessed_majority")).isEqualTo(1);
+    assertThat(quorum.getEventCount("elected_by_supermajority")).isEqualTo(1);
     assertThat(quorum.getEventCount("elected_by_genesis")).isEqualTo(1);
   }
 

@@ -22,7 +22,6 @@ final class HashingStateMachine implements StateMachine {
   long hash;
   int appliedEntryCount;
   int loadedSnapshotCount;
-  boolean isSyncRequired = true;
 
   HashingStateMachine(Consumer<HashingStateMachine> onChange, Consumer<byte[]> onEntry) {
     this.onChange = onChange;
@@ -49,11 +48,6 @@ final class HashingStateMachine implements StateMachine {
     if (payload.length > 0) {
       onEntry.accept(payload);
     }
-  }
-
-  @Override
-  public boolean requiresSync(long offset, byte[] payload) {
-    return isSyncRequired;
   }
 
   @Override

@@ -18,20 +18,22 @@ import java.util.stream.IntStream;
 
 /**
  * One seeded run: random faults under load, then a period without faults in which all nodes must
- * converge. Disk faults stay within what the quorum promises to survive: one voter at a time, and
- * no witnessed election after one.
+ * converge. Disk faults stay within what the quorum promises to survive: one voter or rolled-back
+ * observer at a time, and any observers that know of their loss.
  */
 final class RandomFaultRun {
   private static final int FAULT_COUNT = 40;
-  private static final int ABSENT_WITNESS_ID = 999;
 
   private final SimulatedQuorum quorum;
   private final Simulator simulator;
   private final RandomGenerator random;
   private final boolean hasVoterDiskFaults;
 
-  /** The last voter with a disk fault. No other gets one until it is verified again. */
-  private SimulatedNode forgetfulVoter;
+  /**
+   * The last voter with a disk fault, or observer with a rollback. No other gets one until it is
+   * verified again.
+   */
+  private SimulatedNode forgetfulNode;
 
   private final Map<Integer, SimulatedDisk.Snapshot> diskImages = new TreeMap<>();
   private boolean isLoadRunning = true;
@@ -46,9 +48,9 @@ final class RandomFaultRun {
             simulator,
             "node",
             voterCount,
-            3,
+            random.nextBoolean() ? 3 : 5,
             random.nextInt(4) == 0 ? Map.of() : SimulatedQuorum.SMALL_LIMITS);
-    forgetfulVoter = pickNode(quorum.voters);
+    forgetfulNode = pickNode(quorum.voters);
     simulator.getNetwork().setWriteBufferBytes(random.nextBoolean() ? 512 : 1 << 20);
     simulator.getNetwork().setDelaySpikes(random.nextBoolean() ? 0.02 : 0, Duration.ofMillis(400));
     for (SimulatedNode node : quorum.getNodes()) {
@@ -65,8 +67,9 @@ final class RandomFaultRun {
   Simulator runToConvergence() {
     quorum.getNodes().forEach(this::startNode);
     if (hasVoterDiskFaults) {
-      disableWitnessedElections();
+      completeGenesis();
     }
+    changeWitnesses();
     if (random.nextBoolean()) {
       quorum.commitEntries(1);
       quorum.addController();
@@ -91,25 +94,25 @@ final class RandomFaultRun {
     return simulator;
   }
 
-  /**
-   * Replaces the witnesses with an absent one, since a witnessed election may lose what no observer
-   * holds. Waits for the genesis first, which needs the witnesses if a delay interrupts it.
-   */
-  private void disableWitnessedElections() {
+  /** Until then every voter counts as one that has lost data. */
+  private void completeGenesis() {
     quorum.commitEntries(1);
     simulator.waitUntil(
-        "all voters are verified",
-        () -> quorum.getEventCount("voter_verified") == quorum.voters.size());
-    quorum.witnessIds = new int[] {ABSENT_WITNESS_ID};
-    // A voter reads the witnesses when it applies an entry.
-    quorum.commitEntries(1);
-    simulator.waitUntil(
-        "all voters have applied the committed log",
-        () ->
-            quorum.voters.stream()
-                .allMatch(
-                    voter -> voter.state.endOffset == quorum.checker.getCommittedEndOffset()));
-    quorum.runForMillis(1000);
+        "all voters are verified", () -> quorum.voters.stream().allMatch(node -> node.isVerified));
+  }
+
+  /** Asks every node that considers itself the leader to name random observers as witnesses. */
+  private void changeWitnesses() {
+    List<SimulatedNode> witnesses =
+        quorum.observers.stream().filter(_ -> random.nextInt(3) > 0).toList();
+    if (!witnesses.isEmpty()) {
+      quorum.voters.stream()
+          .filter(SimulatedNode::isLeader)
+          .forEach(leader -> leader.changeWitnesses(witnesses));
+    }
+    if (isLoadRunning) {
+      simulator.schedule(Duration.ofMillis(random.nextInt(1, 1000)), this::changeWitnesses);
+    }
   }
 
   private void generateLoad() {
@@ -157,9 +160,8 @@ final class RandomFaultRun {
   }
 
   /**
-   * Keeps three voters in a run with disk faults, since two cannot restart without witnesses.
-   * {@code leader.voterIds} lags behind the Raft loop, so an unanswered removal counts as
-   * completed.
+   * Keeps three voters in a run with disk faults, since fewer tolerate none. {@code
+   * leader.voterIds} lags behind the Raft loop, so an unanswered removal counts as completed.
    */
   private boolean isRemovalAllowed(SimulatedNode leader, int voterId) {
     Set<Integer> remainingIds = new TreeSet<>(leader.voterIds);
@@ -208,7 +210,7 @@ final class RandomFaultRun {
       }
       case 12, 13 ->
           injectDiskFault(
-              random.nextInt(4) == 0 ? pickNode(quorum.observers) : pickForgetfulVoter());
+              random.nextInt(4) == 0 ? pickNode(quorum.observers) : pickForgetfulNode());
       case 14 -> quorum.voters.forEach(voter -> voter.machine.losePower());
       case 15 -> simulator.getNetwork().heal();
       case 16, 17 -> repairNode(pickNode(quorum.voters));
@@ -216,11 +218,11 @@ final class RandomFaultRun {
     }
   }
 
-  private SimulatedNode pickForgetfulVoter() {
-    if (hasVoterDiskFaults && forgetfulVoter.isVerified) {
-      forgetfulVoter = pickNode(quorum.voters);
+  private SimulatedNode pickForgetfulNode() {
+    if (hasVoterDiskFaults && forgetfulNode.isVerified) {
+      forgetfulNode = pickNode(random.nextInt(4) == 0 ? quorum.observers : quorum.voters);
     }
-    return forgetfulVoter;
+    return forgetfulNode;
   }
 
   private void injectDiskFault(SimulatedNode node) {
@@ -239,7 +241,7 @@ final class RandomFaultRun {
                   .get(random.nextInt(4)),
               random);
       default -> {
-        if (image != null) {
+        if (image != null && node == forgetfulNode) {
           disk.restoreSnapshot(image);
         }
       }

@@ -31,7 +31,7 @@ class ReplicationTest {
     quorum.runForMillis(10);
     quorum.simulator.getNetwork().isolate(leader.machine);
     quorum.simulator.waitUntil(
-        "the successor has won", () -> quorum.getEventCount("elected_by_verified_majority") == 1);
+        "the successor has won", () -> quorum.getEventCount("elected_by_witnessed_majority") == 1);
 
     voter.machine.getDisk().setStalled(true);
     quorum.runForMillis(200);
@@ -98,11 +98,11 @@ class ReplicationTest {
   /** A node that lags behind the log start has its whole state replaced by a snapshot. */
   @Test
   void installsSnapshotOverStateOfLaggingNodes() {
-    var quorum = startQuorum(5, 3, 14, SMALL_LIMITS);
+    var quorum = startQuorum(5, 3, 17, SMALL_LIMITS);
     List<SimulatedNode> lagging = new ArrayList<>(quorum.observers);
     lagging.add(quorum.getFollowers(quorum.waitForLeader()).getFirst());
-    // Voters snapshot only stable entries, which needs two witnesses while one voter is down.
-    lagging.removeAll(quorum.observers.subList(0, 2));
+    // A commit needs five of the nine witnesses while one voter is down.
+    lagging.removeAll(quorum.observers.subList(0, 5));
     lagging.forEach(node -> node.machine.crash());
     quorum.commitEntries(100);
     lagging.forEach(SimulatedNode::startProcess);

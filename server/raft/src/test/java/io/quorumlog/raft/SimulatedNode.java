@@ -1,6 +1,9 @@
 package io.quorumlog.raft;
 
+import io.netty.buffer.Unpooled;
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.raft.log.QuorumState;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeIdentity;
@@ -10,10 +13,8 @@ import io.quorumlog.simulated.SimulatedMachine;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -34,11 +35,14 @@ final class SimulatedNode {
   Observer observer;
   int epoch;
   int leaderId = Voter.NO_LEADER;
+
+  /** Whether this process has caught up with an entry that was appended after its start. */
   boolean isVerified;
+
   Settings settings;
   Set<Integer> voterIds = Set.of();
   private EventLoop loop;
-  private long commitOffsetAtStart;
+  private int payloadCountAtStart;
 
   SimulatedNode(SimulatedQuorum quorum, int nodeId, boolean isVoter) {
     this.quorum = quorum;
@@ -53,7 +57,7 @@ final class SimulatedNode {
     outstandingPayloads.clear();
     pendingChanges.clear();
     isVerified = false;
-    commitOffsetAtStart = checker.getCommittedEndOffset();
+    payloadCountAtStart = quorum.getPayloadCount();
     state = new HashingStateMachine(this::handleStateChange, this::handleEntry);
     machine.start(
         process -> {
@@ -70,7 +74,6 @@ final class SimulatedNode {
                     identity,
                     loop,
                     state,
-                    new FixedWitnesses(),
                     this::handleLeaderChange);
             voter.watchVoters(endpoints -> voterIds = endpoints.keySet());
 
@@ -86,6 +89,14 @@ final class SimulatedNode {
   void restartProcess() {
     machine.crash();
     startProcess();
+  }
+
+  QuorumState readStoredState() {
+    // The format version precedes the value.
+    return WireCodec.forType(QuorumState.class)
+        .decode(
+            Unpooled.wrappedBuffer(machine.getDisk().readDurableBytes("metadata/quorum-state"))
+                .skipBytes(Integer.BYTES));
   }
 
   boolean isLeader() {
@@ -127,16 +138,21 @@ final class SimulatedNode {
     execute(() -> voter.resign(epoch, successorId));
   }
 
+  void changeWitnesses(List<SimulatedNode> witnesses) {
+    List<Integer> witnessIds = witnesses.stream().map(node -> node.nodeId).toList();
+    execute(() -> voter.changeWitnesses(epoch, witnessIds));
+  }
+
   private void handleStateChange(HashingStateMachine changed) {
     checker.checkState(changed.clusterId, changed.endOffset, changed.hash);
-    // A broker has caught up once it applies its registration, which commits after its start.
-    long caughtUpOffset = Math.min(commitOffsetAtStart + 1, checker.getCommittedEndOffset());
-    if (!isVoter && changed.endOffset > 0 && changed.endOffset >= caughtUpOffset) {
-      observer.markCaughtUp();
-    }
   }
 
   private void handleEntry(byte[] payload) {
+    // A broker has caught up once it applies its registration, which it sends after its start.
+    if (!isVoter && !isVerified && SimulatedQuorum.parseNumber(payload) > payloadCountAtStart) {
+      isVerified = true;
+      observer.markCaughtUp();
+    }
     if (leaderId == nodeId) {
       if (!Arrays.equals(outstandingPayloads.poll(), payload)) {
         throw new AssertionError(
@@ -152,23 +168,6 @@ final class SimulatedNode {
     outstandingPayloads.clear();
     if (newLeaderId == nodeId) {
       checker.checkActivation(newEpoch, nodeId);
-    }
-  }
-
-  /** As in a real cluster, the state before the first entry has no witnesses. */
-  private final class FixedWitnesses implements Witnesses {
-    @Override
-    public Set<Integer> getWitnessIds() {
-      return state.endOffset == 0 ? Set.of() : getConfiguredIds();
-    }
-
-    @Override
-    public List<Set<Integer>> previewWitnessSets(List<byte[]> payloads) {
-      return Collections.nCopies(payloads.size() + 1, getConfiguredIds());
-    }
-
-    private Set<Integer> getConfiguredIds() {
-      return new TreeSet<>(Arrays.stream(quorum.witnessIds).boxed().toList());
     }
   }
 

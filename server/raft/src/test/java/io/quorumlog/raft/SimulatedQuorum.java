@@ -4,9 +4,10 @@ import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
-import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,6 @@ final class SimulatedQuorum {
   /** The entries that a leader has appended and then applied within its epoch. */
   int acknowledgedCount;
 
-  int[] witnessIds;
   private final String name;
   private int payloadCount;
   private int changeCount;
@@ -56,12 +56,14 @@ final class SimulatedQuorum {
         .forEach(nodeId -> voters.add(new SimulatedNode(this, nodeId, true)));
     IntStream.range(100, 100 + observerCount)
         .forEach(nodeId -> observers.add(new SimulatedNode(this, nodeId, false)));
-    witnessIds = observers.stream().mapToInt(node -> node.nodeId).toArray();
     settings =
         new Settings(overrides).withValue(NodeSettings.VOTERS.key(), formatVoters(voters.stream()));
   }
 
-  /** Returns a quorum that has committed an entry and whose nodes are all verified and current. */
+  /**
+   * Returns a quorum that has committed an entry and whose nodes are all verified and current. Its
+   * first nine observers are the witnesses.
+   */
   static SimulatedQuorum startQuorum(
       long seed, int voterCount, int observerCount, Map<String, String> overrides) {
     SimulatedQuorum quorum =
@@ -84,6 +86,8 @@ final class SimulatedQuorum {
       temporaryObserver.machine.crash();
     }
     commitEntries(1);
+    waitForConvergence();
+    waitForLeader().changeWitnesses(observers.subList(0, Math.min(observers.size(), 9)));
     runForMillis(300);
     waitForConvergence();
   }
@@ -173,7 +177,16 @@ final class SimulatedQuorum {
   }
 
   byte[] createPayload() {
-    return ("entry-" + ++payloadCount).getBytes(StandardCharsets.UTF_8);
+    return ByteBuffer.allocate(Integer.BYTES).putInt(++payloadCount).array();
+  }
+
+  /** Returns the number of payloads that were created up to and including {@code payload}. */
+  static int parseNumber(byte[] payload) {
+    return ByteBuffer.wrap(Arrays.copyOf(payload, Integer.BYTES)).getInt();
+  }
+
+  int getPayloadCount() {
+    return payloadCount;
   }
 
   /** Commits entries one at a time, and retries after a leader change. */

@@ -49,9 +49,8 @@ class TakeoverTimeTest {
   }
 
   @Test
-  void electsLeaderWithoutWitnessesAfterStalledVotes() {
+  void electsLeaderAfterStalledVotes() {
     var quorum = SimulatedQuorum.startQuorum(1, 3, 3);
-    quorum.observers.forEach(node -> node.machine.crash());
     SimulatedNode leader = quorum.waitForLeader();
     List<SimulatedMachine> followers = SimulatedQuorum.getMachines(quorum.getFollowers(leader));
     quorum.runForMillis(3000);

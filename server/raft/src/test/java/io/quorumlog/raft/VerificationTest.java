@@ -72,14 +72,14 @@ class VerificationTest {
   }
 
   @Test
-  void recoversWithThreeOfFiveVotersOnceAllBrokersButOneReport() {
+  void recoversWithThreeOfFiveVotersOnceMostWitnessesRespond() {
     var quorum = startQuorum(4, 5, 5);
     quorum.getNodes().forEach(node -> node.machine.losePower());
     quorum.voters.subList(2, 5).forEach(SimulatedNode::startProcess);
-    quorum.observers.subList(0, 3).forEach(SimulatedNode::startProcess);
+    quorum.observers.subList(0, 2).forEach(SimulatedNode::startProcess);
     quorum.runForMillis(3000);
     assertThat(quorum.findLeader()).isNull();
-    quorum.observers.get(3).startProcess();
+    quorum.observers.get(2).startProcess();
     assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(500));
     assertThat(quorum.getEventCount("elected_by_witnessed_majority")).isEqualTo(1);
   }
@@ -107,12 +107,12 @@ class VerificationTest {
     followers.getFirst().machine.crash();
     followers.getLast().restartProcess();
     assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
-    assertThat(quorum.getEventCount("elected_by_witnessed_majority")).isEqualTo(1);
+    assertThat(quorum.getEventCount("committed_by_witnessed_majority")).isPositive();
   }
 
-  /** The winner of a supermajority needs the third voter for its first commit. */
+  /** The witnesses replace the third voter. */
   @ParameterizedTest
-  @ValueSource(strings = {"election_started", "elected_by_supermajority"})
+  @ValueSource(strings = {"election_started", "voter_verified"})
   void recoversWhenDiskOfThirdVoterStallsDuringElection(String eventName) {
     var quorum = startQuorum(16, 3, 3);
     long eventCount = quorum.getEventCount(eventName);
@@ -120,10 +120,10 @@ class VerificationTest {
     quorum.simulator.waitUntil(eventName, () -> quorum.getEventCount(eventName) > eventCount);
     quorum.voters.getLast().machine.getDisk().setStalled(true);
     assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
-    assertThat(quorum.getEventCount("elected_by_witnessed_majority")).isEqualTo(1);
+    assertThat(quorum.getEventCount("committed_by_witnessed_majority")).isPositive();
   }
 
-  /** The stalled voter answers heartbeats, and the restarted one counts toward no commit. */
+  /** The stalled voter answers heartbeats, so the leader never finds it silent. */
   @Test
   void commitsWhenOneFollowerRestartsWhileDiskOfOtherStalls() {
     var quorum = startQuorum(18, 3, 3);
@@ -174,14 +174,14 @@ class VerificationTest {
     forgetful.startProcess();
     quorum.runForMillis(5000);
     assertThat(quorum.findLeader()).isNull();
-    assertThat(quorum.getEventCount("witness_veto")).isPositive();
+    assertThat(quorum.getEventCount("observer_veto")).isPositive();
 
     leader.startProcess();
     quorum.commitEntries(1);
     quorum.waitForConvergence();
   }
 
-  /** No broker holds the entry, so only the wiped voter's own report can protect it. */
+  /** The witnesses would grant their votes, so only the wiped voter's own report prevents it. */
   @Test
   void electsNoBareMajorityThatIncludesWipedVoter() {
     var quorum = startQuorum(14, 3, 3);
@@ -189,7 +189,8 @@ class VerificationTest {
     List<SimulatedNode> followers = quorum.getFollowers(leader);
     followers.getFirst().machine.crash();
     quorum.observers.forEach(node -> node.machine.crash());
-    quorum.commitEntries(1);
+    leader.appendEntry(quorum.createPayload());
+    quorum.runForMillis(100);
     quorum.voters.forEach(node -> node.machine.crash());
     followers.getLast().machine.getDisk().wipe();
     followers.forEach(SimulatedNode::startProcess);
@@ -253,19 +254,20 @@ class VerificationTest {
 
   /** The candidate forgets that it won, and asks a voter that never heard of that epoch. */
   @Test
-  void choosesHigherEpochAfterForgottenVictory() {
+  void choosesHigherEpochAfterForgottenElection() {
     var quorum = startQuorum(8, 3, 3);
     SimulatedNode uninformed = quorum.waitForLeader();
     SimulatedNode forgetful = quorum.getFollowers(uninformed).getFirst();
     SimulatedDisk.Snapshot image = forgetful.machine.getDisk().takeSnapshot();
     uninformed.machine.crash();
     quorum.simulator.waitUntil(
-        "an election is won", () -> quorum.getEventCount("elected_by_verified_majority") == 1);
+        "an election is won", () -> quorum.getEventCount("elected_by_witnessed_majority") == 1);
+    int forgottenEpoch = forgetful.readStoredState().epoch();
     quorum.voters.forEach(node -> node.machine.crash());
     forgetful.machine.getDisk().restoreSnapshot(image);
     forgetful.startProcess();
     uninformed.startProcess();
-    assertThat(quorum.waitForLeader().epoch).isGreaterThan(1000);
+    assertThat(quorum.waitForLeader().epoch).isGreaterThan(forgottenEpoch);
     quorum.getFollowers(uninformed).getLast().startProcess();
     quorum.commitEntries(1);
     quorum.waitForConvergence();

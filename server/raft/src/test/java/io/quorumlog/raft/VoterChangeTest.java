@@ -77,20 +77,35 @@ class VoterChangeTest {
         .isEqualTo(Outcome.DUPLICATE_VOTER);
   }
 
-  /** A rollback could drop a change that is committed but not stable, and its successor with it. */
+  /** The probe is on a majority of voters, but a rollback could still drop it. */
   @Test
-  void startsNoChangeUntilLogIsStable() {
+  void startsNoChangeUntilProbeHasCommitted() {
     var quorum = startQuorum(8, 5, 3);
     SimulatedNode dead = quorum.getFollowers(quorum.waitForLeader()).getLast();
     quorum.getFollowers(quorum.waitForLeader()).getFirst().machine.crash();
     dead.machine.crash();
     quorum.observers.forEach(node -> node.machine.crash());
-    quorum.commitEntries(1);
 
-    assertThat(quorum.attemptChange(quorum.createChange(dead, false)).reason())
-        .contains("Too few controllers and brokers");
+    assertThat(quorum.attemptChange(quorum.createChange(dead, false)).outcome())
+        .isEqualTo(Outcome.RETRIABLE);
+    assertThat(quorum.getEventCount("voter_set_appended")).isZero();
     quorum.observers.forEach(SimulatedNode::startProcess);
     assertThat(quorum.changeVoters(dead, false).outcome()).isEqualTo(Outcome.COMPLETED);
+  }
+
+  /** An observer counts as a witness again only after it has applied a later entry. */
+  @Test
+  void growsToTwoVotersWhileMostWitnessesHaveLostTheirData() {
+    var quorum = startQuorum(1, 1, 3);
+    List<SimulatedNode> wiped = quorum.observers.subList(0, 2);
+    wiped.forEach(node -> node.machine.crash());
+    wiped.forEach(node -> node.machine.getDisk().wipe());
+    appendSecondVoter(quorum);
+    quorum.commitEntries(1);
+    wiped.forEach(SimulatedNode::startProcess);
+
+    quorum.commitEntries(1);
+    quorum.waitForConvergence();
   }
 
   /** The observers know only the first voter, which must not win without the second. */
@@ -145,7 +160,7 @@ class VoterChangeTest {
     wipedVoter.startProcess();
     quorum.commitEntries(1);
     quorum.waitForConvergence();
-    assertThat(quorum.getEventCount("elected_by_witnessed_majority")).isEqualTo(1);
+    assertThat(quorum.getEventCount("elected_by_supermajority")).isEqualTo(1);
   }
 
   @Test

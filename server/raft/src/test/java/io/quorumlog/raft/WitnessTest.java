@@ -6,12 +6,16 @@ import static io.quorumlog.raft.SimulatedQuorum.startQuorum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.simulated.SimulatedDisk;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An entry commits on the leader and one follower, whose disk is then rolled back. */
+/**
+ * Three voters and three witnesses. One follower lags, and the disk of the other is rolled back.
+ */
 class WitnessTest {
   private final SimulatedQuorum quorum = startQuorum(21, 3, 3, SMALL_LIMITS);
   private final SimulatedNode leader = quorum.waitForLeader();
@@ -55,71 +59,168 @@ class WitnessTest {
   }
 
   @Test
-  void refusesEntriesOfOldLeaderAfterWitnessingAnElection() {
-    long endOffset = leader.state.endOffset;
-    quorum.observers.forEach(node -> node.machine.crash());
-    commitEntriesOutsideChecker(1, List.of());
-    partitionNodes(List.of(leader), quorum.getNodes());
+  void commitsNothingOnBareMajorityUntilMostWitnessesHaveSynced() {
+    lagging.machine.crash();
+    quorum.observers.subList(0, 2).forEach(node -> node.machine.getDisk().setStalled(true));
+    long endOffset = quorum.checker.getCommittedEndOffset();
+    leader.appendEntry(quorum.createPayload());
+    quorum.runForMillis(3000);
+    assertThat(quorum.checker.getCommittedEndOffset()).isEqualTo(endOffset);
+
+    quorum.observers.getFirst().machine.getDisk().setStalled(false);
+    quorum.runForMillis(20);
+
+    assertThat(quorum.checker.getCommittedEndOffset()).isEqualTo(endOffset + 1);
+  }
+
+  /** No observer has fetched the entry, so only the witnessed position protects it. */
+  @Test
+  void keepsCommittedEntryThatOnlyTheAbsentLeaderStillHolds() {
+    lagging.machine.crash();
+    long commitCount = quorum.getEventCount("committed_by_witnessed_majority");
+    leader.appendEntry(quorum.createPayload());
+    quorum.simulator.waitUntil(
+        "the entry commits",
+        () -> quorum.getEventCount("committed_by_witnessed_majority") > commitCount);
+    quorum.getNodes().forEach(node -> node.machine.losePower());
+    quorum.observers.forEach(SimulatedNode::startProcess);
+    restartFollowersWithoutEntry();
+    quorum.runForMillis(5000);
+    assertThat(quorum.findLeader()).isNull();
+    assertThat(quorum.getEventCount("observer_veto")).isZero();
+
+    leader.startProcess();
+
+    assertThat(quorum.waitForLeader()).isSameAs(leader);
+    quorum.waitForConvergence();
+  }
+
+  /** The entry never committed, so its holder discards it as in plain Raft. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6, 100})
+  void replacesEntryThatNoWitnessHasStored(int laterEntryCount) {
+    appendEntryWithoutWitnesses();
+    leader.machine.crash();
+    quorum.observers.forEach(SimulatedNode::startProcess);
+    restartFollowersWithoutEntry();
+    quorum.waitForLeader();
+    quorum.commitEntries(laterEntryCount);
+
+    leader.startProcess();
+
+    quorum.waitForConvergence();
+  }
+
+  /** The old leader still counts the acknowledgement that the rolled-back voter has forgotten. */
+  @Test
+  void refusesPositionOfOldLeaderAfterVoting() {
+    long endOffset = quorum.checker.getCommittedEndOffset();
+    appendEntryWithoutWitnesses();
+    leader.machine.pause();
+    partitionNodes(List.of(leader), quorum.voters);
     quorum.observers.forEach(SimulatedNode::startProcess);
     restartFollowersWithoutEntry();
     quorum.simulator.waitUntil(
-        "the witnesses have confirmed an election",
+        "the witnesses have completed an election",
         () -> quorum.getEventCount("elected_by_witnessed_majority") == 1);
+    List.of(lagging, rolledBack).forEach(node -> node.machine.crash());
 
-    lagging.machine.crash();
-    rolledBack.machine.crash();
-    quorum.simulator.getNetwork().heal();
-    quorum.runForMillis(5000);
+    leader.machine.resume();
+    quorum.runForMillis(3000);
 
-    assertThat(quorum.observers)
-        .allSatisfy(node -> assertThat(node.state.endOffset).isEqualTo(endOffset));
+    assertThat(quorum.checker.getCommittedEndOffset()).isEqualTo(endOffset);
+    assertThat(quorum.getEventCount("leader_superseded")).isEqualTo(1);
   }
 
-  /** Otherwise the witnesses would refuse the entries of the next leader, whose epoch is lower. */
+  /** A position that only the leader had synced would make the witnesses refuse both followers. */
+  @Test
+  void electsFollowerAfterLeaderFailsWithUnreplicatedEntry() {
+    partitionNodes(List.of(leader), quorum.voters);
+    leader.appendEntry(quorum.createPayload());
+    quorum.runForMillis(200);
+    leader.machine.crash();
+
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void replacesLeaderThatAloneCannotReachWitnesses() {
+    lagging.machine.crash();
+    partitionNodes(List.of(leader), quorum.observers);
+
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
+    assertThat(quorum.findLeader()).isSameAs(rolledBack);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void changesWitnessesOnlyWithMajoritiesOfBothSets(int firstStalledIndex) {
+    var large = startQuorum(1, 3, 6);
+    SimulatedNode active = large.waitForLeader();
+    active.changeWitnesses(large.observers.subList(0, 3));
+    large.runForMillis(100);
+    large.getFollowers(active).getFirst().machine.crash();
+    List<SimulatedNode> stalled = large.observers.subList(firstStalledIndex, firstStalledIndex + 2);
+    stalled.forEach(node -> node.machine.getDisk().setStalled(true));
+    long endOffset = large.checker.getCommittedEndOffset();
+
+    active.changeWitnesses(large.observers.subList(3, 6));
+    large.runForMillis(1000);
+    assertThat(large.checker.getCommittedEndOffset()).isEqualTo(endOffset);
+
+    stalled.forEach(node -> node.machine.getDisk().setStalled(false));
+    large.commitEntries(1);
+    large.observers.subList(0, 3).forEach(node -> node.machine.crash());
+    large.runForMillis(200);
+    active.restartProcess();
+    assertThat(large.measureCommit()).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void storesElectionOnWitnessesOnly() {
+    var large = startQuorum(1, 3, 100);
+    large.waitForLeader().machine.crash();
+
+    int epoch = large.waitForLeader().epoch;
+    large.runForMillis(1000);
+
+    assertThat(large.observers)
+        .filteredOn(node -> node.readStoredState().epoch() == epoch)
+        .isEqualTo(large.observers.subList(0, 9));
+  }
+
+  @Test
+  void commitsWithoutWitnessesWhileAllVotersRun() {
+    quorum.observers.forEach(node -> node.machine.crash());
+
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(5));
+  }
+
+  /**
+   * Otherwise the witnesses would refuse the positions of the next leader, whose epoch is lower.
+   */
   @Test
   void exceedsEpochThatWitnessesStoredForFailedCandidate() {
     leader.machine.crash();
-    rolledBack.restartProcess();
-    partitionNodes(List.of(rolledBack), quorum.observers);
     quorum.simulator.waitUntil(
         "a vote has started", () -> quorum.getEventCount("election_started") == 2);
-    rolledBack.machine.crash();
-    rolledBack.machine.getDisk().restoreSnapshot(oldImage);
-    quorum.runForMillis(100);
-    lagging.machine.crash();
-    lagging.machine.getDisk().wipe();
+    quorum.voters.forEach(node -> node.machine.getDisk().setStalled(true));
+    quorum.runForMillis(20);
+    for (SimulatedNode voter : quorum.voters) {
+      voter.machine.losePower();
+      voter.machine.getDisk().setStalled(false);
+    }
     partitionNodes(quorum.voters, quorum.observers);
+    int witnessEpoch = quorum.observers.getFirst().readStoredState().epoch();
+    assertThat(witnessEpoch).isGreaterThan(lagging.readStoredState().epoch());
     quorum.voters.forEach(SimulatedNode::startProcess);
     quorum.commitEntries(1);
 
     quorum.simulator.getNetwork().heal();
-
-    quorum.waitForConvergence();
-  }
-
-  /**
-   * The former leader reaches only the observers, and its dropped entries make its log the longest.
-   */
-  @Test
-  void ignoresControllerThatOffersDroppedEntries() {
-    quorum.observers.forEach(node -> node.machine.crash());
-    commitEntriesOutsideChecker(20, List.of());
-    leader.machine.crash();
-    quorum.observers.subList(1, 3).forEach(SimulatedNode::startProcess);
-    restartFollowersWithoutEntry();
-    quorum.commitEntries(1);
-    // This observer took no part in the election, so it has promised nothing.
-    quorum.observers.getFirst().startProcess();
-    quorum.waitForConvergence();
-
-    partitionNodes(List.of(leader), quorum.voters);
-    leader.startProcess();
-    quorum.runForMillis(5000);
+    quorum.getFollowers(quorum.waitForLeader()).getFirst().machine.crash();
 
     quorum.commitEntries(1);
-    quorum.runForMillis(5000);
-    assertThat(quorum.observers)
-        .allMatch(node -> node.state.endOffset == quorum.checker.getCommittedEndOffset());
+    assertThat(quorum.checker.getLatestEpoch()).isGreaterThanOrEqualTo(witnessEpoch);
   }
 
   @Test
@@ -157,18 +258,15 @@ class WitnessTest {
             halt -> assertThat(halt.cause()).hasMessageContaining("lost committed metadata"));
   }
 
-  /** The quorum's log is shorter than the node's, or longer, or replaced by a snapshot. */
+  /**
+   * Two rollbacks exceed what the quorum tolerates. The quorum's log is then shorter than that of
+   * the nodes with lost entries, or longer, or replaced by a snapshot.
+   */
   @ParameterizedTest
   @ValueSource(ints = {0, 6, 100})
   void haltsNodesThatHoldLostEntries(int laterEntryCount) {
     SimulatedNode holder = quorum.observers.getFirst();
-    quorum.observers.subList(1, 3).forEach(node -> node.machine.crash());
-    commitEntriesOutsideChecker(6, List.of(holder));
-    leader.machine.crash();
-    holder.machine.crash();
-    quorum.observers.subList(1, 3).forEach(SimulatedNode::startProcess);
-    restartFollowersWithoutEntry();
-    quorum.waitForLeader();
+    loseCommittedEntries(6, List.of(holder));
     quorum.commitEntries(laterEntryCount);
 
     List<SimulatedNode> holders = List.of(leader, holder);
@@ -183,114 +281,50 @@ class WitnessTest {
   }
 
   /**
-   * A later witnessed election would skip only to the same range, and could stay below that epoch.
+   * The former leader reaches only the observers, and its lost entries make its log the longest.
    */
   @Test
-  void skipsNoEpochsThatWitnessesHaveNotStored() {
-    quorum.observers.forEach(node -> node.machine.crash());
-    leader.restartProcess();
-    long electionCount = quorum.getEventCount("election_started");
-    quorum.simulator.waitUntil(
-        "an election has started", () -> quorum.getEventCount("election_started") > electionCount);
-    List.of(leader, lagging, rolledBack)
-        .forEach(node -> quorum.simulator.getNetwork().isolate(node.machine));
-    quorum.runForMillis(1000);
-
-    quorum.simulator.getNetwork().heal();
+  void ignoresControllerThatOffersLostEntries() {
+    loseCommittedEntries(20, List.of());
+    quorum.observers.getFirst().startProcess();
     quorum.commitEntries(1);
+    quorum.waitForConvergence();
 
-    assertThat(quorum.getEventCount("election_started")).isGreaterThan(electionCount + 1);
-    assertThat(quorum.checker.getLatestEpoch()).isLessThan(500);
+    partitionNodes(List.of(leader), quorum.voters);
+    leader.startProcess();
+    quorum.runForMillis(5000);
+
+    quorum.commitEntries(1);
+    quorum.runForMillis(5000);
+    assertThat(quorum.observers)
+        .allMatch(node -> node.state.endOffset == quorum.checker.getCommittedEndOffset());
   }
 
-  @Test
-  void ignoresVetoForEntryThatAnUnfinishedElectionHasDropped() {
-    SimulatedNode holder = quorum.observers.getFirst();
-    quorum.observers.subList(1, 3).forEach(node -> node.machine.crash());
-    commitEntriesOutsideChecker(1, List.of(holder));
-    leader.machine.crash();
-    holder.machine.crash();
-    quorum.observers.subList(1, 3).forEach(SimulatedNode::startProcess);
-    restartFollowersWithoutEntry();
-    quorum.simulator.waitUntil(
-        "the witnesses have confirmed an election",
-        () -> quorum.getEventCount("elected_by_witnessed_majority") == 1);
-    // The winner syncs an entry of its epoch, but cannot commit it.
-    partitionNodes(List.of(lagging), List.of(rolledBack));
-    quorum.runForMillis(100);
-    List.of(lagging, rolledBack).forEach(node -> node.machine.crash());
-
-    quorum.simulator.getNetwork().heal();
-    quorum.simulator.allowHalts(halt -> halt.machine().equals(holder.machine));
-    List.of(holder, lagging, rolledBack).forEach(SimulatedNode::startProcess);
-    quorum.commitEntries(1);
-    quorum.runForMillis(3000);
-
-    assertThat(quorum.simulator.getHalts()).hasSize(1);
-  }
-
-  @Test
-  void appliesNoDroppedEntryThatWipedWitnessesFetch() {
-    long endOffset = leader.state.endOffset;
-    quorum.observers.forEach(node -> node.machine.crash());
-    commitEntriesOutsideChecker(1, List.of());
-    leader.machine.crash();
-    quorum.observers.forEach(SimulatedNode::startProcess);
-    restartFollowersWithoutEntry();
-    quorum.commitEntries(1);
-    List<SimulatedNode> holders = List.of(leader, quorum.observers.get(0), quorum.observers.get(1));
-    quorum.simulator.allowHalts(halt -> getMachines(holders).contains(halt.machine()));
-    partitionNodes(holders, List.of(lagging, rolledBack));
-    for (SimulatedNode wiped : holders.subList(1, 3)) {
-      wiped.machine.crash();
-      wiped.machine.getDisk().truncateFile("metadata/entries.log", 0);
-      wiped.machine.getDisk().truncateFile("metadata/quorum-state", 0);
-    }
-    holders.forEach(SimulatedNode::startProcess);
-    quorum.runForMillis(2000);
-
-    quorum.simulator.getNetwork().heal();
-    partitionNodes(holders.subList(1, 3), List.of(lagging, rolledBack));
-    quorum.runForMillis(3000);
-
-    assertThat(quorum.simulator.getHalts()).hasSize(1);
-    assertThat(holders.subList(1, 3))
-        .allSatisfy(node -> assertThat(node.state.endOffset).isLessThanOrEqualTo(endOffset));
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 10, 200})
-  void discardsDroppedEntriesThatRunningObserverHasNotApplied(int laterEntryCount) {
-    SimulatedNode holder = quorum.observers.getFirst();
-    quorum.observers.subList(1, 3).forEach(node -> node.machine.crash());
-    commitEntriesOutsideChecker(6, List.of());
-    leader.machine.crash();
-    quorum.simulator.getNetwork().isolate(holder.machine);
+  /** Commits entries that the quorum's checker does not learn of, and rolls back both followers. */
+  private void loseCommittedEntries(int entryCount, List<SimulatedNode> holders) {
+    SimulatedDisk.Snapshot laggingImage = lagging.machine.getDisk().takeSnapshot();
+    quorum.observers.stream()
+        .filter(node -> !holders.contains(node))
+        .forEach(node -> node.machine.crash());
+    SafetyChecker checker = new SafetyChecker();
+    Stream.concat(quorum.voters.stream(), holders.stream()).forEach(node -> node.checker = checker);
+    quorum.commitEntries(entryCount);
+    quorum.runForMillis(200);
+    quorum.getNodes().forEach(node -> node.machine.crash());
+    List.of(lagging, rolledBack).forEach(node -> node.checker = quorum.checker);
+    lagging.machine.getDisk().restoreSnapshot(laggingImage);
     quorum.observers.subList(1, 3).forEach(SimulatedNode::startProcess);
     restartFollowersWithoutEntry();
     quorum.waitForLeader();
-    quorum.commitEntries(laterEntryCount);
-
-    quorum.simulator.getNetwork().heal();
-    quorum.waitForConvergence();
-    holder.restartProcess();
-    quorum.commitEntries(1);
-    quorum.waitForConvergence();
-
-    assertThat(quorum.getEventCount("unapplied_entries_discarded")).isEqualTo(1);
   }
 
-  /** Commits entries that will be lost, so the quorum's checker must not learn of them. */
-  private void commitEntriesOutsideChecker(int entryCount, List<SimulatedNode> observers) {
-    SafetyChecker checker = new SafetyChecker();
+  /** Syncs an entry on the leader and on the follower that will be rolled back. */
+  private void appendEntryWithoutWitnesses() {
     lagging.machine.crash();
-    leader.checker = checker;
-    rolledBack.checker = checker;
-    observers.forEach(node -> node.checker = checker);
-    quorum.commitEntries(entryCount);
-    quorum.runForMillis(200);
-    rolledBack.machine.crash();
-    rolledBack.checker = quorum.checker;
+    quorum.observers.forEach(node -> node.machine.crash());
+    leader.appendEntry(quorum.createPayload());
+    quorum.runForMillis(20);
+    rolledBack.machine.losePower();
   }
 
   private void restartFollowersWithoutEntry() {

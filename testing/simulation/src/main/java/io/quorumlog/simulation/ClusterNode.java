@@ -6,7 +6,6 @@ import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.ControllerNode;
 import io.quorumlog.controllerclient.ControllerSession;
-import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.ClusterImages;
 import io.quorumlog.metadata.MetadataDelta;
@@ -19,8 +18,6 @@ import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulation.check.DurableMetadataLog;
 import io.quorumlog.simulation.check.History;
 import io.quorumlog.simulation.check.Observation;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
 import org.apache.kafka.common.TopicPartition;
@@ -36,11 +33,8 @@ public final class ClusterNode {
   private final SimulatedMachine machine;
 
   private final History history;
-  private final MetadataForks forks;
   private Settings settings;
   private @Nullable Node node;
-  private boolean holdsDroppedMetadata;
-  private long syncRequiredEndOffset;
   private OptionalInt activeEpoch = OptionalInt.empty();
 
   ClusterNode(
@@ -48,9 +42,7 @@ public final class ClusterNode {
       NodeIdentity.Role role,
       SimulatedMachine machine,
       Settings settings,
-      History history,
-      MetadataForks forks) {
-    this.forks = forks;
+      History history) {
     this.nodeId = nodeId;
     this.role = role;
     this.machine = machine;
@@ -87,8 +79,6 @@ public final class ClusterNode {
   /** Starts a process over whatever the disk holds. */
   public void start() {
     node = null;
-    syncRequiredEndOffset = 0;
-    holdsDroppedMetadata = false;
     node =
         machine.start(
             runtime ->
@@ -106,16 +96,6 @@ public final class ClusterNode {
   /** Returns the metadata of the running process, or of the last one. */
   public ClusterImage getImage() {
     return node == null ? ClusterImages.createEmpty() : getMetadataView().getImage();
-  }
-
-  /** Returns whether {@link #getImage} may contain an entry that an election has dropped. */
-  public boolean holdsDroppedMetadata() {
-    return holdsDroppedMetadata;
-  }
-
-  /** Returns the end of the last applied entry that a broker must have synced first. */
-  public long getSyncRequiredEndOffset() {
-    return syncRequiredEndOffset;
   }
 
   /** Parses what the node has synced of its metadata log. */
@@ -145,10 +125,6 @@ public final class ClusterNode {
         && broker.getBrokerEpoch() != ControllerSession.UNREGISTERED;
   }
 
-  void updateDroppedMetadata() {
-    holdsDroppedMetadata = forks.hasAppliedDroppedEntry(this);
-  }
-
   void recordActivation() {
     if (node instanceof ControllerNode controller
         && !controller.getActiveEpoch().equals(activeEpoch)) {
@@ -167,47 +143,11 @@ public final class ClusterNode {
 
   private void recordDelta(MetadataDelta delta) {
     ClusterImage image = delta.image();
-    if (role == NodeIdentity.Role.BROKER && hasDurableEffects(delta.previousImage(), image)) {
-      syncRequiredEndOffset = image.getEndOffset();
-    }
-    if (isRegisteredBroker()) {
-      holdsDroppedMetadata = false;
-      forks.recordActedOffset(image.getEndOffset());
-    } else {
-      updateDroppedMetadata();
-    }
-    if (!holdsDroppedMetadata) {
-      history.recordObservation(
-          new Observation.MetadataApplied(nodeId, image.getEndOffset(), image.computeHash()));
-    }
+    history.recordObservation(
+        new Observation.MetadataApplied(nodeId, image.getEndOffset(), image.computeHash()));
     if (isRegisteredBroker()) {
       recordLeaders(delta);
     }
-  }
-
-  /** Compares the images themselves, so that the check does not rely on the broker's own delta. */
-  private boolean hasDurableEffects(ClusterImage previous, ClusterImage image) {
-    return !describeOwnMetadata(previous).equals(describeOwnMetadata(image));
-  }
-
-  /** Lists everything except other brokers, their partitions' states, and WAL positions. */
-  private List<Object> describeOwnMetadata(ClusterImage image) {
-    List<Object> values =
-        new ArrayList<>(
-            List.of(image.getSecurity(), image.getBrokerConfigs(), image.getFeatures().level()));
-    BrokerRegistration registration = image.getBroker(nodeId);
-    if (registration != null) {
-      values.add(List.of(registration.brokerEpoch(), registration.state()));
-    }
-    for (TopicImage topic : image.getTopics()) {
-      values.add(List.of(topic.getId(), topic.getConfig(), topic.getPartitionCount()));
-      for (int index = 0; index < topic.getPartitionCount(); index++) {
-        if (topic.hasReplica(index, nodeId)) {
-          values.add(List.of(index, topic.getPartition(index)));
-        }
-      }
-    }
-    return values;
   }
 
   private void recordLeaders(MetadataDelta delta) {

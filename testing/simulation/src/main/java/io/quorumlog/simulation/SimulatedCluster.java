@@ -59,14 +59,12 @@ public final class SimulatedCluster {
   private final List<ClusterNode> controllers = new ArrayList<>();
   private final List<ClusterNode> brokers = new ArrayList<>();
   private final NavigableMap<Integer, Endpoint> clientEndpoints = new TreeMap<>();
-  private final MetadataForks forks;
   private final SimulatedMachine clientMachine;
   private final SimulatedEventLoop clientLoop;
   private final SimulatedClient client;
 
   private SimulatedCluster(Simulator simulator, Builder builder) {
     this.simulator = simulator;
-    this.forks = new MetadataForks(this, simulator, history);
     int[] controllerIds =
         IntStream.range(FIRST_CONTROLLER_ID, FIRST_CONTROLLER_ID + builder.voterCount).toArray();
     Settings settings =
@@ -97,14 +95,16 @@ public final class SimulatedCluster {
               id,
               NodeIdentity.Role.BROKER,
               endpoint.host(),
-              settings.withValue(
-                  "listeners",
-                  builder.brokerPorts.entrySet().stream()
-                      .map(
-                          entry ->
-                              "%s://%s:%d"
-                                  .formatted(entry.getKey(), endpoint.host(), entry.getValue()))
-                      .collect(Collectors.joining(",")))));
+              settings
+                  .withValue("broker.rack", builder.getRack(id))
+                  .withValue(
+                      "listeners",
+                      builder.brokerPorts.entrySet().stream()
+                          .map(
+                              entry ->
+                                  "%s://%s:%d"
+                                      .formatted(entry.getKey(), endpoint.host(), entry.getValue()))
+                          .collect(Collectors.joining(",")))));
     }
     this.clientMachine = simulator.addMachine("client");
     this.clientLoop = clientMachine.startProcess().createEventLoop("client");
@@ -178,14 +178,9 @@ public final class SimulatedCluster {
   /** Returns the most recent committed metadata that any controller has applied. */
   public ClusterImage getImage() {
     return controllers.stream()
-        .filter(node -> !node.holdsDroppedMetadata())
         .map(ClusterNode::getImage)
         .max(Comparator.comparingLong(ClusterImage::getEndOffset))
         .orElseGet(ClusterImages::createEmpty);
-  }
-
-  public MetadataForks getMetadataForks() {
-    return forks;
   }
 
   public PartitionState getState(TopicPartition partition) {
@@ -350,8 +345,7 @@ public final class SimulatedCluster {
         role,
         simulator.addMachine(host),
         settings.withValue("node.id", Integer.toString(nodeId)).withValue("log.dirs", "/" + host),
-        history,
-        forks);
+        history);
   }
 
   /**
@@ -376,6 +370,7 @@ public final class SimulatedCluster {
     private int voterCount = 3;
     private int nonVoterCount;
     private int brokerCount = 3;
+    private int rackCount;
 
     private Builder() {}
 
@@ -404,6 +399,16 @@ public final class SimulatedCluster {
     public Builder brokerCount(int brokerCount) {
       this.brokerCount = brokerCount;
       return this;
+    }
+
+    /** Distributes the brokers over racks, round robin by id. By default they have no rack. */
+    public Builder rackCount(int rackCount) {
+      this.rackCount = rackCount;
+      return this;
+    }
+
+    private String getRack(int brokerId) {
+      return rackCount == 0 ? "" : "rack-" + (brokerId - 1) % rackCount;
     }
 
     /** Sets a configuration key on every node. */

@@ -80,7 +80,7 @@ public final class NodeSettings {
       Setting.ofString(
           "broker.rack",
           "",
-          "The rack of this broker. Replicas of a partition are placed in different racks.");
+          "The rack of this node. Replicas of a partition, and the quorum's witnesses, are placed in different racks. Controllers need it only if the brokers are in exactly two racks.");
 
   public static final Setting<String> SECRET_FILE =
       Setting.ofString(
@@ -104,7 +104,13 @@ public final class NodeSettings {
 
   public static final List<Setting<?>> CONTROLLER_SETTINGS =
       List.of(
-          NODE_ID, LOG_DIRS, VOTERS, LISTENERS, ADVERTISED_LISTENERS, CONTROLLER_LISTENER_NAMES);
+          NODE_ID,
+          LOG_DIRS,
+          VOTERS,
+          LISTENERS,
+          ADVERTISED_LISTENERS,
+          CONTROLLER_LISTENER_NAMES,
+          RACK);
 
   public static final List<Setting<?>> BROKER_SETTINGS =
       List.of(NODE_ID, LOG_DIRS, VOTERS, LISTENERS, ADVERTISED_LISTENERS, RACK);

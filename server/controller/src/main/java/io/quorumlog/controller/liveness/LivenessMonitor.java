@@ -56,7 +56,6 @@ public final class LivenessMonitor {
   private final FailureDetector detector;
   private final ProbeRouter probeRouter;
   private final LoopWatchdog watchdog;
-  private final WitnessBarrier witnessBarrier;
   private final List<Runnable> crashWaiters = new ArrayList<>();
   private Map<Integer, Endpoint> otherVoters = Map.of();
   private int leaderEpoch;
@@ -93,7 +92,6 @@ public final class LivenessMonitor {
     this.detector = new FailureDetector(clock, timeouts, table, standbys, crashDetector, image);
     this.probeRouter = new ProbeRouter(loop, table, standbys);
     this.watchdog = new LoopWatchdog(loop, controllerLoop, clock, timeouts.controllerStallNanos());
-    this.witnessBarrier = new WitnessBarrier(table);
 
     network.serve(Service.HEARTBEAT, server::acceptConnection);
     network.serve(
@@ -124,7 +122,6 @@ public final class LivenessMonitor {
         () -> {
           detector.applyDelta(delta);
           server.setCommitOffset(delta.image().getEndOffset());
-          witnessBarrier.releaseWaiters(detector.getUnfencedBrokers());
         });
   }
 
@@ -139,7 +136,6 @@ public final class LivenessMonitor {
           leaderEpoch = newLeaderEpoch;
           isActive = leaderId == nodeId;
           isDecisionInFlight = false;
-          witnessBarrier.discardWaiters();
           server.setLeader(newLeaderEpoch, leaderId, isActive);
           standbys.closeConnections();
           crashDetector.setDisconnectedBrokers(List.of());
@@ -192,20 +188,6 @@ public final class LivenessMonitor {
             scheduleEvaluation();
           } else {
             releaseWaiters();
-          }
-        });
-  }
-
-  /**
-   * Calls back once two unfenced brokers, or all if there are fewer, have applied the entries below
-   * {@code endOffset}. A leader change drops the callback.
-   */
-  public void waitForWitnesses(long endOffset, Runnable callback) {
-    loop.execute(
-        () -> {
-          if (isActive) {
-            witnessBarrier.addWaiter(endOffset, () -> controllerLoop.execute(callback));
-            witnessBarrier.releaseWaiters(detector.getUnfencedBrokers());
           }
         });
   }
@@ -270,7 +252,6 @@ public final class LivenessMonitor {
                     table.observeProcess(broker.incarnationId()).status() == Status.DISCONNECTED)
             .toList());
     standbys.sendQueries(detector.getImage());
-    witnessBarrier.releaseWaiters(detector.getUnfencedBrokers());
     boolean isSettled = !isDecisionInFlight && decideBatch();
     if (isSettled || clock.hasElapsed(firstWaiterNanos, getCrashWaitNanos())) {
       releaseWaiters();
@@ -341,9 +322,6 @@ public final class LivenessMonitor {
     public void handleHeartbeat(Heartbeat heartbeat, @Nullable Heartbeat previous) {
       if (!isActive) {
         return;
-      }
-      if (witnessBarrier.isWaitingFor(heartbeat.appliedOffset())) {
-        witnessBarrier.releaseWaiters(detector.getUnfencedBrokers());
       }
       if ((heartbeat.requestsUnfencing() && (previous == null || !previous.requestsUnfencing()))
           || (hasRecentDisconnect() && reportsLostLink(heartbeat))) {

@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
  * @param version the number of changes since the cluster was created
  * @param changeId identifies the request that made the last change
  * @param members in ascending order of id
+ * @param witnessIds the observers that can replace one voter in a {@link QuorumRule quorum}, in
+ *     ascending order. Replacing them changes neither {@code version} nor {@code changeId}.
  */
-public record VoterSet(int version, @Nullable UUID changeId, List<Member> members) {
+public record VoterSet(
+    int version, @Nullable UUID changeId, List<Member> members, List<Integer> witnessIds) {
   /** Also the number of epoch slots. */
   public static final int MAX_SIZE = 10;
 
@@ -41,12 +44,22 @@ public record VoterSet(int version, @Nullable UUID changeId, List<Member> member
     }
   }
 
+  /** The stored layout before the log named witnesses. */
+  public record VoterSetV1(int version, @Nullable UUID changeId, List<Member> members) {
+    public static final WireCodec<VoterSetV1> CODEC = WireCodec.forType(VoterSetV1.class);
+
+    public VoterSet convertToCurrent() {
+      return new VoterSet(version, changeId, members, List.of());
+    }
+  }
+
   public VoterSet {
     if (members.isEmpty() || members.size() > MAX_SIZE) {
       throw new IllegalArgumentException(
           "expected 1 to %d voters, got %d".formatted(MAX_SIZE, members.size()));
     }
     members = members.stream().sorted(Comparator.comparingInt(Member::id)).toList();
+    witnessIds = witnessIds.stream().distinct().sorted().toList();
   }
 
   public static VoterSet createInitial(SortedMap<Integer, Endpoint> endpoints) {
@@ -58,7 +71,7 @@ public record VoterSet(int version, @Nullable UUID changeId, List<Member> member
     List<Member> members = new ArrayList<>();
     endpoints.forEach(
         (id, endpoint) -> members.add(new Member(id, endpoint, members.size(), true)));
-    return new VoterSet(0, null, members);
+    return new VoterSet(0, null, members, List.of());
   }
 
   public VoterSet withVoter(UUID newChangeId, int voterId, Endpoint endpoint) {
@@ -71,12 +84,20 @@ public record VoterSet(int version, @Nullable UUID changeId, List<Member> member
         version + 1,
         newChangeId,
         Stream.concat(members.stream(), Stream.of(new Member(voterId, endpoint, epochSlot, false)))
-            .toList());
+            .toList(),
+        witnessIds);
   }
 
   public VoterSet withoutVoter(UUID newChangeId, int voterId) {
     return new VoterSet(
-        version + 1, newChangeId, members.stream().filter(member -> member.id != voterId).toList());
+        version + 1,
+        newChangeId,
+        members.stream().filter(member -> member.id != voterId).toList(),
+        witnessIds);
+  }
+
+  public VoterSet withWitnesses(List<Integer> newWitnessIds) {
+    return new VoterSet(version, changeId, members, newWitnessIds);
   }
 
   /** Returns the node ids in ascending order. */
@@ -111,23 +132,6 @@ public record VoterSet(int version, @Nullable UUID changeId, List<Member> member
   /** Returns the number of steps from {@code fromId} to {@code toId} in the ring of voters. */
   public int getRingDistance(int fromId, int toId) {
     return Math.floorMod(findIndex(toId) - findIndex(fromId), members.size());
-  }
-
-  /**
-   * Returns the highest value that {@code count} of {@code values} reach, or 0 if there are fewer.
-   */
-  public static long findValueReachedBy(int count, long[] values) {
-    long result = 0;
-    for (long candidate : values) {
-      int reachedCount = 0;
-      for (long value : values) {
-        reachedCount += value >= candidate ? 1 : 0;
-      }
-      if (reachedCount >= count) {
-        result = Math.max(result, candidate);
-      }
-    }
-    return result;
   }
 
   private int findIndex(int nodeId) {

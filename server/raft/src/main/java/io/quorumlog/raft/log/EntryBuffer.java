@@ -3,6 +3,7 @@ package io.quorumlog.raft.log;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.raft.cluster.VoterSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,10 @@ public final class EntryBuffer {
   @Nullable VoterSet findVoters(long endOffset) {
     Map.Entry<Long, VoterSet> last = voterSetsByOffset.lowerEntry(endOffset);
     return last == null ? null : last.getValue();
+  }
+
+  Collection<VoterSet> listVoterSetsFrom(long offset) {
+    return voterSetsByOffset.tailMap(offset).values();
   }
 
   public void appendEntry(LogEntry entry) {

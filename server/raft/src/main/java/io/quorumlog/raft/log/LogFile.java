@@ -1,5 +1,6 @@
 package io.quorumlog.raft.log;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.raft.cluster.VoterSet;
 import io.quorumlog.runtime.Disk;
@@ -26,12 +27,12 @@ final class LogFile {
   static final String NAME = "entries.log";
   static final int ENTRY_HEADER_BYTES = 20;
   private static final int FILE_HEADER_BYTES = 20;
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int VOTER_SET_FLAG = Integer.MIN_VALUE;
   private static final String TEMPORARY_NAME = NAME + ".tmp";
 
   /** The longest valid prefix of a file. */
-  record Contents(LogPosition start, EntryBuffer entries, long validSizeBytes) {}
+  record Contents(int formatVersion, LogPosition start, EntryBuffer entries, long validSizeBytes) {}
 
   private final DiskFile file;
   private final long startOffset;
@@ -62,9 +63,13 @@ final class LogFile {
   /**
    * Opens the file for appending after {@code contents}, which it makes durable. The bytes above
    * {@code marker} are written again: after a failed sync, Linux keeps them in the page cache as
-   * clean pages, which a further sync skips.
+   * clean pages, which a further sync skips. A file of an older format is rewritten in the current
+   * one.
    */
   static LogFile openFile(Disk disk, Contents contents, SyncMarker marker) throws IOException {
+    if (contents.formatVersion() < FORMAT_VERSION) {
+      return convertFile(disk, contents, marker);
+    }
     DiskFile file = disk.openFile(NAME);
     file.truncate(contents.validSizeBytes());
     long syncedSizeBytes =
@@ -77,6 +82,23 @@ final class LogFile {
     }
     file.sync();
     return new LogFile(file, contents.start().endOffset(), contents.validSizeBytes());
+  }
+
+  /**
+   * The new file omits replaced entries, so it can be shorter than the synced size in the marker,
+   * which would look like damage. The marker is therefore lowered first.
+   */
+  private static LogFile convertFile(Disk disk, Contents contents, SyncMarker marker)
+      throws IOException {
+    try (DiskFile markerFile = disk.openFile(SyncMarker.FILE_NAME)) {
+      new SyncMarker(marker.logStartOffset(), 0, marker.commitOffset()).writeTo(markerFile);
+      markerFile.sync();
+    }
+    EntryBuffer entries = contents.entries();
+    return createFile(
+        disk,
+        contents.start(),
+        entries.readEntries(entries.getStartOffset(), entries.getEndOffset()));
   }
 
   /** Returns null if the file or its header is missing or damaged. */
@@ -93,7 +115,7 @@ final class LogFile {
       return null;
     }
     int formatVersion = bytes.position(Integer.BYTES).getInt();
-    // Version 1 only lacks voter sets.
+    // Version 1 lacks voter sets, and version 2 their witnesses.
     if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw VersionedFile.createVersionError(disk, NAME, formatVersion, FORMAT_VERSION);
     }
@@ -110,9 +132,15 @@ final class LogFile {
               : new LogEntry(
                   epoch & ~VOTER_SET_FLAG,
                   new byte[0],
-                  VoterSet.CODEC.decodeFully(Unpooled.wrappedBuffer(payload))));
+                  decodeVoters(formatVersion, Unpooled.wrappedBuffer(payload))));
     }
-    return new Contents(start, entries, bytes.position());
+    return new Contents(formatVersion, start, entries, bytes.position());
+  }
+
+  private static VoterSet decodeVoters(int formatVersion, ByteBuf body) {
+    return formatVersion == FORMAT_VERSION
+        ? VoterSet.CODEC.decodeFully(body)
+        : VoterSet.VoterSetV1.CODEC.decodeFully(body).convertToCurrent();
   }
 
   private static boolean hasValidEntry(ByteBuffer bytes) {
@@ -144,8 +172,8 @@ final class LogFile {
     sizeBytes += bytes.capacity();
   }
 
-  SyncMarker createMarker(long commitOffset, long stableOffset) {
-    return new SyncMarker(startOffset, sizeBytes, commitOffset, stableOffset);
+  SyncMarker createMarker(long commitOffset) {
+    return new SyncMarker(startOffset, sizeBytes, commitOffset);
   }
 
   void close() throws IOException {

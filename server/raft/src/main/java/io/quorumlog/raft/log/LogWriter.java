@@ -23,7 +23,6 @@ final class LogWriter {
       long firstOffset,
       List<LogEntry> entries,
       long commitOffset,
-      long stableOffset,
       boolean syncsMarker) {}
 
   private final Disk disk;
@@ -53,7 +52,7 @@ final class LogWriter {
     } else if (!batch.entries().isEmpty()) {
       logFile.appendEntries(batch.firstOffset(), batch.entries());
     }
-    logFile.createMarker(batch.commitOffset(), batch.stableOffset()).writeTo(markerFile);
+    logFile.createMarker(batch.commitOffset()).writeTo(markerFile);
     if (batch.syncsMarker()) {
       markerFile.sync();
     }

@@ -31,16 +31,12 @@ public final class MetadataLog {
   private final LogWriter writer;
   private final EntryBuffer entries;
   private Runnable syncListener = () -> {};
-  private Runnable appendListener = this::requestWrite;
 
   private QuorumState state;
   private QuorumState syncedState;
   private boolean isStateRewriteDue;
   private Snapshot snapshot;
   private long commitOffset;
-
-  /** No single disk fault can lose the entries below this offset. See {@code Witnesses}. */
-  private long stableOffset;
 
   /** The disk holds the same entries as memory below this offset. */
   private long syncedEndOffset;
@@ -51,7 +47,6 @@ public final class MetadataLog {
   private boolean isSnapshotUnwritten;
   private boolean isLogFileOutdated;
   private long markedCommitOffset;
-  private long markedStableOffset;
   private boolean isMarkerSyncScheduled;
   private boolean isMarkerSyncDue;
   private boolean isWriteRequested;
@@ -74,7 +69,6 @@ public final class MetadataLog {
     syncedState = state;
     snapshot = recovered.snapshot();
     commitOffset = recovered.commitOffset();
-    stableOffset = recovered.stableOffset();
     syncedEndOffset = entries.getEndOffset();
     submittedEndOffset = syncedEndOffset;
   }
@@ -135,16 +129,21 @@ public final class MetadataLog {
     return voters == null ? snapshot.voters() : voters;
   }
 
+  /** Returns the committed witness set, followed by each later one. */
+  public List<List<Integer>> listWitnessSets() {
+    VoterSet committedVoters = findVoters(commitOffset);
+    List<List<Integer>> witnessSets = new ArrayList<>();
+    witnessSets.add(committedVoters == null ? List.of() : committedVoters.witnessIds());
+    entries.listVoterSetsFrom(commitOffset).forEach(voters -> witnessSets.add(voters.witnessIds()));
+    return witnessSets;
+  }
+
   public Snapshot getSnapshot() {
     return snapshot;
   }
 
   public long getCommitOffset() {
     return commitOffset;
-  }
-
-  public long getStableOffset() {
-    return stableOffset;
   }
 
   public long getSyncedEndOffset() {
@@ -186,12 +185,7 @@ public final class MetadataLog {
 
   public void appendEntry(LogEntry entry) {
     entries.appendEntry(entry);
-    appendListener.run();
-  }
-
-  /** Makes {@code listener} responsible for calling {@link #requestWrite} after each append. */
-  public void setAppendListener(Runnable listener) {
-    appendListener = listener;
+    requestWrite();
   }
 
   /**
@@ -216,39 +210,22 @@ public final class MetadataLog {
     return true;
   }
 
-  /**
-   * Forgets the entries from {@code offset}, which must not be stable. The disk keeps them until
-   * others replace them.
-   */
-  public void discardEntriesFrom(long offset) {
-    entries.removeEntriesFrom(offset);
-    invalidateDiskFrom(offset);
-    commitOffset = Math.min(commitOffset, offset);
-  }
-
   /** Raises the commit offset to {@code newCommitOffset}, which must be within the log. */
   public void advanceCommitOffset(long newCommitOffset) {
     commitOffset = Math.max(commitOffset, newCommitOffset);
   }
 
-  /** Raises the stable offset to {@code newStableOffset}, but not above the commit offset. */
-  public void advanceStableOffset(long newStableOffset) {
-    stableOffset = Math.max(stableOffset, Math.min(newStableOffset, commitOffset));
-  }
-
   /**
-   * Stores the commit and stable offsets soon, so that after a restart without a leader the state
-   * machine still reaches a recent state, and with it a recent list of witnesses.
+   * Stores the commit offset soon, so that after a restart an election needs no witnesses that a
+   * committed entry has replaced.
    */
   public void persistCommitOffsetLazily() {
-    if ((commitOffset > markedCommitOffset || stableOffset > markedStableOffset)
-        && !isMarkerSyncScheduled) {
+    if (commitOffset > markedCommitOffset && !isMarkerSyncScheduled) {
       isMarkerSyncScheduled = true;
       loop.schedule(
           MARKER_SYNC_DELAY_NANOS,
           () -> {
             markedCommitOffset = commitOffset;
-            markedStableOffset = stableOffset;
             isMarkerSyncScheduled = false;
             isMarkerSyncDue = true;
             requestWrite();
@@ -268,8 +245,6 @@ public final class MetadataLog {
       replaceSnapshot(received, true);
     }
     advanceCommitOffset(received.getEndOffset());
-    // A voter snapshots only stable entries.
-    advanceStableOffset(received.getEndOffset());
   }
 
   /**
@@ -314,7 +289,7 @@ public final class MetadataLog {
   }
 
   /** Makes all changes so far durable, as soon as the outstanding write has ended. */
-  public void requestWrite() {
+  private void requestWrite() {
     if (!isWriteRequested) {
       isWriteRequested = true;
       loop.execute(this::submitWrite);
@@ -350,7 +325,6 @@ public final class MetadataLog {
             firstOffset,
             entries.readEntries(firstOffset, entries.getEndOffset()),
             commitOffset,
-            stableOffset,
             isMarkerSyncDue);
     submittedEndOffset = entries.getEndOffset();
     isStateRewriteDue = false;

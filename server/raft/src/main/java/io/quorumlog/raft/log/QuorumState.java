@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId null until the node has joined a cluster
  * @param epoch the highest epoch that the node has seen. It supports no candidate at or below this
  *     epoch, so the number alone records its vote.
- * @param reservedEpoch the highest epoch that a candidate has announced to this observer. It
- *     promises nothing.
+ * @param witnessedPosition for a witness, the end of a log that a majority of voters has synced. It
+ *     supports no candidate with a shorter log.
  * @param hasLostData whether the disk was found empty or damaged, and the node has not caught up as
  *     a voter. An observer never clears it, so a voter that is seeded with its files starts with
  *     it.
@@ -25,13 +25,13 @@ import org.jspecify.annotations.Nullable;
 public record QuorumState(
     @Nullable UUID clusterId,
     int epoch,
-    int reservedEpoch,
+    LogPosition witnessedPosition,
     boolean hasLostData,
     boolean isWitness) {
   static final VersionedFile<QuorumState> FILE =
-      new VersionedFile<>("quorum-state", 3, WireCodec.forType(QuorumState.class));
+      new VersionedFile<>("quorum-state", 4, WireCodec.forType(QuorumState.class));
 
-  /** The format before epochs were reserved. */
+  /** The layout of format version 2. */
   private record StateV2(
       @Nullable UUID clusterId, int epoch, boolean hasLostData, boolean isWitness) {
     static final WireCodec<StateV2> CODEC = WireCodec.forType(StateV2.class);
@@ -39,31 +39,47 @@ public record QuorumState(
     static QuorumState decodeState(ByteBuf input) {
       StateV2 stored = CODEC.decodeFully(input);
       return new QuorumState(
-          stored.clusterId, stored.epoch, 0, stored.hasLostData, stored.isWitness);
+          stored.clusterId, stored.epoch, LogPosition.EMPTY, stored.hasLostData, stored.isWitness);
+    }
+  }
+
+  /** The layout of format version 3. Elections no longer reserve epochs. */
+  private record StateV3(
+      @Nullable UUID clusterId,
+      int epoch,
+      int reservedEpoch,
+      boolean hasLostData,
+      boolean isWitness) {
+    static final WireCodec<StateV3> CODEC = WireCodec.forType(StateV3.class);
+
+    static QuorumState decodeState(ByteBuf input) {
+      StateV3 stored = CODEC.decodeFully(input);
+      return new QuorumState(
+          stored.clusterId, stored.epoch, LogPosition.EMPTY, stored.hasLostData, stored.isWitness);
     }
   }
 
   static @Nullable QuorumState readFrom(Disk disk) throws IOException {
-    return FILE.read(disk, Map.of(2, StateV2::decodeState));
+    return FILE.read(disk, Map.of(2, StateV2::decodeState, 3, StateV3::decodeState));
   }
 
   public QuorumState withClusterId(UUID newClusterId) {
-    return new QuorumState(newClusterId, epoch, reservedEpoch, hasLostData, isWitness);
+    return new QuorumState(newClusterId, epoch, witnessedPosition, hasLostData, isWitness);
   }
 
   public QuorumState withEpoch(int newEpoch) {
-    return new QuorumState(clusterId, newEpoch, reservedEpoch, hasLostData, isWitness);
+    return new QuorumState(clusterId, newEpoch, witnessedPosition, hasLostData, isWitness);
   }
 
-  public QuorumState withReservedEpoch(int newReservedEpoch) {
-    return new QuorumState(clusterId, epoch, newReservedEpoch, hasLostData, isWitness);
+  public QuorumState withWitnessedPosition(LogPosition newPosition) {
+    return new QuorumState(clusterId, epoch, newPosition, hasLostData, isWitness);
   }
 
   public QuorumState withLostData(boolean newHasLostData) {
-    return new QuorumState(clusterId, epoch, reservedEpoch, newHasLostData, false);
+    return new QuorumState(clusterId, epoch, witnessedPosition, newHasLostData, false);
   }
 
   public QuorumState withWitnessRole() {
-    return new QuorumState(clusterId, epoch, reservedEpoch, hasLostData, true);
+    return new QuorumState(clusterId, epoch, witnessedPosition, hasLostData, true);
   }
 }

@@ -23,7 +23,6 @@ record RecoveredLog(
     Snapshot snapshot,
     EntryBuffer entries,
     long commitOffset,
-    long stableOffset,
     LogWriter writer) {
   static final String DIRECTORY_NAME = "metadata";
   private static final Logger LOG = LoggerFactory.getLogger(RecoveredLog.class);
@@ -67,7 +66,7 @@ record RecoveredLog(
           new QuorumState(
               null,
               contents == null ? 0 : contents.entries().getEndPosition().epoch(),
-              0,
+              LogPosition.EMPTY,
               true,
               false);
     } else if (damage != null) {
@@ -91,20 +90,13 @@ record RecoveredLog(
             damage == null ? marker.commitOffset() : 0,
             snapshot.getEndOffset(),
             entries.getEndOffset());
-    long stableOffset = Math.clamp(marker.stableOffset(), snapshot.getEndOffset(), commitOffset);
     if (damage != null) {
-      logFile.createMarker(commitOffset, stableOffset).writeTo(markerFile);
+      logFile.createMarker(commitOffset).writeTo(markerFile);
       markerFile.sync();
     }
     new SnapshotFiles(disk).deleteSnapshotsExcept(snapshot.getEndOffset());
     return new RecoveredLog(
-        disk,
-        state,
-        snapshot,
-        entries,
-        commitOffset,
-        stableOffset,
-        new LogWriter(disk, logFile, markerFile));
+        disk, state, snapshot, entries, commitOffset, new LogWriter(disk, logFile, markerFile));
   }
 
   private static @Nullable VoterSet findLatestVoters(

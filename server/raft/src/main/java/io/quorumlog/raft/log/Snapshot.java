@@ -15,11 +15,6 @@ public record Snapshot(
     return position.endOffset();
   }
 
-  /** Returns whether this snapshot covers the offset of {@code other}, but with another entry. */
-  public boolean contradictsPosition(LogPosition other) {
-    return other.endOffset() <= getEndOffset() && history.contradictsPosition(other);
-  }
-
   /** Returns the chunk of at most {@code maxBytes} that starts at {@code startIndex}. */
   public SnapshotChunk createChunk(int startIndex, int maxBytes) {
     int endIndex = startIndex + Math.min(maxBytes, bytes.length - startIndex);

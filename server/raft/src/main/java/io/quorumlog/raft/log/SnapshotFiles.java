@@ -3,6 +3,7 @@ package io.quorumlog.raft.log;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.raft.cluster.VoterSet;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.VersionedFile;
 import java.io.IOException;
@@ -26,6 +27,21 @@ record SnapshotFiles(Disk disk) {
     }
   }
 
+  /** The format before the log held the witnesses. */
+  private record SnapshotV3(
+      LogPosition position,
+      EpochHistory history,
+      VoterSet.@Nullable VoterSetV1 voters,
+      byte[] bytes) {
+    static final WireCodec<SnapshotV3> CODEC = WireCodec.forType(SnapshotV3.class);
+
+    static Snapshot decodeSnapshot(ByteBuf input) {
+      SnapshotV3 stored = CODEC.decodeFully(input);
+      VoterSet voters = stored.voters == null ? null : stored.voters.convertToCurrent();
+      return new Snapshot(stored.position, stored.history, voters, stored.bytes);
+    }
+  }
+
   void writeSnapshot(Snapshot snapshot) throws IOException {
     createFile(snapshot.getEndOffset()).write(disk, snapshot);
   }
@@ -35,7 +51,8 @@ record SnapshotFiles(Disk disk) {
     try {
       return endOffset == 0
           ? Snapshot.EMPTY
-          : createFile(endOffset).read(disk, Map.of(2, SnapshotV2::decodeSnapshot));
+          : createFile(endOffset)
+              .read(disk, Map.of(2, SnapshotV2::decodeSnapshot, 3, SnapshotV3::decodeSnapshot));
     } catch (MalformedMessageException e) {
       return null;
     }
@@ -63,6 +80,6 @@ record SnapshotFiles(Disk disk) {
   }
 
   private static VersionedFile<Snapshot> createFile(long endOffset) {
-    return new VersionedFile<>(String.format(Locale.ROOT, "%s%020d", PREFIX, endOffset), 3, CODEC);
+    return new VersionedFile<>(String.format(Locale.ROOT, "%s%020d", PREFIX, endOffset), 4, CODEC);
   }
 }

@@ -19,22 +19,6 @@ import org.jspecify.annotations.Nullable;
  * queued tasks refer only to entries that the log holds until a later snapshot.
  */
 public final class StateMachineDriver implements CommitListener {
-  /** Delays a snapshot until its entries are stable. */
-  @FunctionalInterface
-  public interface SnapshotBarrier {
-    /**
-     * Runs {@code task} on the application's loop once the entries below {@code endOffset} are
-     * stable.
-     */
-    void runWhenStable(long endOffset, Runnable task);
-  }
-
-  /** Delays an entry, and those after it, until {@link #resumeApplying} is called. */
-  @FunctionalInterface
-  public interface EntryBarrier {
-    boolean admitEntry(long offset, LogEntry entry);
-  }
-
   /**
    * An observer's task applies entries of about this size, and then its loop serves clients again.
    */
@@ -44,7 +28,6 @@ public final class StateMachineDriver implements CommitListener {
   public static final long VOTER_SLICE_BYTES = Long.MAX_VALUE;
 
   private final NodeRuntime runtime;
-  private final SnapshotBarrier snapshotBarrier;
   private final EventLoop loop;
   private final StateMachine stateMachine;
   private final SnapshotFiles snapshotFiles;
@@ -55,16 +38,13 @@ public final class StateMachineDriver implements CommitListener {
   private final int intervalEntryCount;
 
   private final ArrayDeque<LogEntry> unappliedEntries = new ArrayDeque<>();
-  private EntryBarrier entryBarrier = (_, _) -> true;
   private boolean isSliceScheduled;
-  private LogPosition appliedPosition = LogPosition.EMPTY;
+  private volatile LogPosition appliedPosition = LogPosition.EMPTY;
   private EpochHistory history = EpochHistory.EMPTY;
   private @Nullable VoterSet voters;
   private long bytesUntilSnapshot;
   private long entriesUntilSnapshot;
   private int lastSnapshotSizeBytes;
-  private long snapshotDelayNanos;
-  private boolean isSnapshotScheduled;
   private boolean isSnapshotInProgress;
 
   /**
@@ -78,9 +58,7 @@ public final class StateMachineDriver implements CommitListener {
       StateMachine stateMachine,
       MetadataLog log,
       long maxSliceBytes,
-      SnapshotBarrier snapshotBarrier,
       Consumer<Snapshot> onSnapshotWritten) {
-    this.snapshotBarrier = snapshotBarrier;
     this.maxSliceBytes = maxSliceBytes;
     this.runtime = runtime;
     this.loop = loop;
@@ -121,39 +99,20 @@ public final class StateMachineDriver implements CommitListener {
     loop.execute(
         () -> {
           unappliedEntries.addAll(entries);
-          resumeApplying();
+          if (!isSliceScheduled) {
+            applySlice();
+          }
         });
   }
 
-  /** Must be called on the application's loop, like {@link #resumeApplying}. */
-  public void setEntryBarrier(EntryBarrier barrier) {
-    entryBarrier = barrier;
-  }
-
-  /** Must be called on the application's loop. */
+  /** May be called from any thread. */
   public long getAppliedEndOffset() {
     return appliedPosition.endOffset();
   }
 
-  /**
-   * Lets a due snapshot wait for the end of the burst that triggered it, unless the log grows by
-   * another half of the interval. Must be called on the application's loop.
-   */
-  public void setSnapshotDelayNanos(long delayNanos) {
-    snapshotDelayNanos = delayNanos;
-  }
-
-  public void resumeApplying() {
-    if (!isSliceScheduled && !unappliedEntries.isEmpty()) {
-      applySlice();
-    }
-  }
-
   private void applySlice() {
     long sliceBytes = 0;
-    while (sliceBytes < maxSliceBytes
-        && !unappliedEntries.isEmpty()
-        && entryBarrier.admitEntry(appliedPosition.endOffset(), unappliedEntries.getFirst())) {
+    while (sliceBytes < maxSliceBytes && !unappliedEntries.isEmpty()) {
       LogEntry entry = unappliedEntries.remove();
       sliceBytes += entry.getSizeBytes();
       if (entry.epoch() != appliedPosition.epoch()) {
@@ -182,47 +141,24 @@ public final class StateMachineDriver implements CommitListener {
   }
 
   private void startSnapshotIfDue() {
-    if (!isSnapshotDue()) {
+    if (isSnapshotInProgress || (bytesUntilSnapshot > 0 && entriesUntilSnapshot > 0)) {
       return;
     }
-    if (snapshotDelayNanos == 0 || bytesUntilSnapshot < -intervalBytes / 2) {
-      startSnapshot();
-    } else if (!isSnapshotScheduled) {
-      isSnapshotScheduled = true;
-      loop.schedule(
-          snapshotDelayNanos,
-          () -> {
-            isSnapshotScheduled = false;
-            if (isSnapshotDue()) {
-              startSnapshot();
-            }
-          });
-    }
-  }
-
-  private boolean isSnapshotDue() {
-    return !isSnapshotInProgress && (bytesUntilSnapshot <= 0 || entriesUntilSnapshot <= 0);
-  }
-
-  private void startSnapshot() {
     isSnapshotInProgress = true;
     startInterval();
     LogPosition position = appliedPosition;
     EpochHistory capturedHistory = history.extendTo(position);
     VoterSet capturedVoters = voters;
     Supplier<byte[]> encoder = stateMachine.captureSnapshot();
-    snapshotBarrier.runWhenStable(
-        position.endOffset(),
-        () ->
-            worker.submit(
-                () -> {
-                  Snapshot snapshot =
-                      new Snapshot(position, capturedHistory, capturedVoters, encoder.get());
-                  snapshotFiles.writeSnapshot(snapshot);
-                  return snapshot;
-                },
-                this::completeSnapshot,
-                runtime::halt));
+    worker.submit(
+        () -> {
+          Snapshot snapshot =
+              new Snapshot(position, capturedHistory, capturedVoters, encoder.get());
+          snapshotFiles.writeSnapshot(snapshot);
+          return snapshot;
+        },
+        this::completeSnapshot,
+        runtime::halt);
   }
 
   private void completeSnapshot(Snapshot snapshot) {

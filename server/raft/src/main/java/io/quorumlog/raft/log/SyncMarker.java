@@ -7,17 +7,18 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /**
- * How much of the log file is known to be synced, committed and stable. It is overwritten after
- * each sync of the log, so any version that survives is a lower bound, and writing it needs no
- * sync. A log that ends below it is damaged; invalid bytes above it are a torn tail.
+ * How much of the log file is known to be synced and committed. It is overwritten after each sync
+ * of the log, so any version that survives is a lower bound, and writing it needs no sync. A log
+ * that ends below it is damaged; invalid bytes above it are a torn tail.
  *
- * <p>Layout, within one sector: CRC-32C (int32), format version (int32), the components (int64).
+ * <p>Layout, within one sector: CRC-32C (int32), format version (int32), the components (int64),
+ * and an unused int64.
  *
  * @param logStartOffset identifies the log file, since each replacement starts at a higher offset
  */
-record SyncMarker(long logStartOffset, long syncedSizeBytes, long commitOffset, long stableOffset) {
+record SyncMarker(long logStartOffset, long syncedSizeBytes, long commitOffset) {
   static final String FILE_NAME = "entries.synced";
-  static final SyncMarker UNKNOWN = new SyncMarker(0, 0, 0, 0);
+  static final SyncMarker UNKNOWN = new SyncMarker(0, 0, 0);
   private static final int FORMAT_VERSION = 1;
   private static final int SIZE_BYTES = 40;
 
@@ -35,7 +36,7 @@ record SyncMarker(long logStartOffset, long syncedSizeBytes, long commitOffset, 
     if (formatVersion != FORMAT_VERSION) {
       throw VersionedFile.createVersionError(disk, FILE_NAME, formatVersion, FORMAT_VERSION);
     }
-    return new SyncMarker(bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong());
+    return new SyncMarker(bytes.getLong(), bytes.getLong(), bytes.getLong());
   }
 
   void writeTo(DiskFile file) throws IOException {
@@ -46,7 +47,7 @@ record SyncMarker(long logStartOffset, long syncedSizeBytes, long commitOffset, 
         .putLong(logStartOffset)
         .putLong(syncedSizeBytes)
         .putLong(commitOffset)
-        .putLong(stableOffset);
+        .putLong(0);
     Checksums.storeChecksum(bytes, 0);
     file.write(0, bytes.flip());
   }

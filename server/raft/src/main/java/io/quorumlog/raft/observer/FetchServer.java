@@ -12,27 +12,24 @@ import io.quorumlog.raft.log.LogEntry;
 import io.quorumlog.raft.log.LogPosition;
 import io.quorumlog.raft.log.Snapshot;
 import io.quorumlog.raft.log.SnapshotChunk;
-import io.quorumlog.raft.observer.FetchMessage.Chunk;
-import io.quorumlog.raft.observer.FetchMessage.Entries;
-import io.quorumlog.raft.observer.FetchMessage.Fetch;
-import io.quorumlog.raft.observer.FetchMessage.ObserverStatus;
-import io.quorumlog.raft.observer.FetchMessage.SourceStatus;
-import io.quorumlog.raft.observer.FetchMessage.WitnessQuery;
-import io.quorumlog.raft.observer.FetchMessage.WitnessReport;
+import io.quorumlog.raft.message.FetchMessage;
+import io.quorumlog.raft.message.FetchMessage.Chunk;
+import io.quorumlog.raft.message.FetchMessage.Entries;
+import io.quorumlog.raft.message.FetchMessage.Fetch;
+import io.quorumlog.raft.message.FetchMessage.ObserverStatus;
+import io.quorumlog.raft.message.FetchMessage.SourceStatus;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Service;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +40,7 @@ public final class FetchServer implements CommitListener {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long SESSION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long TRANSFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int NO_OBSERVER_ID = -1;
   private static final long NO_RETAINED_OFFSET = Long.MAX_VALUE;
 
   /**
@@ -51,18 +49,31 @@ public final class FetchServer implements CommitListener {
    */
   private static final int MAX_SHARED_BYTES = 64 * 1024;
 
+  /** Receives what the observers report. */
+  public interface Listener {
+    /** An observer has connected. {@code clusterId} is null if it has joined no cluster. */
+    void handleObserver(int observerId, @Nullable UUID clusterId);
+
+    /**
+     * Reports the end of the longest log of a connected observer, at least whenever that is beyond
+     * the delivered entries. It precedes that observer's responses as a witness.
+     */
+    void handleObservedPosition(LogPosition position);
+
+    void handleWitnessVote(int witnessId, FetchMessage.WitnessVoteResponse response);
+
+    void handleWitnessAppend(int witnessId, FetchMessage.WitnessAppendResponse response);
+  }
+
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final ActiveClock clock;
-  private final Consumer<ObserverStatus> onFirstStatus;
-  private final Consumer<WitnessReport> onWitnessReport;
-  private final IntConsumer onPromisedEpoch;
-  private final LongConsumer onStableOffset;
+  private final EventLoop listenerLoop;
+  private final Listener listener;
   private final int maxMessageBytes;
   private final int maxTransferCount;
   private final long snapshotIntervalBytes;
   private final EntryBuffer entries = new EntryBuffer(LogPosition.EMPTY);
-  private final StabilityTracker stability = new StabilityTracker(entries);
   private final Set<Session> sessions = new LinkedHashSet<>();
 
   /** The sessions with an unanswered fetch, oldest first. */
@@ -70,33 +81,22 @@ public final class FetchServer implements CommitListener {
 
   private @Nullable UUID clusterId;
   private Snapshot snapshot = Snapshot.EMPTY;
-  private @Nullable WitnessQuery witnessQuery;
   private @Nullable VoterReport voters;
 
-  /** The epoch of the current leader, or empty without one. */
-  private OptionalInt leaderEpoch = OptionalInt.empty();
-
   private int transferCount;
-  private int highestPromisedEpoch;
+  private LogPosition observedPosition = LogPosition.EMPTY;
 
   /** The response with the latest entries, which all observers at {@link #sharedOffset} receive. */
   private byte[] sharedResponse = new byte[0];
 
   private long sharedOffset = -1;
 
-  /** Starts serving. The callbacks run on the server's loop. */
+  /** Starts serving. {@code listener} is called on {@code listenerLoop}. */
   public FetchServer(
-      NodeRuntime runtime,
-      Settings settings,
-      Consumer<ObserverStatus> onFirstStatus,
-      Consumer<WitnessReport> onWitnessReport,
-      IntConsumer onPromisedEpoch,
-      LongConsumer onStableOffset) {
-    this.onFirstStatus = onFirstStatus;
-    this.onStableOffset = onStableOffset;
-    this.onPromisedEpoch = onPromisedEpoch;
+      NodeRuntime runtime, Settings settings, EventLoop listenerLoop, Listener listener) {
     this.runtime = runtime;
-    this.onWitnessReport = onWitnessReport;
+    this.listenerLoop = listenerLoop;
+    this.listener = listener;
     maxMessageBytes = settings.get(RaftSettings.MAX_MESSAGE_BYTES);
     maxTransferCount = settings.get(RaftSettings.MAX_SNAPSHOT_TRANSFERS);
     snapshotIntervalBytes = settings.get(RaftSettings.SNAPSHOT_INTERVAL_BYTES);
@@ -111,6 +111,7 @@ public final class FetchServer implements CommitListener {
     loop.execute(
         () -> {
           clusterId = newClusterId;
+          updateObservedPosition();
           sessions.forEach(Session::sendStatus);
         });
   }
@@ -121,7 +122,6 @@ public final class FetchServer implements CommitListener {
         () -> {
           snapshot = newSnapshot;
           entries.resetTo(newSnapshot.position());
-          stability.advanceStableOffset(newSnapshot.getEndOffset());
           answerFetches();
         });
   }
@@ -152,34 +152,6 @@ public final class FetchServer implements CommitListener {
         });
   }
 
-  /** Announces that the delivered entries below {@code stableOffset} are stable. */
-  public void advanceStableOffset(long stableOffset) {
-    loop.execute(
-        () -> {
-          if (stability.advanceStableOffset(stableOffset)) {
-            sessions.forEach(Session::sendStatusIfMoreIsStable);
-          }
-          countWitnesses();
-        });
-  }
-
-  public void setLeaderEpoch(OptionalInt newLeaderEpoch) {
-    loop.execute(
-        () -> {
-          leaderEpoch = newLeaderEpoch;
-          countWitnesses();
-        });
-  }
-
-  /** Records the witnesses of the state after the entries below {@code endOffset}. */
-  public void recordWitnesses(long endOffset, Set<Integer> witnessIds) {
-    loop.execute(
-        () -> {
-          stability.recordWitnesses(endOffset, witnessIds);
-          countWitnesses();
-        });
-  }
-
   /**
    * Tells the observers of {@code newVoters} before they commit, since any of them may need
    * witnesses.
@@ -192,12 +164,17 @@ public final class FetchServer implements CommitListener {
         });
   }
 
-  /** Sends {@code query} to every observer, and to those that connect until the next call. */
-  public void setWitnessQuery(@Nullable WitnessQuery query) {
+  /** Sends {@code request} to those of {@code witnessIds} that are connected and keep reading. */
+  public void sendToWitnesses(Set<Integer> witnessIds, FetchMessage request) {
     loop.execute(
         () -> {
-          witnessQuery = query;
-          sessions.forEach(Session::sendWitnessQuery);
+          for (Session session : sessions) {
+            if (witnessIds.contains(session.observerId)
+                && session.isSameCluster()
+                && session.connection.isWritable()) {
+              session.connection.sendMessage(FetchMessage.CODEC, request);
+            }
+          }
         });
   }
 
@@ -207,14 +184,16 @@ public final class FetchServer implements CommitListener {
     return session;
   }
 
-  private void countWitnesses() {
-    // An election may have dropped this log, unless it ends with an entry of the current leader.
-    if (leaderEpoch.isPresent()
-        && leaderEpoch.getAsInt() == entries.getEndPosition().epoch()
-        && stability.advanceByWitnesses()) {
-      runtime.countEvent("raft.stable_by_witnesses");
-      sessions.forEach(Session::sendStatusIfMoreIsStable);
-      onStableOffset.accept(stability.getStableOffset());
+  private void updateObservedPosition() {
+    LogPosition position =
+        sessions.stream()
+            .filter(Session::isSameCluster)
+            .map(session -> session.observerPosition)
+            .max(Comparator.naturalOrder())
+            .orElse(LogPosition.EMPTY);
+    if (!position.equals(observedPosition)) {
+      observedPosition = position;
+      listenerLoop.execute(() -> listener.handleObservedPosition(position));
     }
   }
 
@@ -243,10 +222,10 @@ public final class FetchServer implements CommitListener {
   /** One observer's connection. With one fetch outstanding, it buffers at most one response. */
   private final class Session implements ConnectionHandler {
     private final Connection connection;
-    private boolean hasReceivedStatus;
+    private int observerId = NO_OBSERVER_ID;
+    private LogPosition observerPosition = LogPosition.EMPTY;
     private @Nullable UUID observerClusterId;
     private Fetch fetch = new Fetch(0, 0, 0);
-    private @Nullable WitnessQuery sentWitnessQuery;
     private @Nullable VoterReport sentVoters;
 
     /** Stays the same during a transfer, even if a newer snapshot appears. */
@@ -257,10 +236,6 @@ public final class FetchServer implements CommitListener {
      */
     private long retainedOffset = NO_RETAINED_OFFSET;
 
-    /** The observer has, or has been sent, the entries below this offset. */
-    private long heldEndOffset;
-
-    private long sentStableOffset;
     private int transferredByteCount;
     private long lastChunkNanos;
     private long lastFrameNanos = clock.getNanos();
@@ -273,26 +248,12 @@ public final class FetchServer implements CommitListener {
     public void handleFrame(ByteBuf frame) {
       lastFrameNanos = clock.getNanos();
       switch (FetchMessage.CODEC.decodeFully(frame)) {
-        case ObserverStatus status -> {
-          if (!hasReceivedStatus) {
-            hasReceivedStatus = true;
-            onFirstStatus.accept(status);
-          }
-          observerClusterId = status.clusterId();
-          if (isSameCluster() && status.promisedEpoch() > highestPromisedEpoch) {
-            highestPromisedEpoch = status.promisedEpoch();
-            onPromisedEpoch.accept(highestPromisedEpoch);
-          }
-          heldEndOffset = Math.max(heldEndOffset, status.syncedPosition().endOffset());
-          sendStatus();
-          sendWitnessQuery();
-          if (isSameCluster() && status.isWitness()) {
-            stability.recordSyncedPosition(status.observerId(), status.syncedPosition());
-            countWitnesses();
-          }
-        }
+        case ObserverStatus status -> handleStatus(status);
         case Fetch request when isSameCluster() -> handleFetch(request);
-        case WitnessReport report when isSameCluster() -> onWitnessReport.accept(report);
+        case FetchMessage.WitnessVoteResponse response when isSameCluster() ->
+            notifyListener(witnessId -> listener.handleWitnessVote(witnessId, response));
+        case FetchMessage.WitnessAppendResponse response when isSameCluster() ->
+            notifyListener(witnessId -> listener.handleWitnessAppend(witnessId, response));
         case FetchMessage other ->
             throw new MalformedMessageException(
                 "unexpected %s from an observer with clusterId=%s"
@@ -318,31 +279,28 @@ public final class FetchServer implements CommitListener {
 
     private void sendStatus() {
       sendVoters();
-      sentStableOffset = getHeldStableOffset();
-      LogPosition stablePosition =
-          sentStableOffset < entries.getStartOffset()
-              ? LogPosition.EMPTY
-              : entries.getPosition(sentStableOffset);
       connection.sendMessage(
-          FetchMessage.CODEC,
-          new SourceStatus(clusterId, entries.getEndPosition(), stablePosition));
+          FetchMessage.CODEC, new SourceStatus(clusterId, entries.getEndPosition()));
     }
 
-    private void sendStatusIfMoreIsStable() {
-      if (getHeldStableOffset() > sentStableOffset) {
-        sendStatus();
+    private void handleStatus(ObserverStatus status) {
+      if (observerId == NO_OBSERVER_ID) {
+        observerId = status.observerId();
+        notifyListener(id -> listener.handleObserver(id, status.clusterId()));
       }
-    }
-
-    private long getHeldStableOffset() {
-      return Math.min(heldEndOffset, stability.getStableOffset());
-    }
-
-    private void sendWitnessQuery() {
-      if (witnessQuery != null && !witnessQuery.equals(sentWitnessQuery) && isSameCluster()) {
-        sentWitnessQuery = witnessQuery;
-        connection.sendMessage(FetchMessage.CODEC, witnessQuery);
+      observerClusterId = status.clusterId();
+      observerPosition = status.committedPosition();
+      if (observerPosition.compareTo(entries.getEndPosition()) > 0
+          && observerPosition.compareTo(observedPosition) > 0) {
+        updateObservedPosition();
       }
+      sendStatus();
+    }
+
+    /** Runs {@code task} with this observer's id on the listener's loop. */
+    private void notifyListener(IntConsumer task) {
+      int id = observerId;
+      listenerLoop.execute(() -> task.accept(id));
     }
 
     private void handleFetch(Fetch request) {
@@ -365,7 +323,7 @@ public final class FetchServer implements CommitListener {
 
     /** Returns false if the fetch has to wait for a commit or for another transfer to end. */
     private boolean answerFetch() {
-      if (getCommittedEpoch() < fetch.promisedEpoch()) {
+      if (getCommittedEpoch() < fetch.minSourceEpoch()) {
         return false;
       }
       if (fetch.offset() < entries.getStartOffset()) {
@@ -374,13 +332,11 @@ public final class FetchServer implements CommitListener {
       if (fetch.offset() >= entries.getEndOffset()) {
         return false;
       }
-      heldEndOffset = Math.max(heldEndOffset, sendEntries(fetch.offset()));
-      sendStatusIfMoreIsStable();
+      sendEntries(fetch.offset());
       return true;
     }
 
-    /** Returns the end offset of the sent entries. */
-    private long sendEntries(long offset) {
+    private void sendEntries(long offset) {
       if (offset != sharedOffset) {
         List<LogEntry> batch = entries.readBatch(offset, maxMessageBytes);
         var response = new Entries(getCommittedEpoch(), entries.getPosition(offset), batch);
@@ -388,14 +344,13 @@ public final class FetchServer implements CommitListener {
         if (endOffset < entries.getEndOffset()
             || entries.getSizeBytes(offset, endOffset) > MAX_SHARED_BYTES) {
           connection.sendMessage(FetchMessage.CODEC, response);
-          return endOffset;
+          return;
         }
         sharedOffset = offset;
         sharedResponse = FetchMessage.CODEC.encodeToBytes(response);
       }
       byte[] bytes = sharedResponse;
       connection.sendFrame(output -> output.writeBytes(bytes));
-      return entries.getEndOffset();
     }
 
     private boolean sendChunk() {
@@ -430,6 +385,9 @@ public final class FetchServer implements CommitListener {
       endTransfer();
       sessions.remove(this);
       waitingSessions.remove(this);
+      if (observerPosition.compareTo(observedPosition) >= 0) {
+        updateObservedPosition();
+      }
     }
   }
 }

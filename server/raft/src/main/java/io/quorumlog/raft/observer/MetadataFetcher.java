@@ -11,26 +11,21 @@ import io.quorumlog.raft.cluster.ControllerDirectory;
 import io.quorumlog.raft.cluster.VoterLink;
 import io.quorumlog.raft.cluster.VoterLinks;
 import io.quorumlog.raft.cluster.VoterReport;
-import io.quorumlog.raft.cluster.VoterSet;
 import io.quorumlog.raft.log.CommitFeed;
-import io.quorumlog.raft.log.LogPosition;
 import io.quorumlog.raft.log.MetadataLog;
-import io.quorumlog.raft.log.QuorumState;
 import io.quorumlog.raft.log.Snapshot;
 import io.quorumlog.raft.log.SnapshotAssembler;
 import io.quorumlog.raft.log.StateMachineDriver;
-import io.quorumlog.raft.observer.FetchMessage.Chunk;
-import io.quorumlog.raft.observer.FetchMessage.Entries;
-import io.quorumlog.raft.observer.FetchMessage.Fetch;
-import io.quorumlog.raft.observer.FetchMessage.ObserverStatus;
-import io.quorumlog.raft.observer.FetchMessage.SourceStatus;
-import io.quorumlog.raft.observer.FetchMessage.WitnessQuery;
-import io.quorumlog.raft.observer.FetchMessage.WitnessReport;
+import io.quorumlog.raft.message.FetchMessage;
+import io.quorumlog.raft.message.FetchMessage.Chunk;
+import io.quorumlog.raft.message.FetchMessage.Entries;
+import io.quorumlog.raft.message.FetchMessage.Fetch;
+import io.quorumlog.raft.message.FetchMessage.ObserverStatus;
+import io.quorumlog.raft.message.FetchMessage.SourceStatus;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Service;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
@@ -41,9 +36,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An observer: it fetches committed entries from one controller, and applies them once they are
- * stable and its {@link SyncPolicy} admits them. It stays connected to all controllers, so that it
- * can switch at once and serve as a witness.
+ * An observer: it fetches committed entries from one controller, syncs them and then applies them.
+ * It stays connected to all controllers, so that it can switch at once and serve as a {@link
+ * Witness}.
  */
 public final class MetadataFetcher implements Observer, VoterLink.Listener<FetchMessage> {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataFetcher.class);
@@ -67,7 +62,8 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
   private final EventLoop loop;
   private final int observerId;
   private final MetadataLog log;
-  private final SyncPolicy syncPolicy;
+  private final Witness witness;
+  private final DivergenceDetector divergence;
   private final StateMachineDriver driver;
   private final CommitFeed feed;
   private final ControllerDirectory directory;
@@ -78,15 +74,10 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
   /** The voters that owe a response. A former source may still send one. */
   private final Set<Integer> fetchingVoterIds = new TreeSet<>();
 
-  /** The controllers whose committed logs are as long as this one, but end in an earlier epoch. */
-  private final Set<Integer> divergedControllerIds = new TreeSet<>();
-
   private boolean isJoining;
   private boolean isFetchRetryScheduled;
   private boolean mayLinksBeOutdated;
   private Consumer<SortedMap<Integer, Endpoint>> controllerListener = _ -> {};
-  private long replayedEndOffset;
-  private long reportedEndOffset;
 
   /** Recovers the local log, which blocks, and starts fetching on {@code loop}. */
   public MetadataFetcher(
@@ -102,8 +93,7 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
     ActiveClock clock = new ActiveClock(loop, TICK_NANOS);
     log = MetadataLog.openLog(runtime, loop, clock, _ -> true);
     UUID pinnedId = ClusterIdPin.recoverClusterId(runtime.getDisk(), log.getState().clusterId());
-    syncPolicy = new SyncPolicy(loop, log, stateMachine);
-    log.setAppendListener(syncPolicy::scheduleSync);
+    witness = new Witness(log);
     driver =
         new StateMachineDriver(
             runtime,
@@ -112,7 +102,6 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
             stateMachine,
             log,
             StateMachineDriver.OBSERVER_SLICE_BYTES,
-            (_, task) -> task.run(),
             this::compactLog);
     feed = new CommitFeed(log, List.of(driver));
     directory =
@@ -122,26 +111,23 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
             settings.get(NodeSettings.VOTERS),
             () -> log.getState().clusterId(),
             log::findLatestVoters);
+    divergence = new DivergenceDetector(log, directory);
     selector =
         new SourceSelector(
             loop,
             settings,
             observerId,
-            voterId -> isUsableSource(voterId) && !divergedControllerIds.contains(voterId),
+            voterId -> isUsableSource(voterId) && !divergence.hasDiverged(voterId),
             log.getEntries()::getEndOffset,
             this::handleSourceChange);
     links = new VoterLinks<>(loop.getNetwork(), clock, PROTOCOL, this);
     log.setSyncListener(this::handleSync);
     loop.execute(
         () -> {
-          driver.setEntryBarrier(syncPolicy);
           if (pinnedId != null) {
             log.setState(log.getState().withClusterId(pinnedId));
           }
           log.advanceCommitOffset(log.getEntries().getEndOffset());
-          // Replaying an entry that is not stable has no effect: a broker acts only after it has
-          // applied its new registration.
-          replayedEndOffset = log.getCommitOffset();
           handleSync();
           updateLinks();
           clock.startTicks(
@@ -168,23 +154,12 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
   @Override
   public void markCaughtUp() {
     log.setState(log.getState().withWitnessRole());
-    links.sendKeepalives();
-  }
-
-  @Override
-  public void setWitnessCount(int witnessCount) {
-    syncPolicy.setWitnessCount(witnessCount);
-    driver.setSnapshotDelayNanos(syncPolicy.getDelayNanos());
   }
 
   @Override
   public FetchMessage createKeepalive() {
     return new ObserverStatus(
-        observerId,
-        log.getState().clusterId(),
-        log.getState().epoch(),
-        getSyncedPosition(),
-        log.getState().isWitness());
+        observerId, log.getState().clusterId(), log.getEntries().getEndPosition());
   }
 
   @Override
@@ -200,7 +175,10 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
       }
       case Entries response when isUsableSource(voterId) -> handleEntries(voterId, response);
       case Chunk response when isUsableSource(voterId) -> handleChunk(voterId, response);
-      case WitnessQuery query when isUsableSource(voterId) -> answerWitnessQuery(voterId, query);
+      case FetchMessage.WitnessVoteRequest request when isUsableSource(voterId) ->
+          witness.handleVoteRequest(request, response -> sendResponse(voterId, response));
+      case FetchMessage.WitnessAppendRequest request when isUsableSource(voterId) ->
+          witness.handleAppendRequest(request, response -> sendResponse(voterId, response));
       case FetchMessage other ->
           throw new MalformedMessageException(
               "unexpected %s from voterId=%d".formatted(other.getClass().getSimpleName(), voterId));
@@ -218,7 +196,7 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
     mayLinksBeOutdated = true;
     fetchingVoterIds.remove(voterId);
     directory.removeReports(voterId);
-    divergedControllerIds.remove(voterId);
+    divergence.removeController(voterId);
     selector.selectUsableSource();
   }
 
@@ -246,74 +224,11 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
       log.submitTask(
           () -> ClusterIdPin.writeClusterId(runtime.getDisk(), majorityId), this::joinCluster);
     }
-    checkDivergence(voterId, status.committedPosition());
-    selector.selectUsableSource();
     if (isUsableSource(voterId)) {
-      if (status.committedPosition().epoch() > log.getEntries().getEndPosition().epoch()) {
-        discardEntriesIfContradicted(status.committedPosition());
-      }
-      log.checkQuorumPosition(status.committedPosition());
-      if (log.getEntries().containsPosition(status.stablePosition())) {
-        log.advanceStableOffset(status.stablePosition().endOffset());
-        deliverStableEntries();
-      }
+      divergence.checkPosition(voterId, status.committedPosition());
     }
+    selector.selectUsableSource();
     selector.handleCommitHint(voterId, status.committedPosition().endOffset());
-  }
-
-  /**
-   * A minority that diverges holds entries which an election has dropped. A majority has lost
-   * entries of this log.
-   */
-  private void checkDivergence(int voterId, LogPosition position) {
-    LogPosition ownPosition = log.getEntries().getEndPosition();
-    if (!isUsableSource(voterId)
-        || position.epoch() >= ownPosition.epoch()
-        || position.endOffset() < ownPosition.endOffset()) {
-      divergedControllerIds.remove(voterId);
-      return;
-    }
-    divergedControllerIds.add(voterId);
-    VoterSet voters = directory.getVoters();
-    if (divergedControllerIds.stream().filter(voters::containsVoter).count()
-        >= voters.getMajoritySize()) {
-      throw log.createLossException(position);
-    }
-  }
-
-  private void discardEntriesIfContradicted(LogPosition quorumPosition) {
-    if (quorumPosition.endOffset() <= log.getEntries().getEndOffset()
-        && !log.getEntries().containsPosition(quorumPosition)) {
-      discardUnappliedEntries();
-    }
-  }
-
-  /**
-   * An election has dropped the end of this log. If it has dropped applied entries too, the next
-   * fetch halts the node.
-   */
-  private void discardUnappliedEntries() {
-    long offset =
-        Math.max(feed.getDeliveredEndOffset(), Math.max(log.getStableOffset(), replayedEndOffset));
-    if (offset < log.getEntries().getEndOffset()) {
-      LOG.warn(
-          "Fetching the metadata from offset={} again: an election has dropped {}",
-          offset,
-          log.getEntries().getEndPosition());
-      runtime.countEvent("raft.unapplied_entries_discarded");
-      log.discardEntriesFrom(offset);
-      reportedEndOffset = Math.min(reportedEndOffset, offset);
-      loop.execute(this::cancelFetches);
-    }
-  }
-
-  /** A fetch may wait at an offset beyond the log's end, and a connection must not carry two. */
-  private void cancelFetches() {
-    List.copyOf(fetchingVoterIds).stream()
-        .map(links::findLink)
-        .filter(Objects::nonNull)
-        .forEach(VoterLink::reopenConnection);
-    sendFetch();
   }
 
   private void joinCluster(UUID clusterId) {
@@ -324,12 +239,9 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
 
   private void handleEntries(int voterId, Entries response) {
     fetchingVoterIds.remove(voterId);
-    if (keepsPromise(response.sourceEpoch())) {
-      discardEntriesIfContradicted(response.previous());
-    }
     // Committed entries are the same everywhere, so those of a former source are as good.
     long endOffset = response.previous().endOffset() + response.entries().size();
-    if (keepsPromise(response.sourceEpoch())
+    if (response.sourceEpoch() >= getMinSourceEpoch()
         && log.mergeEntries(response.previous(), response.entries())
         && endOffset > log.getCommitOffset()) {
       log.advanceCommitOffset(endOffset);
@@ -340,7 +252,7 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
 
   private void handleChunk(int voterId, Chunk response) {
     fetchingVoterIds.remove(voterId);
-    if (voterId == selector.getSourceId() && keepsPromise(response.sourceEpoch())) {
+    if (voterId == selector.getSourceId() && response.sourceEpoch() >= getMinSourceEpoch()) {
       Snapshot snapshot = assembler.addChunk(response.chunk());
       if (snapshot != null) {
         LOG.info(
@@ -348,9 +260,6 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
             snapshot.position(),
             snapshot.bytes().length,
             voterId);
-        if (snapshot.contradictsPosition(log.getEntries().getEndPosition())) {
-          discardUnappliedEntries();
-        }
         log.installSnapshot(snapshot);
       } else {
         runtime.countEvent("raft.snapshot_chunk_buffered");
@@ -360,20 +269,9 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
     sendFetch();
   }
 
-  /**
-   * A witness has vouched that the candidate lacks none of its entries. An earlier leader may still
-   * hold further ones, so only a source that has committed in the promised epoch or later may
-   * extend the log.
-   */
-  private boolean keepsPromise(int sourceEpoch) {
-    return sourceEpoch >= getMinSourceEpoch();
-  }
-
-  /**
-   * A source that has committed nothing in this log's last epoch can offer only dropped entries.
-   */
+  /** A source that has committed nothing in this log's last epoch has nothing to add to it. */
   private int getMinSourceEpoch() {
-    return Math.max(log.getState().epoch(), log.getEntries().getEndPosition().epoch());
+    return log.getEntries().getEndPosition().epoch();
   }
 
   private void handleSourceChange() {
@@ -394,29 +292,8 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
 
   private void handleSync() {
     mayLinksBeOutdated = true;
-    driver.resumeApplying();
-    deliverStableEntries();
-    if (log.getSyncedEndOffset() > Math.max(log.getStableOffset(), reportedEndOffset)) {
-      reportedEndOffset = log.getSyncedEndOffset();
-      links.sendKeepalives();
-    }
+    feed.deliverUpTo(Math.min(log.getCommitOffset(), log.getSyncedEndOffset()));
     sendFetch();
-  }
-
-  private void deliverStableEntries() {
-    // A received snapshot is always synced first.
-    if (log.getSnapshot().getEndOffset()
-        <= Math.max(log.getSyncedEndOffset(), feed.getDeliveredEndOffset())) {
-      feed.deliverUpTo(Math.max(log.getStableOffset(), replayedEndOffset));
-    }
-  }
-
-  private LogPosition getSyncedPosition() {
-    // The entries start after the synced offset while a received snapshot is being written.
-    long endOffset = log.getSyncedEndOffset();
-    return endOffset < log.getEntries().getStartOffset()
-        ? LogPosition.EMPTY
-        : log.getEntries().getPosition(endOffset);
   }
 
   private void sendFetch() {
@@ -424,9 +301,10 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
     VoterLink<FetchMessage> link = links.findLink(sourceId);
     long endOffset = log.getEntries().getEndOffset();
     if (log.getEntries().getSizeBytes(log.getSyncedEndOffset(), endOffset) >= MAX_BACKLOG_BYTES) {
-      log.requestWrite();
-    } else if (log.getEntries()
-            .getSizeBytes(driver.getAppliedEndOffset(), feed.getDeliveredEndOffset())
+      // The end of the sync sends the fetch.
+      return;
+    }
+    if (log.getEntries().getSizeBytes(driver.getAppliedEndOffset(), feed.getDeliveredEndOffset())
         >= MAX_BACKLOG_BYTES) {
       scheduleFetchRetry();
     } else if (link != null && fetchingVoterIds.add(sourceId)) {
@@ -446,32 +324,10 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
     }
   }
 
-  private void answerWitnessQuery(int voterId, WitnessQuery query) {
-    QuorumState state = log.getState();
-    WitnessReport report =
-        new WitnessReport(
-            query.roundId(),
-            observerId,
-            state.epoch(),
-            state.reservedEpoch(),
-            log.getEntries().getEndPosition(),
-            !state.isWitness());
-    VoterLink<FetchMessage> link = Objects.requireNonNull(links.findLink(voterId));
-    QuorumState nextState =
-        state
-            .withEpoch(Math.max(state.epoch(), query.epoch()))
-            .withReservedEpoch(Math.max(state.reservedEpoch(), query.reservedEpoch()));
-    if (!nextState.equals(state)) {
-      log.setState(nextState);
-      log.runAfterSync(() -> sendWitnessReport(voterId, link, report));
-    } else {
-      sendWitnessReport(voterId, link, report);
-    }
-  }
-
-  private void sendWitnessReport(int voterId, VoterLink<FetchMessage> link, WitnessReport report) {
-    if (isUsableSource(voterId)) {
-      link.sendMessage(report);
+  private void sendResponse(int voterId, FetchMessage response) {
+    VoterLink<FetchMessage> link = links.findLink(voterId);
+    if (link != null && isUsableSource(voterId)) {
+      link.sendMessage(response);
     }
   }
 }

@@ -3,9 +3,10 @@ package io.quorumlog.raft.voter;
 import io.quorumlog.raft.log.MetadataLog;
 import io.quorumlog.raft.log.Snapshot;
 import io.quorumlog.raft.log.SnapshotAssembler;
-import io.quorumlog.raft.voter.VoterMessage.AppendRequest;
-import io.quorumlog.raft.voter.VoterMessage.AppendResponse;
-import io.quorumlog.raft.voter.VoterMessage.SnapshotRequest;
+import io.quorumlog.raft.message.VoterMessage;
+import io.quorumlog.raft.message.VoterMessage.AppendRequest;
+import io.quorumlog.raft.message.VoterMessage.AppendResponse;
+import io.quorumlog.raft.message.VoterMessage.SnapshotRequest;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +50,6 @@ final class Follower {
     }
     matchedEndOffset = Math.max(matchedEndOffset, previousEndOffset + request.entries().size());
     log.advanceCommitOffset(Math.min(request.commitOffset(), matchedEndOffset));
-    log.advanceStableOffset(request.stableOffset());
     if (request.isVerified()) {
       context.verification().markVerified();
     }
@@ -91,6 +91,6 @@ final class Follower {
   private void sendResponse(boolean isAccepted, long offset) {
     responder.accept(
         new AppendResponse(
-            epoch, lastSequence, isAccepted, offset, context.verification().isVerified()));
+            epoch, lastSequence, isAccepted, offset, context.verification().getTrust()));
   }
 }

@@ -14,8 +14,8 @@ final class GenesisGuard {
   private static final Logger LOG = LoggerFactory.getLogger(GenesisGuard.class);
 
   private final VoterContext context;
-  private boolean hasHeardEmptyBroker;
-  private boolean hasHeardExistingCluster;
+  private boolean hasEmptyBroker;
+  private boolean hasExistingCluster;
 
   GenesisGuard(VoterContext context) {
     this.context = context;
@@ -27,7 +27,7 @@ final class GenesisGuard {
 
   void recordBroker(int brokerId, @Nullable UUID clusterId) {
     if (clusterId == null) {
-      hasHeardEmptyBroker = true;
+      hasEmptyBroker = true;
     } else {
       recordExistingCluster(brokerId, clusterId);
     }
@@ -45,17 +45,17 @@ final class GenesisGuard {
    */
   boolean mayVoteForGenesis() {
     return isEmpty()
-        && !hasHeardExistingCluster
+        && !hasExistingCluster
         && context.clock().getNanos() >= context.timing().recoveryWaitNanos();
   }
 
   boolean mayProposeGenesis() {
-    return hasHeardEmptyBroker && mayVoteForGenesis();
+    return hasEmptyBroker && mayVoteForGenesis();
   }
 
   /** Returns whether all voters run on empty disks, so that only a broker is missing. */
   boolean isWaitingForFirstBroker() {
-    return !hasHeardEmptyBroker
+    return !hasEmptyBroker
         && mayVoteForGenesis()
         && !context.directory().hasAnyClusterIdReport()
         && context.getVoters().getIds().stream()
@@ -63,8 +63,8 @@ final class GenesisGuard {
   }
 
   private void recordExistingCluster(int nodeId, UUID clusterId) {
-    if (isEmpty() && !hasHeardExistingCluster) {
-      hasHeardExistingCluster = true;
+    if (isEmpty() && !hasExistingCluster) {
+      hasExistingCluster = true;
       context.runtime().countEvent("raft.genesis_vetoed");
       LOG.warn(
           "This controller is empty, but nodeId={} belongs to clusterId={}. It creates no new cluster, and waits for controllers that have that cluster's data",

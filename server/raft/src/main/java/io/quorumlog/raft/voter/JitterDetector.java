@@ -1,6 +1,7 @@
 package io.quorumlog.raft.voter;
 
 import io.quorumlog.raft.cluster.ActiveClock;
+import io.quorumlog.raft.election.VoterTiming;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
@@ -40,9 +41,12 @@ final class JitterDetector {
     }
   }
 
-  boolean isJitterHigh() {
-    return lateArrivalNanos.size() == MIN_LATE_COUNT
-        && clock.getNanos() - lateArrivalNanos.getFirst() < WINDOW_NANOS;
+  /** Returns the time to add to the election timeout. It keeps a failover below 500 ms. */
+  long getAllowanceNanos() {
+    boolean isJitterHigh =
+        lateArrivalNanos.size() == MIN_LATE_COUNT
+            && clock.getNanos() - lateArrivalNanos.getFirst() < WINDOW_NANOS;
+    return isJitterHigh ? timing.electionTimeoutNanos() / 3 : 0;
   }
 
   void clearArrivals() {

@@ -17,7 +17,6 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -25,29 +24,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes a voter's log to the application and the observers: the voter set, the committed entries
- * and the stable offset. The application's snapshots of stable entries then compact that log.
+ * Passes a voter's voter set and committed entries to the application and the observers. The
+ * application's snapshots then compact the log.
  */
 final class LogPublisher {
   private static final Logger LOG = LoggerFactory.getLogger(LogPublisher.class);
 
-  private record DeferredSnapshot(long endOffset, Runnable task) {}
-
   private final VoterContext context;
   private final MetadataLog log;
-  private final EventLoop applicationLoop;
   private final FetchServer fetchServer;
   private final Supplier<LongStream> retainedOffsets;
+  private final StateMachineDriver driver;
   private final CommitFeed feed;
   private final long snapshotIntervalBytes;
 
   private Consumer<SortedMap<Integer, Endpoint>> voterListener = _ -> {};
-  private LongConsumer stableOffsetListener = _ -> {};
   private @Nullable VoterSet publishedVoters;
   private @Nullable VoterReport announcedVoters;
   private SortedMap<Integer, Endpoint> publishedEndpoints = new TreeMap<>();
-  private long publishedStableOffset;
-  private @Nullable DeferredSnapshot deferredSnapshot;
 
   /** {@code retainedOffsets} gives the next entry that each follower needs. */
   LogPublisher(
@@ -59,10 +53,9 @@ final class LogPublisher {
       Supplier<LongStream> retainedOffsets) {
     this.context = context;
     this.log = context.log();
-    this.applicationLoop = applicationLoop;
     this.fetchServer = fetchServer;
     this.retainedOffsets = retainedOffsets;
-    StateMachineDriver driver =
+    driver =
         new StateMachineDriver(
             context.runtime(),
             settings,
@@ -70,7 +63,6 @@ final class LogPublisher {
             stateMachine,
             log,
             StateMachineDriver.VOTER_SLICE_BYTES,
-            (endOffset, task) -> context.loop().execute(() -> deferSnapshot(endOffset, task)),
             snapshot -> context.loop().execute(() -> compactLog(snapshot)));
     feed = new CommitFeed(log, List.of(fetchServer, driver));
     snapshotIntervalBytes = settings.get(RaftSettings.SNAPSHOT_INTERVAL_BYTES);
@@ -82,15 +74,14 @@ final class LogPublisher {
     listener.accept(publishedEndpoints);
   }
 
-  void watchStableOffset(LongConsumer listener) {
-    stableOffsetListener = listener;
-    listener.accept(publishedStableOffset);
+  /** Returns the end of the entries that the application has applied. */
+  long getAppliedEndOffset() {
+    return driver.getAppliedEndOffset();
   }
 
   void publishChanges() {
     publishVoters();
     feed.deliverUpTo(log.getCommitOffset());
-    publishStableOffset();
   }
 
   /**
@@ -102,7 +93,8 @@ final class LogPublisher {
     VoterReport voters =
         context
             .directory()
-            .createReport(laterVoters == null ? log.findLatestVoters() : laterVoters);
+            .createReport(
+                omitWitnesses(laterVoters == null ? log.findLatestVoters() : laterVoters));
     if (!Objects.equals(voters, announcedVoters)) {
       announcedVoters = voters;
       fetchServer.setVoters(voters);
@@ -115,7 +107,7 @@ final class LogPublisher {
   }
 
   private void publishVoters() {
-    VoterSet voters = log.findLatestVoters();
+    VoterSet voters = omitWitnesses(log.findLatestVoters());
     if (!Objects.equals(voters, publishedVoters)) {
       publishedVoters = voters;
       LOG.info(
@@ -129,22 +121,9 @@ final class LogPublisher {
     }
   }
 
-  private void publishStableOffset() {
-    long stableOffset = Math.min(log.getStableOffset(), feed.getDeliveredEndOffset());
-    if (stableOffset > publishedStableOffset) {
-      publishedStableOffset = stableOffset;
-      fetchServer.advanceStableOffset(stableOffset);
-      stableOffsetListener.accept(stableOffset);
-    }
-    if (deferredSnapshot != null && deferredSnapshot.endOffset() <= stableOffset) {
-      applicationLoop.execute(deferredSnapshot.task());
-      deferredSnapshot = null;
-    }
-  }
-
-  private void deferSnapshot(long endOffset, Runnable task) {
-    deferredSnapshot = new DeferredSnapshot(endOffset, task);
-    publishStableOffset();
+  /** A change of witnesses changes no connection, so it is not announced. */
+  private static @Nullable VoterSet omitWitnesses(@Nullable VoterSet voters) {
+    return voters == null ? null : voters.withWitnesses(List.of());
   }
 
   private void compactLog(Snapshot snapshot) {

@@ -8,36 +8,36 @@ import io.quorumlog.raft.QuorumDescription.VoterProgress;
 import io.quorumlog.raft.StateMachine;
 import io.quorumlog.raft.Voter;
 import io.quorumlog.raft.VoterChange;
-import io.quorumlog.raft.Witnesses;
+import io.quorumlog.raft.election.ElectionEvent;
+import io.quorumlog.raft.log.LogPosition;
 import io.quorumlog.raft.log.MetadataLog;
-import io.quorumlog.raft.observer.FetchMessage.WitnessReport;
+import io.quorumlog.raft.message.FetchMessage;
+import io.quorumlog.raft.message.VoterMessage;
+import io.quorumlog.raft.message.VoterMessage.AppendRequest;
+import io.quorumlog.raft.message.VoterMessage.AppendResponse;
+import io.quorumlog.raft.message.VoterMessage.EndEpoch;
+import io.quorumlog.raft.message.VoterMessage.Envelope;
+import io.quorumlog.raft.message.VoterMessage.Pong;
+import io.quorumlog.raft.message.VoterMessage.PreVoteRequest;
+import io.quorumlog.raft.message.VoterMessage.SnapshotRequest;
+import io.quorumlog.raft.message.VoterMessage.VoteRequest;
+import io.quorumlog.raft.message.VoterMessage.VoteResponse;
 import io.quorumlog.raft.observer.FetchServer;
-import io.quorumlog.raft.voter.VoterMessage.AppendRequest;
-import io.quorumlog.raft.voter.VoterMessage.AppendResponse;
-import io.quorumlog.raft.voter.VoterMessage.EndEpoch;
-import io.quorumlog.raft.voter.VoterMessage.Envelope;
-import io.quorumlog.raft.voter.VoterMessage.Pong;
-import io.quorumlog.raft.voter.VoterMessage.PreVoteRequest;
-import io.quorumlog.raft.voter.VoterMessage.SnapshotRequest;
-import io.quorumlog.raft.voter.VoterMessage.VoteRequest;
-import io.quorumlog.raft.voter.VoterMessage.VoteResponse;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One voter. It routes events to its {@link Election} and its current role, and tells the
+ * One voter. It routes events to its {@link ElectionDriver} and its current role, and tells the
  * application of each leader change after the commits that precede it. The public methods are those
  * of {@link Voter}, on the Raft loop.
  */
@@ -48,8 +48,7 @@ public final class QuorumMember {
   private final VoterContext context;
   private final MetadataLog log;
   private final GenesisGuard genesisGuard;
-  private final Election election;
-  private final WitnessFeed witnessFeed;
+  private final ElectionDriver election;
   private final FetchServer fetchServer;
   private final LogPublisher publisher;
   private final EventLoop applicationLoop;
@@ -61,7 +60,9 @@ public final class QuorumMember {
   /** The epoch whose leader the application knows. An epoch has only one. */
   private int reportedLeaderEpoch = NO_EPOCH;
 
-  /** Whether the application has been told of a victory or a leader, and not yet of its end. */
+  /**
+   * Whether the application has been told of a won election or a leader, and not yet of its end.
+   */
   private boolean hasReportedLeader;
 
   private @Nullable Runnable onStopped;
@@ -74,30 +75,18 @@ public final class QuorumMember {
       EventLoop loop,
       EventLoop applicationLoop,
       StateMachine stateMachine,
-      Witnesses witnesses,
       Voter.LeaderListener listener) {
     context = VoterContext.open(runtime, settings, identity, loop, new TransportListener());
     log = context.log();
     genesisGuard = new GenesisGuard(context);
-    fetchServer =
-        new FetchServer(
-            runtime,
-            settings,
-            status ->
-                loop.execute(
-                    () -> genesisGuard.recordBroker(status.observerId(), status.clusterId())),
-            report -> loop.execute(() -> handleWitnessReport(report)),
-            epoch -> loop.execute(() -> handlePromisedEpoch(epoch)),
-            offset -> loop.execute(() -> handleStableOffset(offset)));
-    witnessFeed = new WitnessFeed(context, applicationLoop, stateMachine, witnesses, fetchServer);
-    election =
-        new Election(context, fetchServer, witnessFeed, genesisGuard, new ElectionListener());
+    fetchServer = new FetchServer(runtime, settings, loop, new ObserverListener());
+    election = new ElectionDriver(context, fetchServer, genesisGuard, this::handleLeaderChange);
     publisher =
         new LogPublisher(
             context,
             settings,
             applicationLoop,
-            witnessFeed,
+            stateMachine,
             fetchServer,
             () -> leadership == null ? LongStream.empty() : leadership.streamRetainedOffsets());
     this.applicationLoop = applicationLoop;
@@ -125,7 +114,7 @@ public final class QuorumMember {
       int successorId = leadership.announceResignation(preferredSuccessorId);
       LOG.info("Resigning from epoch={} to successorId={}: {}", leaderEpoch, successorId, reason);
       context.runtime().countEvent("raft.leader_resigned");
-      election.handleResignation(successorId);
+      election.handleEvent(new ElectionEvent.LeaderResigned(successorId));
     }
   }
 
@@ -143,8 +132,10 @@ public final class QuorumMember {
     publisher.watchVoters(listener);
   }
 
-  public void watchStableOffset(LongConsumer listener) {
-    publisher.watchStableOffset(listener);
+  public void changeWitnesses(int leaderEpoch, List<Integer> witnessIds) {
+    if (leadership != null && leadership.getEpoch() == leaderEpoch) {
+      leadership.changeWitnesses(witnessIds);
+    }
   }
 
   public QuorumDescription describeQuorum() {
@@ -153,16 +144,19 @@ public final class QuorumMember {
         election.getLeaderId(),
         log.getCommitOffset(),
         context.getVoters().getIds().stream().map(this::describeVoter).toList(),
-        leadership == null ? List.of() : leadership.describeNonVoters());
+        leadership == null ? List.of() : leadership.getFollowers().describeNonVoters(),
+        context.getVoters().witnessIds(),
+        context.transport().collectRacks(context.getVoters()));
   }
 
   public boolean isReady() {
-    return election.getLeaderId() != Voter.NO_LEADER || genesisGuard.isWaitingForFirstBroker();
+    return (election.getLeaderId() != Voter.NO_LEADER && context.verification().isVerified())
+        || genesisGuard.isWaitingForFirstBroker();
   }
 
   /** A leader stays until its successor is elected, which may need its vote. */
   public void shutDown(Runnable callback) {
-    election.suspendCandidacy(Long.MAX_VALUE);
+    election.handleEvent(new ElectionEvent.ShutdownStarted());
     boolean hasSuccessor = leadership != null && context.getVoters().getSize() > 1;
     resign(context.getEpoch(), Voter.NO_LEADER, "this node is shutting down");
     if (hasSuccessor) {
@@ -183,7 +177,7 @@ public final class QuorumMember {
   private VoterProgress describeVoter(int voterId) {
     boolean isSelf = voterId == context.nodeId();
     if (leadership != null && !isSelf) {
-      return leadership.describeFollower(voterId);
+      return leadership.getFollowers().describeFollower(voterId);
     }
     long contactMillis = leadership != null ? context.loop().getWallClockMillis() : -1;
     return new VoterProgress(
@@ -214,13 +208,9 @@ public final class QuorumMember {
     if (leadership != null) {
       leadership.handleTick();
     }
-    if (leadership != null) {
-      String reason = leadership.findReasonToResign();
-      if (reason != null) {
-        resign(context.getEpoch(), Voter.NO_LEADER, reason);
-      } else if (leadership.isCommitBlocked()) {
-        election.repeatElection();
-      }
+    String reason = leadership == null ? null : leadership.getHealth().findReasonToResign();
+    if (reason != null) {
+      resign(context.getEpoch(), Voter.NO_LEADER, reason);
     }
   }
 
@@ -233,20 +223,30 @@ public final class QuorumMember {
     publishChanges();
   }
 
-  private void handleWitnessReport(WitnessReport report) {
-    election.handleWitnessReport(report);
+  private void recordPeerEpoch(int epoch) {
+    if (epoch > context.getEpoch()) {
+      election.handleEvent(new ElectionEvent.EpochReported(epoch));
+    }
   }
 
-  /** Witnesses accept no leader below {@code epoch}, even if its candidate has failed. */
-  private void handlePromisedEpoch(int epoch) {
-    election.handlePeerEpoch(epoch);
-  }
-
-  private void handleStableOffset(long stableOffset) {
-    log.advanceStableOffset(stableOffset);
-    publishChanges();
-    if (leadership != null) {
-      leadership.sendRequests();
+  private void handleLeaderChange() {
+    Leadership ended = leadership;
+    leadership = null;
+    if (election.getLeaderId() == context.nodeId()) {
+      int epoch = context.getEpoch();
+      hasReportedLeader = true;
+      applicationLoop.execute(() -> leaderListener.handleElectionWon(epoch));
+      leadership =
+          new Leadership(
+              context,
+              fetchServer,
+              this::publishChanges,
+              reason -> resign(epoch, Voter.NO_LEADER, reason));
+    } else {
+      publishChanges();
+    }
+    if (ended != null) {
+      ended.endLeadership();
     }
   }
 
@@ -265,10 +265,9 @@ public final class QuorumMember {
     if (hasLeader ? epoch != reportedLeaderEpoch : hasReportedLeader) {
       hasReportedLeader = hasLeader;
       reportedLeaderEpoch = hasLeader ? epoch : NO_EPOCH;
-      fetchServer.setLeaderEpoch(hasLeader ? OptionalInt.of(epoch) : OptionalInt.empty());
       if (leadership != null && leaderId == context.nodeId()) {
-        Leadership announced = leadership;
-        announced.startActivation(witnessFeed.getAppliedEndOffset());
+        LeaderHealth announced = leadership.getHealth();
+        announced.startActivation(publisher.getAppliedEndOffset());
         applicationLoop.execute(() -> context.loop().execute(announced::completeActivation));
       }
       applicationLoop.execute(() -> leaderListener.handleLeaderChange(epoch, leaderId));
@@ -286,17 +285,16 @@ public final class QuorumMember {
     UUID clusterId = request.clusterId();
     if (epoch < context.getEpoch() || clusterId == null) {
       responder.accept(
-          new AppendResponse(context.getEpoch(), 0, false, 0, context.verification().isVerified()));
+          new AppendResponse(context.getEpoch(), 0, false, 0, context.verification().getTrust()));
       return;
     }
     log.setState(log.getState().withClusterId(clusterId));
-    election.observeEpoch(epoch);
-    election.followLeader(request.senderId());
+    election.followLeader(request.senderId(), epoch);
     if (follower == null || follower.getEpoch() != epoch) {
       follower = new Follower(context);
     }
     handler.accept(follower);
-    election.followLeader(request.senderId());
+    election.followLeader(request.senderId(), epoch);
     publishChanges();
   }
 
@@ -309,32 +307,32 @@ public final class QuorumMember {
     if (follower != null
         && peerId == election.getLeaderId()
         && pong.ledEpoch() == context.getEpoch()) {
-      election.followLeader(peerId);
+      election.followLeader(peerId, pong.ledEpoch());
       follower.acknowledgeEntries();
     }
   }
 
-  private final class ElectionListener implements Election.Listener {
+  private final class ObserverListener implements FetchServer.Listener {
     @Override
-    public void handleVictory(int recoveryQuorumSize) {
-      int epoch = context.getEpoch();
-      hasReportedLeader = true;
-      applicationLoop.execute(() -> leaderListener.handleVictory(epoch));
-      leadership =
-          new Leadership(
-              context,
-              recoveryQuorumSize,
-              QuorumMember.this::publishChanges,
-              reason -> resign(context.getEpoch(), Voter.NO_LEADER, reason));
+    public void handleObserver(int observerId, @Nullable UUID clusterId) {
+      genesisGuard.recordBroker(observerId, clusterId);
     }
 
     @Override
-    public void handleLeaderChange() {
-      Leadership ended = leadership;
-      leadership = null;
-      publishChanges();
-      if (ended != null) {
-        ended.endLeadership();
+    public void handleObservedPosition(LogPosition position) {
+      election.setObservedPosition(position);
+    }
+
+    @Override
+    public void handleWitnessVote(int witnessId, FetchMessage.WitnessVoteResponse response) {
+      election.handleEvent(new ElectionEvent.WitnessResponded(witnessId, response));
+    }
+
+    @Override
+    public void handleWitnessAppend(int witnessId, FetchMessage.WitnessAppendResponse response) {
+      recordPeerEpoch(response.epoch());
+      if (leadership != null && response.epoch() == leadership.getEpoch()) {
+        leadership.handleWitnessResponse(witnessId, response);
       }
     }
   }
@@ -358,12 +356,14 @@ public final class QuorumMember {
                 responder,
                 role -> role.handleSnapshotRequest(request, responder));
         case PreVoteRequest request ->
-            responder.accept(election.handlePreVoteRequest(senderId, isGenesis, request));
+            election.handleRequest(
+                new ElectionEvent.PreVoteRequested(senderId, isGenesis, request), responder);
         case VoteRequest request ->
-            election.handleVoteRequest(senderId, isGenesis, request, responder);
+            election.handleRequest(
+                new ElectionEvent.VoteRequested(senderId, isGenesis, request), responder);
         case EndEpoch(int epoch, int successorId) -> {
           if (epoch == context.getEpoch() && senderId == election.getLeaderId()) {
-            election.handleResignation(successorId);
+            election.handleEvent(new ElectionEvent.LeaderResigned(successorId));
           }
         }
         case VoterMessage other ->
@@ -376,9 +376,10 @@ public final class QuorumMember {
     public void handleResponse(int peerId, VoterMessage message) {
       switch (message) {
         case Pong pong -> handlePong(peerId, pong);
-        case VoteResponse response -> election.handleVoteResponse(peerId, response);
+        case VoteResponse response ->
+            election.handleEvent(new ElectionEvent.VoterResponded(peerId, response));
         case AppendResponse response -> {
-          election.handlePeerEpoch(response.epoch());
+          recordPeerEpoch(response.epoch());
           if (leadership != null && response.epoch() == leadership.getEpoch()) {
             leadership.handleAppendResponse(peerId, response);
           }
@@ -409,20 +410,20 @@ public final class QuorumMember {
       if (leadership != null) {
         leadership.sendRequests();
       } else {
-        election.handleConnect(peerId);
+        election.handleEvent(new ElectionEvent.PeerConnected(peerId));
       }
     }
 
     @Override
     public void handleDisconnect(int peerId) {
       if (leadership != null) {
-        leadership.resetReplicator(peerId);
+        leadership.getFollowers().resetReplicator(peerId);
       }
     }
 
     @Override
     public void handleCrash(int peerId) {
-      election.handleCrash(peerId);
+      election.handleEvent(new ElectionEvent.PeerCrashed(peerId));
     }
   }
 }

@@ -1,13 +1,14 @@
 package io.quorumlog.raft.voter;
 
+import io.quorumlog.raft.cluster.DiskTrust;
 import io.quorumlog.raft.log.EntryBuffer;
 import io.quorumlog.raft.log.LogEntry;
 import io.quorumlog.raft.log.MetadataLog;
 import io.quorumlog.raft.log.Snapshot;
 import io.quorumlog.raft.log.SnapshotChunk;
-import io.quorumlog.raft.voter.VoterMessage.AppendRequest;
-import io.quorumlog.raft.voter.VoterMessage.AppendResponse;
-import io.quorumlog.raft.voter.VoterMessage.SnapshotRequest;
+import io.quorumlog.raft.message.VoterMessage.AppendRequest;
+import io.quorumlog.raft.message.VoterMessage.AppendResponse;
+import io.quorumlog.raft.message.VoterMessage.SnapshotRequest;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -45,12 +46,13 @@ final class Replicator {
 
   private long acknowledgedSequence;
   private long sentCommitOffset;
-  private long sentStableOffset;
   private long heartbeatDueNanos;
   private long lastResponseNanos;
   private long barrierOffset = NO_BARRIER;
   private boolean isVerified;
-  private boolean hasConfirmedVerification;
+
+  /** What the follower has last reported. */
+  private DiskTrust reportedTrust = DiskTrust.LOST_DATA;
 
   Replicator(VoterContext context, int peerId, LongSupplier nextSequence) {
     this.context = context;
@@ -95,7 +97,11 @@ final class Replicator {
 
   /** Returns whether the follower reports itself as verified, so its disk records no lost data. */
   boolean hasConfirmedVerification() {
-    return hasConfirmedVerification;
+    return reportedTrust == DiskTrust.VERIFIED;
+  }
+
+  DiskTrust getTrust() {
+    return isVerified ? DiskTrust.VERIFIED : reportedTrust;
   }
 
   /**
@@ -124,8 +130,8 @@ final class Replicator {
   void handleResponse(AppendResponse response) {
     lastResponseNanos = context.clock().getNanos();
     acknowledgedSequence = Math.max(acknowledgedSequence, response.sequence());
-    isVerified |= response.isVerified();
-    hasConfirmedVerification |= response.isVerified();
+    reportedTrust = response.trust();
+    isVerified |= hasConfirmedVerification();
     long offset = Math.min(response.offset(), entries.getEndOffset());
     if (response.isAccepted()) {
       matchedEndOffset = Math.max(matchedEndOffset, offset);
@@ -139,7 +145,10 @@ final class Replicator {
     }
   }
 
-  /** Sends what flow control permits, and a heartbeat if one is due or an offset has advanced. */
+  /**
+   * Sends what flow control permits, and a heartbeat if one is due or the commit offset has
+   * advanced.
+   */
   void sendRequests() {
     if (!context.transport().isConnected(peerId)) {
       return;
@@ -155,7 +164,6 @@ final class Replicator {
     }
     if (!needsSnapshot()
         && (sentCommitOffset < log.getCommitOffset()
-            || sentStableOffset < log.getStableOffset()
             || context.clock().getNanos() >= heartbeatDueNanos)) {
       sendEntries(List.of());
     }
@@ -174,7 +182,6 @@ final class Replicator {
     transferredSnapshot = null;
     sentSequence = nextSequence.getAsLong();
     sentCommitOffset = log.getCommitOffset();
-    sentStableOffset = log.getStableOffset();
     heartbeatDueNanos =
         context.clock().getNanos()
             + context.timing().getHeartbeatIntervalNanos()
@@ -189,7 +196,6 @@ final class Replicator {
                 entries.getPosition(nextOffset),
                 batch,
                 sentCommitOffset,
-                sentStableOffset,
                 isVerified));
     nextOffset += batch.size();
   }

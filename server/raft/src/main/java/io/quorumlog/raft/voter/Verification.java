@@ -1,18 +1,18 @@
 package io.quorumlog.raft.voter;
 
+import io.quorumlog.raft.cluster.DiskTrust;
 import io.quorumlog.raft.log.MetadataLog;
 import io.quorumlog.runtime.NodeRuntime;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Whether this voter counts toward majorities. Every process starts unverified, since its disk may
- * have forgotten votes and entries.
+ * Whether this voter's disk is known to hold everything that it has acknowledged. Every process
+ * starts unverified, since its disk may have forgotten votes and entries.
  *
  * <p>A leader verifies it with a barrier: an entry that is appended after the process started,
- * commits without it, and is then synced by it. The voter then holds everything that it may have
- * acknowledged before. A candidate that still holds one of its forgotten votes lacks the barrier,
- * so the majority that stored the barrier refuses that candidate.
+ * commits, and is synced by it. A candidate that still holds one of its forgotten votes lacks the
+ * barrier, so the quorum that stored the barrier refuses that candidate.
  */
 final class Verification {
   private static final Logger LOG = LoggerFactory.getLogger(Verification.class);

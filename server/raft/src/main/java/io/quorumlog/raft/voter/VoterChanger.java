@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An attempt first appends an empty probe entry. The new set is appended when a majority of its
  * members is verified and has synced the probe, so the change cannot cost the quorum its majority.
- * The probe must also be stable, which makes the previous change stable: a rollback then cannot
- * bring back a set that is two changes old, whose majorities need not overlap with the new one's.
+ * The probe must also have committed, and with it the previous change: the quorums of sets that are
+ * two changes apart need not overlap.
  */
 final class VoterChanger {
   private static final Logger LOG = LoggerFactory.getLogger(VoterChanger.class);
@@ -82,7 +82,7 @@ final class VoterChanger {
     Result result =
         change.changeId().equals(voters.changeId())
             ? Result.COMPLETED
-            : findObstacle(change, voters);
+            : findRefusal(change, voters);
     if (result != null) {
       callback.accept(result);
       return;
@@ -115,11 +115,11 @@ final class VoterChanger {
       }
       return;
     }
-    Result obstacle = findProbeObstacle(current);
-    if (obstacle != null) {
+    Result refusal = findProbeRefusal(current);
+    if (refusal != null) {
       if (context.clock().getNanos() >= current.deadlineNanos) {
         context.runtime().countEvent("raft.voter_change_declined");
-        endAttempt(obstacle);
+        endAttempt(refusal);
       }
     } else if (current.change.voterId() == context.nodeId()) {
       // A leader that is always a voter needs no special case in elections and commits.
@@ -132,7 +132,9 @@ final class VoterChanger {
           current.newVoters.getIds());
       context.runtime().countEvent("raft.voter_set_appended");
       current.isAppended = true;
-      current.entryOffset = leader.appendQuorumEntry(current.newVoters);
+      current.entryOffset =
+          leader.appendQuorumEntry(
+              current.newVoters.withWitnesses(context.getVoters().witnessIds()));
     }
   }
 
@@ -148,7 +150,7 @@ final class VoterChanger {
     }
   }
 
-  private @Nullable Result findObstacle(VoterChange change, VoterSet voters) {
+  private @Nullable Result findRefusal(VoterChange change, VoterSet voters) {
     int voterId = change.voterId();
     Endpoint endpoint = change.endpoint();
     if (endpoint != null && voters.containsVoter(voterId)) {
@@ -188,7 +190,7 @@ final class VoterChanger {
     return null;
   }
 
-  private @Nullable Result findProbeObstacle(Attempt current) {
+  private @Nullable Result findProbeRefusal(Attempt current) {
     VoterChange change = current.change;
     List<Integer> currentIds =
         current.newVoters.getIds().stream()
@@ -205,7 +207,7 @@ final class VoterChanger {
               .formatted(
                   current.newVoters.getIds(), current.newVoters.getMajoritySize(), currentIds));
     }
-    return context.log().getStableOffset() > current.entryOffset
+    return context.log().getCommitOffset() > current.entryOffset
         ? null
         : new Result(
             Outcome.RETRIABLE, "Too few controllers and brokers have stored the latest metadata.");

@@ -6,7 +6,9 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.raft.RaftSettings;
 import io.quorumlog.raft.cluster.ActiveClock;
 import io.quorumlog.raft.cluster.ControllerDirectory;
+import io.quorumlog.raft.cluster.QuorumRule;
 import io.quorumlog.raft.cluster.VoterSet;
+import io.quorumlog.raft.election.VoterTiming;
 import io.quorumlog.raft.log.MetadataLog;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeIdentity;
@@ -27,7 +29,7 @@ record VoterContext(
     MetadataLog log,
     VoterTransport transport,
     Verification verification,
-    Failover failover) {
+    ElectionTimeouts timeouts) {
   /** Recovers the log, which blocks, and creates the other parts. */
   static VoterContext open(
       NodeRuntime runtime,
@@ -65,6 +67,7 @@ record VoterContext(
             identity,
             ownEndpoint,
             NodeSettings.getSupportedLevels(settings),
+            settings.get(NodeSettings.RACK),
             directory,
             timing,
             log,
@@ -80,7 +83,7 @@ record VoterContext(
         log,
         transport,
         new Verification(runtime, log),
-        new Failover(clock, timing));
+        new ElectionTimeouts(clock, timing));
   }
 
   int getEpoch() {
@@ -94,6 +97,10 @@ record VoterContext(
   /** Returns whether an entry of the current epoch is known to be committed. */
   boolean isEpochEstablished() {
     return log.getEntries().getPosition(log.getCommitOffset()).epoch() == getEpoch();
+  }
+
+  QuorumRule getQuorumRule() {
+    return new QuorumRule(getVoters(), log.listWitnessSets());
   }
 
   VoterSet getVoters() {

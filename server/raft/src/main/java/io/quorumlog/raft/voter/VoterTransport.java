@@ -10,10 +10,12 @@ import io.quorumlog.raft.cluster.ControllerDirectory;
 import io.quorumlog.raft.cluster.VoterLink;
 import io.quorumlog.raft.cluster.VoterLinks;
 import io.quorumlog.raft.cluster.VoterSet;
+import io.quorumlog.raft.election.VoterTiming;
 import io.quorumlog.raft.log.MetadataLog;
-import io.quorumlog.raft.voter.VoterMessage.Envelope;
-import io.quorumlog.raft.voter.VoterMessage.Ping;
-import io.quorumlog.raft.voter.VoterMessage.Pong;
+import io.quorumlog.raft.message.VoterMessage;
+import io.quorumlog.raft.message.VoterMessage.Envelope;
+import io.quorumlog.raft.message.VoterMessage.Ping;
+import io.quorumlog.raft.message.VoterMessage.Pong;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.Network;
@@ -91,6 +93,8 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
   /** Those of this node and of the connected peers. */
   private final Map<Integer, FeatureRange> supportedLevels = new TreeMap<>();
 
+  private final Map<Integer, String> racks = new TreeMap<>();
+
   private long tickCount;
 
   VoterTransport(
@@ -100,6 +104,7 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
       NodeIdentity identity,
       Endpoint ownEndpoint,
       FeatureRange ownLevels,
+      String ownRack,
       ControllerDirectory directory,
       VoterTiming timing,
       MetadataLog log,
@@ -113,6 +118,7 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
     this.ownEndpoint = ownEndpoint;
     directoryIds.put(identity.nodeId(), identity.directoryId());
     supportedLevels.put(identity.nodeId(), ownLevels);
+    racks.put(identity.nodeId(), ownRack);
     long timeoutNanos = timing.electionTimeoutNanos();
     var protocol =
         new VoterLink.Protocol<>(
@@ -147,6 +153,13 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
 
   @Nullable FeatureRange findSupportedLevels(int nodeId) {
     return supportedLevels.get(nodeId);
+  }
+
+  /** Returns the last reported rack of each of {@code voters} that has reported one. */
+  Map<Integer, String> collectRacks(VoterSet voters) {
+    Map<Integer, String> voterRacks = new TreeMap<>(racks);
+    voterRacks.keySet().retainAll(voters.getIds());
+    return voterRacks;
   }
 
   boolean isConnected(int peerId) {
@@ -222,6 +235,7 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
     if (response.message() instanceof Pong pong) {
       directoryIds.put(peerId, pong.directoryId());
       supportedLevels.put(peerId, pong.supportedLevels());
+      racks.put(peerId, pong.rack());
       directory.recordAdvertisedEndpoint(
           Objects.requireNonNull(links.findEndpoint(peerId)), pong.endpoint());
       directory.recordClusterId(peerId, response.clusterId());
@@ -332,7 +346,8 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
               identity.directoryId(),
               listener.getLedEpoch(),
               directory.createReport(isAdmitted ? log.findLatestVoters() : null),
-              Objects.requireNonNull(findSupportedLevels(identity.nodeId()))));
+              Objects.requireNonNull(findSupportedLevels(identity.nodeId())),
+              racks.getOrDefault(identity.nodeId(), "")));
       if (clusterId != null && !isForeign(request)) {
         if (isAdmitted) {
           recordAnnouncement(senderId, ping.endpoint());

@@ -9,7 +9,7 @@ import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.controllerclient.message.ControllerStatus;
 import io.quorumlog.controllerclient.message.LivenessMessage;
 import io.quorumlog.raft.log.LogPosition;
-import io.quorumlog.raft.observer.FetchMessage;
+import io.quorumlog.raft.message.FetchMessage;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Service;
 import java.util.ArrayList;
@@ -113,7 +113,7 @@ final class SimulatedBroker {
     void sendObserverStatus() {
       fetches.sendMessage(
           FetchMessage.CODEC,
-          new FetchMessage.ObserverStatus(brokerId, clusterId, 0, LogPosition.EMPTY, false));
+          new FetchMessage.ObserverStatus(brokerId, clusterId, LogPosition.EMPTY));
     }
 
     private void handleStatus(ByteBuf frame) {

@@ -22,11 +22,10 @@ import java.util.zip.CRC32C;
  * @param startOffset the end offset of the snapshot that precedes the entries
  * @param epochs the snapshot's last epoch, followed by the epoch of each entry
  * @param voterIds the last voter set among the entries, or none
- * @param voterSetEndOffset the offset after the entry with {@code voterIds}, or 0 without such an
- *     entry
+ * @param witnessIds the witnesses of that set
  */
 public record DurableMetadataLog(
-    long startOffset, List<Integer> epochs, List<Integer> voterIds, long voterSetEndOffset) {
+    long startOffset, List<Integer> epochs, List<Integer> voterIds, List<Integer> witnessIds) {
   /** The log file, relative to the data directory. */
   public static final String PATH = "metadata/entries.log";
 
@@ -45,11 +44,11 @@ public record DurableMetadataLog(
   public static DurableMetadataLog parseFile(byte[] fileBytes) {
     ByteBuffer bytes = ByteBuffer.wrap(fileBytes);
     if (!hasValidChecksum(bytes, 0, 0)) {
-      return new DurableMetadataLog(0, List.of(0), List.of(), 0);
+      return new DurableMetadataLog(0, List.of(0), List.of(), List.of());
     }
     long startOffset = bytes.getLong(12);
     List<Integer> epochs = new ArrayList<>(List.of(bytes.getInt(8)));
-    TreeMap<Long, List<Integer>> voterIdsByOffset = new TreeMap<>();
+    TreeMap<Long, VoterSet> votersByOffset = new TreeMap<>();
     int position = HEADER_BYTES;
     while (position + HEADER_BYTES <= fileBytes.length
         && hasValidChecksum(bytes, position, bytes.getInt(position + 4))) {
@@ -57,16 +56,14 @@ public record DurableMetadataLog(
       epochs
           .subList(Math.toIntExact(bytes.getLong(position + 12) - startOffset) + 1, epochs.size())
           .clear();
-      voterIdsByOffset.tailMap(bytes.getLong(position + 12)).clear();
+      votersByOffset.tailMap(bytes.getLong(position + 12)).clear();
       // The sign bit of the epoch marks a voter set.
       if (bytes.getInt(position + 8) < 0) {
-        voterIdsByOffset.put(
+        votersByOffset.put(
             bytes.getLong(position + 12),
-            VoterSet.CODEC
-                .decodeFully(
-                    Unpooled.wrappedBuffer(
-                        fileBytes, position + HEADER_BYTES, bytes.getInt(position + 4)))
-                .getIds());
+            VoterSet.CODEC.decodeFully(
+                Unpooled.wrappedBuffer(
+                    fileBytes, position + HEADER_BYTES, bytes.getInt(position + 4))));
       }
       epochs.add(bytes.getInt(position + 8) & Integer.MAX_VALUE);
       position += HEADER_BYTES + bytes.getInt(position + 4);
@@ -74,8 +71,8 @@ public record DurableMetadataLog(
     return new DurableMetadataLog(
         startOffset,
         epochs,
-        voterIdsByOffset.isEmpty() ? List.of() : voterIdsByOffset.lastEntry().getValue(),
-        voterIdsByOffset.isEmpty() ? 0 : voterIdsByOffset.lastKey() + 1);
+        votersByOffset.isEmpty() ? List.of() : votersByOffset.lastEntry().getValue().getIds(),
+        votersByOffset.isEmpty() ? List.of() : votersByOffset.lastEntry().getValue().witnessIds());
   }
 
   /**
@@ -91,8 +88,8 @@ public record DurableMetadataLog(
         disk.readDurableBytes(String.format(Locale.ROOT, "metadata/snapshot-%020d", startOffset));
     Snapshot snapshot =
         SNAPSHOT_CODEC.decode(Unpooled.wrappedBuffer(fileBytes).skipBytes(Integer.BYTES));
-    return new DurableMetadataLog(
-        startOffset, epochs, Objects.requireNonNull(snapshot.voters()).getIds(), 0);
+    VoterSet voters = Objects.requireNonNull(snapshot.voters());
+    return new DurableMetadataLog(startOffset, epochs, voters.getIds(), voters.witnessIds());
   }
 
   public long getEndOffset() {

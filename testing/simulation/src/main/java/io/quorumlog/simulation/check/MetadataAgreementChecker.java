@@ -9,9 +9,7 @@ final class MetadataAgreementChecker implements Checker {
 
   @Override
   public void checkObservation(Observation observation) {
-    if (observation instanceof Observation.MetadataForked fork) {
-      firstByEndOffset.keySet().removeIf(endOffset -> endOffset > fork.endOffset());
-    } else if (observation instanceof Observation.MetadataApplied applied) {
+    if (observation instanceof Observation.MetadataApplied applied) {
       Observation.MetadataApplied first =
           firstByEndOffset.computeIfAbsent(applied.endOffset(), _ -> applied);
       require(

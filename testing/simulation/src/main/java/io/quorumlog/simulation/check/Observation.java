@@ -133,12 +133,6 @@ public sealed interface Observation {
 
   record MetadataApplied(int nodeId, long endOffset, long imageHash) implements Observation {}
 
-  /**
-   * An election may have dropped the entries from {@code endOffset} on. No broker has acted on
-   * them.
-   */
-  record MetadataForked(long endOffset) implements Observation {}
-
   record LeaderAssigned(TopicPartition partition, int leaderEpoch, int leaderId)
       implements Observation {}
 

@@ -2,6 +2,7 @@ package io.quorumlog.simulation.check;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
  * Raft's definition of a committed prefix, in terms of the voters' disks alone: a majority has
@@ -34,6 +35,22 @@ public final class QuorumDurability {
                                     candidate.getValue(),
                                     intactLogs,
                                     initialVoterIds)));
+  }
+
+  /**
+   * Returns whether a committed prefix would survive the rollback of any one voter of {@code
+   * members}: a majority of the others has it, or half of the witnesses have stored its position.
+   * Fewer than three voters tolerate no rollback, and without witnesses only verified voters form a
+   * bare majority.
+   *
+   * @param hasStoredPrefix whether the controller or broker with that id has stored the prefix
+   */
+  public static boolean survivesRollback(DurableMetadataLog members, IntPredicate hasStoredPrefix) {
+    int voterCount = members.voterIds().size();
+    return voterCount < 3
+        || members.voterIds().stream().filter(hasStoredPrefix::test).count() > voterCount / 2 + 1
+        || 2 * members.witnessIds().stream().filter(hasStoredPrefix::test).count()
+            >= members.witnessIds().size();
   }
 
   /**

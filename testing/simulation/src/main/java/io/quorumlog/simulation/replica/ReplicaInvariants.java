@@ -43,13 +43,12 @@ public final class ReplicaInvariants {
   /** Checks {@code cluster} from now on. Its faults must stay within the fault model. */
   public static void install(SimulatedCluster cluster) {
     var invariants = new ReplicaInvariants(cluster);
-    cluster.getMetadataForks().addListener(() -> invariants.image = ClusterImages.createEmpty());
     cluster.getSimulator().addInvariantCheck(invariants::checkCluster);
   }
 
   private void checkCluster() {
     for (ClusterNode node : nodes) {
-      if (node.getImage().getEndOffset() > image.getEndOffset() && !node.holdsDroppedMetadata()) {
+      if (node.getImage().getEndOffset() > image.getEndOffset()) {
         image = node.getImage();
         image
             .getBrokers()

@@ -1,5 +1,8 @@
 package io.quorumlog.simulation.run;
 
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.raft.log.QuorumState;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterNode;
@@ -8,17 +11,23 @@ import io.quorumlog.simulation.check.DurableMetadataLog;
 import io.quorumlog.simulation.check.QuorumDurability;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Compares the applied metadata with the synced contents of the disks, after every event. Whatever
- * any node has applied satisfies {@link QuorumDurability}, and a broker has synced every applied
- * entry that affects it.
+ * any node has applied satisfies {@link QuorumDurability}, and a broker has synced every entry that
+ * it has applied. A change is acknowledged only after it is applied, so this covers every
+ * acknowledgement.
  *
  * <p>A voter is exempt from a wipe or rollback until it is verified again. A corrupted disk is
  * exempt for the rest of the run, because its node may never notice the damage.
  */
 final class MetadataDurabilityMonitor {
+  private static final WireCodec<QuorumState> STATE_CODEC = WireCodec.forType(QuorumState.class);
+
   private final Simulator simulator;
   private final List<NodeState> voters;
   private final List<NodeState> brokers;
@@ -35,7 +44,6 @@ final class MetadataDurabilityMonitor {
   static void install(SimulatedCluster cluster) {
     var monitor = new MetadataDurabilityMonitor(cluster);
     cluster.getSimulator().addEventListener(monitor::handleEvent);
-    cluster.getMetadataForks().addListener(() -> monitor.maxAppliedEndOffset = 0);
     cluster.getSimulator().addInvariantCheck(monitor::checkNodes);
   }
 
@@ -56,33 +64,73 @@ final class MetadataDurabilityMonitor {
     for (NodeState broker : brokers) {
       if (updateAppliedOffset(broker) && !broker.disk.wasCorrupted()) {
         broker.refreshLog();
-        if (broker.log.getEndOffset() < broker.node.getSyncRequiredEndOffset()) {
+        if (broker.log.getEndOffset() < broker.appliedEndOffset) {
           throw simulator.createFailure(
-              "%s has applied metadata that affects it up to endOffset=%d, but has synced only %s"
-                  .formatted(broker.node, broker.node.getSyncRequiredEndOffset(), broker.log),
+              "%s has applied metadata up to endOffset=%d, but has synced only %s"
+                  .formatted(broker.node, broker.appliedEndOffset, broker.log),
               null);
         }
       }
     }
     for (NodeState voter : voters) {
       updateAppliedOffset(voter);
+      DurableMetadataLog previousLog = voter.log;
       if (voter.refreshLog()) {
         voter.log = voter.log.withSnapshotVoters(voter.disk);
+        if (!voter.log.voterIds().equals(previousLog.voterIds())
+            || !voter.log.witnessIds().equals(previousLog.witnessIds())) {
+          voter.logBeforeLastChange = previousLog.voterIds().isEmpty() ? voter.log : previousLog;
+        }
         hasVoterSynced = true;
       }
     }
     if (hasVoterSynced || maxAppliedEndOffset > previousEndOffset) {
       checkQuorum();
     }
+    if (maxAppliedEndOffset > previousEndOffset) {
+      checkRollbackTolerance();
+    }
+  }
+
+  /**
+   * The members may be changing, so either of the last two sets of a controller may have committed
+   * the entry.
+   */
+  private void checkRollbackTolerance() {
+    Set<Integer> holderIds = new TreeSet<>();
+    for (NodeState voter : voters) {
+      if (!voter.isIntact() || voter.log.getEndOffset() >= maxAppliedEndOffset) {
+        holderIds.add(voter.node.getId());
+      }
+    }
+    if (survivesRollback(holderIds)) {
+      return;
+    }
+    for (NodeState broker : brokers) {
+      if (!broker.isIntact() || broker.readWitnessedEndOffset() >= maxAppliedEndOffset) {
+        holderIds.add(broker.node.getId());
+      }
+    }
+    if (!survivesRollback(holderIds)) {
+      throw simulator.createFailure(
+          "metadata was applied up to endOffset=%d, but one rollback could lose it: only nodeIds=%s have stored it"
+              .formatted(maxAppliedEndOffset, holderIds),
+          null);
+    }
+  }
+
+  private boolean survivesRollback(Set<Integer> holderIds) {
+    return voters.stream()
+        .filter(voter -> holderIds.contains(voter.node.getId()) && !voter.log.voterIds().isEmpty())
+        .flatMap(voter -> Stream.of(voter.log, voter.logBeforeLastChange))
+        .anyMatch(log -> QuorumDurability.survivesRollback(log, holderIds::contains));
   }
 
   /** Returns whether the node's applied end offset has changed. */
   private boolean updateAppliedOffset(NodeState state) {
     long previousEndOffset = state.appliedEndOffset;
     state.appliedEndOffset = state.node.getImage().getEndOffset();
-    if (!state.node.holdsDroppedMetadata()) {
-      maxAppliedEndOffset = Math.max(maxAppliedEndOffset, state.appliedEndOffset);
-    }
+    maxAppliedEndOffset = Math.max(maxAppliedEndOffset, state.appliedEndOffset);
     return state.appliedEndOffset != previousEndOffset;
   }
 
@@ -103,6 +151,7 @@ final class MetadataDurabilityMonitor {
     final ClusterNode node;
     final SimulatedDisk disk;
     DurableMetadataLog log = DurableMetadataLog.parseFile(new byte[0]);
+    DurableMetadataLog logBeforeLastChange = log;
     long appliedEndOffset;
     int verifiedReplacementCount;
     private long parsedSyncCount;
@@ -111,6 +160,17 @@ final class MetadataDurabilityMonitor {
       this.node = node;
       this.disk = node.getMachine().getDisk();
       this.appliedEndOffset = node.getImage().getEndOffset();
+    }
+
+    long readWitnessedEndOffset() {
+      byte[] fileBytes = disk.readDurableBytes("metadata/quorum-state");
+      // The format version precedes the value.
+      return fileBytes.length == 0
+          ? 0
+          : STATE_CODEC
+              .decode(Unpooled.wrappedBuffer(fileBytes).skipBytes(Integer.BYTES))
+              .witnessedPosition()
+              .endOffset();
     }
 
     boolean isIntact() {

@@ -62,7 +62,6 @@ final class SeededRun {
       workloads.addWorkloads(List.of(new UpgradeWorkload(cluster)));
     }
     MetadataDurabilityMonitor.install(cluster);
-    VoterChangeMonitor.install(cluster);
     workloads.start();
 
     FaultScheduler faults = new FaultScheduler(cluster, profile, plan);

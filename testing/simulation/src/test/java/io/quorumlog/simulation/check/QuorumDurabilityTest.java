@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -31,10 +32,18 @@ class QuorumDurabilityTest {
 
   @Test
   void countsVotesByVoterSetOfEachCandidate() {
-    var shrunk = new DurableMetadataLog(0, List.of(0, 1), List.of(2), 1);
+    var shrunk = new DurableMetadataLog(0, List.of(0, 1), List.of(2), List.of());
     assertThat(isCommitted(createLog(1, 1), shrunk, createLog(1, 1))).isFalse();
-    var grown = new DurableMetadataLog(0, List.of(0, 1), List.of(1, 2, 3, 4), 1);
+    var grown = new DurableMetadataLog(0, List.of(0, 1), List.of(1, 2, 3, 4), List.of());
     assertThat(isCommitted(createLog(1, 1), grown, grown)).isTrue();
+  }
+
+  @Test
+  void requiresFurtherVoterOrHalfOfWitnessesToSurviveRollback() {
+    var members = new DurableMetadataLog(0, List.of(0), List.of(1, 2, 3), List.of(7, 8, 9));
+    assertThat(QuorumDurability.survivesRollback(members, Set.of(1, 2, 7)::contains)).isFalse();
+    assertThat(QuorumDurability.survivesRollback(members, Set.of(1, 2, 3)::contains)).isTrue();
+    assertThat(QuorumDurability.survivesRollback(members, Set.of(1, 2, 7, 8)::contains)).isTrue();
   }
 
   private static boolean isCommitted(DurableMetadataLog... logs) {
@@ -45,6 +54,6 @@ class QuorumDurabilityTest {
 
   private static DurableMetadataLog createLog(Integer... entryEpochs) {
     return new DurableMetadataLog(
-        0, Stream.concat(Stream.of(0), Stream.of(entryEpochs)).toList(), List.of(), 0);
+        0, Stream.concat(Stream.of(0), Stream.of(entryEpochs)).toList(), List.of(), List.of());
   }
 }

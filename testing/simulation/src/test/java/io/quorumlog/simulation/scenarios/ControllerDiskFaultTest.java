@@ -141,11 +141,16 @@ class ControllerDiskFaultTest {
     assertNothingIsLost("without-quorum");
   }
 
-  /** A change on one broker alone would be lost with that broker and a rolled-back controller. */
+  /** One rollback could lose a change that only a bare majority of controllers holds. */
   @Test
-  void acknowledgesNoChangeThatOnlyOneBrokerHolds() {
+  void acknowledgesNoChangeOnBareMajorityUntilMostWitnessesHaveStoredIt() {
+    ClusterNode active = scenario.waitForActiveController();
+    controllers.stream()
+        .filter(controller -> !controller.equals(active))
+        .limit(2)
+        .forEach(controller -> controller.getMachine().losePower());
     scenario.cluster.getBrokers().stream()
-        .filter(broker -> broker.getId() != 1)
+        .filter(broker -> broker.getId() > 2)
         .forEach(broker -> broker.getMachine().stallEventLoop("broker", Duration.ofMillis(200)));
     var topic =
         new CreateTopicsRequestData.CreatableTopic()
@@ -157,9 +162,35 @@ class ControllerDiskFaultTest {
             callback -> new AdminRequests(scenario.client, 1).createTopic(topic, callback));
 
     scenario.runForMillis(150);
-    assertThat(scenario.cluster.getBroker(1).getImage().getTopic("witnessed")).isNotNull();
+    assertThat(scenario.cluster.getImage().getTopic("witnessed")).isNull();
     assertThat(creation.isDone()).isFalse();
     assertThat(creation.waitForResult().isSuccess()).isTrue();
+  }
+
+  /** The three controllers that had the registration include the one that is rolled back. */
+  @Test
+  void registersAgainWhenRollbackDropsUncommittedRegistration() {
+    ClusterNode active = scenario.waitForActiveController();
+    List<ClusterNode> voters =
+        controllers.stream().sorted(Comparator.comparing(voter -> !voter.equals(active))).toList();
+    SimulatedDisk rolledBackDisk = voters.get(2).getMachine().getDisk();
+    SimulatedDisk.Snapshot image = rolledBackDisk.takeSnapshot();
+    voters.subList(3, 5).forEach(voter -> voter.getMachine().losePower());
+    active.getMachine().stallEventLoop("metadata-fetch", Duration.ofSeconds(5));
+    long endOffset = voters.get(2).readMetadataLog().getEndOffset();
+    scenario.getMachine(1).crash();
+    scenario.startBrokers(1);
+    scenario.runForMillis(200);
+    assertThat(voters.get(2).readMetadataLog().getEndOffset()).isGreaterThan(endOffset);
+
+    voters.subList(0, 3).forEach(voter -> voter.getMachine().losePower());
+    rolledBackDisk.restoreSnapshot(image);
+    voters.subList(2, 5).forEach(scenario::startNode);
+    scenario.waitForReplica(1);
+    scenario.produceValues("after");
+
+    scenario.startStoppedNodes();
+    assertNothingIsLost("after");
   }
 
   /** Stops the controller and changes its disk. */

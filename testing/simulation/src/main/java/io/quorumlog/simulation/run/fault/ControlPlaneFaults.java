@@ -77,10 +77,10 @@ final class ControlPlaneFaults {
   }
 
   /**
-   * For the longest fault duration, lets entries commit on a bare majority of voters and reach no
-   * broker, so that none becomes stable.
+   * For the longest fault duration, lets entries reach a bare majority of voters and no witness, so
+   * that none commits.
    */
-  void preventStability() {
+  void stallCommits() {
     List<ClusterNode> voters = cluster.getVoters();
     voters.stream()
         .filter(voter -> !voter.isActiveController())

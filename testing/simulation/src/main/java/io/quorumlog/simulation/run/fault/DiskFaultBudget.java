@@ -53,7 +53,7 @@ final class DiskFaultBudget {
   private final Map<Integer, Long> rolledBackBrokerEpochs = new TreeMap<>();
 
   private @Nullable SimulatedMachine damagedController;
-  private boolean areControllerRepairsPermitted;
+  private boolean isControllerRolledBack;
 
   DiskFaultBudget(SimulatedCluster cluster, RunPlan plan, RandomGenerator random) {
     this.cluster = cluster;
@@ -67,7 +67,6 @@ final class DiskFaultBudget {
       corruptibleNodes.add(
           cluster.getControllers().get(random.nextInt(cluster.getControllers().size())));
     }
-    cluster.getMetadataForks().addListener(() -> inspectedImage = cluster.getImage());
     Simulator simulator = cluster.getSimulator();
     this.inspectedImage = cluster.getImage();
     simulator.addInvariantCheck(this::inspectNewPartitions);
@@ -76,6 +75,7 @@ final class DiskFaultBudget {
           if (eventName.equals("raft.voter_verified")
               && Objects.equals(simulator.getCurrentMachine(), damagedController)) {
             damagedController = null;
+            isControllerRolledBack = false;
           }
         });
   }
@@ -84,27 +84,15 @@ final class DiskFaultBudget {
     return partitionsCreatedWithoutData;
   }
 
-  /**
-   * From now on the operator may empty a controller, so no delayed step of a fault may destroy
-   * another.
-   */
-  void permitControllerRepairs() {
-    areControllerRepairsPermitted = true;
-  }
-
   boolean mayCorrupt(ClusterNode node) {
-    return corruptibleNodes.contains(node) && !isAnotherControllerForked(node);
+    return corruptibleNodes.contains(node);
   }
 
   boolean mayLoseData(ClusterNode node) {
     if (cluster.getControllers().contains(node)) {
-      if (areControllerRepairsPermitted && cluster.getMetadataForks().hasForked()) {
-        return false;
-      }
       return corruptsController
           ? mayCorrupt(node)
-          : !isAnotherControllerForked(node)
-              && (damagedController == null || damagedController.equals(node.getMachine()));
+          : damagedController == null || damagedController.equals(node.getMachine());
     }
     if (corruptsBroker) {
       return mayCorrupt(node);
@@ -123,7 +111,7 @@ final class DiskFaultBudget {
    */
   boolean mayRollBack(ClusterNode node) {
     if (!cluster.getControllers().contains(node)) {
-      return mayLoseData(node) && !cluster.getMetadataForks().isRollbackInEffect();
+      return mayLoseData(node) && !isControllerRolledBack;
     }
     ClusterImage image = findLatestImage();
     rolledBackBrokerEpochs
@@ -138,7 +126,7 @@ final class DiskFaultBudget {
   void recordRollback(ClusterNode node) {
     recordDataLoss(node);
     if (cluster.getControllers().contains(node)) {
-      cluster.getMetadataForks().recordRollback(node);
+      isControllerRolledBack = true;
     } else {
       rolledBackBrokerEpochs.put(node.getId(), getBrokerEpoch(findLatestImage(), node.getId()));
     }
@@ -159,8 +147,7 @@ final class DiskFaultBudget {
   private void inspectNewPartitions() {
     ClusterImage previous = inspectedImage;
     for (ClusterNode controller : cluster.getControllers()) {
-      if (controller.getImage().getEndOffset() > inspectedImage.getEndOffset()
-          && !controller.holdsDroppedMetadata()) {
+      if (controller.getImage().getEndOffset() > inspectedImage.getEndOffset()) {
         inspectedImage = controller.getImage();
       }
     }
@@ -183,19 +170,10 @@ final class DiskFaultBudget {
         .anyMatch(brokerId -> brokerId != excludedId && !damagedBrokerEpochs.containsKey(brokerId));
   }
 
-  /** A controller that holds dropped entries is about to be emptied. */
-  private boolean isAnotherControllerForked(ClusterNode node) {
-    return cluster.getControllers().contains(node)
-        && cluster.getMetadataForks().hasForkedController();
-  }
-
   /** Includes what only a controller that has restarted since had applied. */
   private ClusterImage findLatestImage() {
     return Stream.concat(
-            Stream.of(inspectedImage),
-            cluster.getNodes().stream()
-                .filter(node -> !node.holdsDroppedMetadata())
-                .map(ClusterNode::getImage))
+            Stream.of(inspectedImage), cluster.getNodes().stream().map(ClusterNode::getImage))
         .max(Comparator.comparingLong(ClusterImage::getEndOffset))
         .orElseThrow();
   }

@@ -124,7 +124,7 @@ final class FaultInjector {
         yield () -> {};
       }
       case LEADER_CHURN -> controlPlaneFaults.isolateElectedLeaders();
-      case UNSTABLE_COMMITS -> runWithoutRepair(controlPlaneFaults::preventStability);
+      case STALLED_COMMITS -> runWithoutRepair(controlPlaneFaults::stallCommits);
       case CONTROLLER_REQUEST_DELAYS -> controlPlaneFaults.delayRequests(duration);
       case DELAY_SPIKES ->
           runThen(

@@ -105,8 +105,6 @@ public final class FaultScheduler {
 
   /** Injects no further fault. Those in progress end within {@link #MAX_FAULT_DURATION}. */
   public void stop() {
-    supervisor.permitControllerRepairs();
-    budget.permitControllerRepairs();
     stopped = true;
     new EmptyPartitionOperator(cluster, budget::getPartitionsCreatedWithoutData).scheduleCheck();
   }

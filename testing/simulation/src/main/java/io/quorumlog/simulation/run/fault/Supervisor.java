@@ -7,7 +7,6 @@ import io.quorumlog.simulated.ProcessKilledError;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterNode;
-import io.quorumlog.simulation.MetadataForks;
 import io.quorumlog.simulation.SimulatedCluster;
 import java.io.IOException;
 import java.time.Duration;
@@ -17,8 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,24 +28,16 @@ import org.slf4j.LoggerFactory;
 final class Supervisor {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(10);
-  private static final Pattern LOST_ENTRY_PATTERN =
-      Pattern.compile(
-          "epoch=(\\d+), endOffset=(\\d+)], which this node has committed: the controllers have lost");
 
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final List<ClusterNode> nodes;
-  private final MetadataForks forks;
   private final List<ClusterNode> controllers;
-  private final Set<SimulatedMachine> forkedMachines = new HashSet<>();
   private final Map<SimulatedMachine, Long> earliestStartNanos = new HashMap<>();
   private final Set<SimulatedMachine> corruptedMachines = new HashSet<>();
 
-  private boolean mayRepairControllers;
-
   Supervisor(SimulatedCluster cluster) {
     this.cluster = cluster;
-    this.forks = cluster.getMetadataForks();
     this.controllers = cluster.getControllers();
     this.simulator = cluster.getSimulator();
     this.nodes = cluster.getNodes();
@@ -66,43 +55,16 @@ final class Supervisor {
     corruptedMachines.add(machine);
   }
 
-  /** Emptying a controller is a disk fault, so it waits until no others are injected. */
-  void permitControllerRepairs() {
-    mayRepairControllers = true;
-  }
-
   private void restartNodes() {
     for (ClusterNode node : nodes) {
       SimulatedMachine machine = node.getMachine();
       if (!machine.isRunning()
-          && simulator.getNanos() >= earliestStartNanos.getOrDefault(machine, 0L)
-          && repairFork(node)) {
+          && simulator.getNanos() >= earliestStartNanos.getOrDefault(machine, 0L)) {
         keepDown(machine, Duration.ofMillis(200));
         startNode(node);
       }
     }
     simulator.schedule(CHECK_INTERVAL, this::restartNodes);
-  }
-
-  /**
-   * Follows docs/guarantees.md for a node that holds a dropped entry, and returns whether it may
-   * start.
-   */
-  private boolean repairFork(ClusterNode node) {
-    if (!forkedMachines.contains(node.getMachine())) {
-      return true;
-    }
-    if (!controllers.contains(node)) {
-      simulator.countEvent("supervisor.forked_broker_repaired");
-      node.getMachine().getDisk().deleteDirectory("metadata");
-    } else if (mayRepairControllers) {
-      simulator.countEvent("supervisor.forked_controller_repaired");
-      node.getMachine().getDisk().wipe();
-    } else {
-      return false;
-    }
-    forkedMachines.remove(node.getMachine());
-    return true;
   }
 
   private void startNode(ClusterNode node) {
@@ -144,14 +106,6 @@ final class Supervisor {
           .anyMatch(
               node ->
                   node.getMachine().equals(halt.machine()) && !cluster.getVoters().contains(node));
-    }
-    // The entry may have been in memory only, so the message is the only evidence of it.
-    Matcher lostEntry = LOST_ENTRY_PATTERN.matcher(String.valueOf(halt.cause().getMessage()));
-    if (lostEntry.find()
-        && forks.isEntryDropped(
-            Integer.parseInt(lostEntry.group(1)), Long.parseLong(lostEntry.group(2)))) {
-      forkedMachines.add(halt.machine());
-      return true;
     }
     return isInjectedError(halt.cause())
         || (corruptedMachines.contains(halt.machine())

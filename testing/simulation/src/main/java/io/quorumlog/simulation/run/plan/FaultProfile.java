@@ -38,7 +38,7 @@ public enum FaultProfile {
                       Fault.EVENT_LOOP_STALL,
                       Fault.METADATA_FORK,
                       Fault.RECENT_ROLLBACK,
-                      Fault.UNSTABLE_COMMITS)));
+                      Fault.STALLED_COMMITS)));
       case ALL -> List.of(Fault.values());
     };
   }

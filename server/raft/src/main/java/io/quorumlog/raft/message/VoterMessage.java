@@ -1,9 +1,10 @@
-package io.quorumlog.raft.voter;
+package io.quorumlog.raft.message;
 
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
+import io.quorumlog.raft.cluster.DiskTrust;
 import io.quorumlog.raft.cluster.VoterReport;
 import io.quorumlog.raft.log.LogEntry;
 import io.quorumlog.raft.log.LogPosition;
@@ -15,7 +16,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of {@link Service#RAFT}. A response returns on the connection of its request. */
-sealed interface VoterMessage {
+public sealed interface VoterMessage {
   /**
    * Encodes and decodes the messages of a failover once. A follower uses each in at most one
    * direction, and the first use generates classes for milliseconds.
@@ -25,10 +26,10 @@ sealed interface VoterMessage {
         List.of(
             new PreVoteRequest(0, 0, LogPosition.EMPTY, false),
             new VoteRequest(0, 0, LogPosition.EMPTY),
-            new VoteResponse(0, 0, false, DiskTrust.VERIFIED),
+            new VoteResponse(0, 0, false, DiskTrust.VERIFIED, LogPosition.EMPTY),
             new AppendRequest(
-                0, 0, LogPosition.EMPTY, List.of(new LogEntry(0, new byte[0])), 0, 0, false),
-            new AppendResponse(0, 0, false, 0, false));
+                0, 0, LogPosition.EMPTY, List.of(new LogEntry(0, new byte[0])), 0, false),
+            new AppendResponse(0, 0, false, 0, DiskTrust.VERIFIED));
     for (VoterMessage message : messages) {
       Envelope.CODEC.decodeFromBytes(Envelope.CODEC.encodeToBytes(new Envelope(0, null, message)));
     }
@@ -36,7 +37,7 @@ sealed interface VoterMessage {
 
   /** One frame. {@code clusterId} is null while the sender has not joined a cluster. */
   record Envelope(int senderId, @Nullable UUID clusterId, VoterMessage message) {
-    static final WireCodec<Envelope> CODEC = WireCodec.forType(Envelope.class);
+    public static final WireCodec<Envelope> CODEC = WireCodec.forType(Envelope.class);
   }
 
   /**
@@ -58,7 +59,8 @@ sealed interface VoterMessage {
       UUID directoryId,
       int ledEpoch,
       @Nullable VoterReport voters,
-      FeatureRange supportedLevels)
+      FeatureRange supportedLevels,
+      String rack)
       implements VoterMessage {}
 
   /**
@@ -74,9 +76,10 @@ sealed interface VoterMessage {
   @WireTag(4)
   record VoteRequest(long roundId, int epoch, LogPosition endPosition) implements VoterMessage {}
 
-  /** Answers a vote or a pre-vote. */
+  /** Answers a vote or a pre-vote. {@code endPosition} is that of the sender's log. */
   @WireTag(5)
-  record VoteResponse(long roundId, int epoch, boolean isGranted, DiskTrust trust)
+  record VoteResponse(
+      long roundId, int epoch, boolean isGranted, DiskTrust trust, LogPosition endPosition)
       implements VoterMessage {}
 
   /**
@@ -93,7 +96,6 @@ sealed interface VoterMessage {
       LogPosition previous,
       List<LogEntry> entries,
       long commitOffset,
-      long stableOffset,
       boolean isVerified)
       implements VoterMessage {}
 
@@ -108,8 +110,7 @@ sealed interface VoterMessage {
    *     offset from which the leader should send
    */
   @WireTag(8)
-  record AppendResponse(
-      int epoch, long sequence, boolean isAccepted, long offset, boolean isVerified)
+  record AppendResponse(int epoch, long sequence, boolean isAccepted, long offset, DiskTrust trust)
       implements VoterMessage {}
 
   /** The leader of {@code epoch} has resigned. */

@@ -1,7 +1,7 @@
-package io.quorumlog.raft.voter;
+package io.quorumlog.raft.cluster;
 
 /** What is known about whether a voter still has the votes and entries that it acknowledged. */
-enum DiskTrust {
+public enum DiskTrust {
   /** The process has caught up from a leader since it started. */
   VERIFIED,
   /** The disk looks intact, but so would a restored image. */

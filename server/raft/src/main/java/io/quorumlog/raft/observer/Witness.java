@@ -1,0 +1,62 @@
+package io.quorumlog.raft.observer;
+
+import io.quorumlog.raft.log.MetadataLog;
+import io.quorumlog.raft.log.QuorumState;
+import io.quorumlog.raft.message.FetchMessage;
+import io.quorumlog.raft.message.FetchMessage.WitnessAppendRequest;
+import io.quorumlog.raft.message.FetchMessage.WitnessAppendResponse;
+import io.quorumlog.raft.message.FetchMessage.WitnessVoteRequest;
+import io.quorumlog.raft.message.FetchMessage.WitnessVoteResponse;
+import java.util.function.Consumer;
+
+/**
+ * An observer's part in a {@link QuorumRule quorum}. It follows the rules of a Raft voter, but
+ * stores only an epoch and the end position of the log, and is never a candidate. It answers every
+ * request: only the voters need to know who the witnesses are.
+ */
+final class Witness {
+  private final MetadataLog log;
+
+  Witness(MetadataLog log) {
+    this.log = log;
+  }
+
+  void handleVoteRequest(WitnessVoteRequest request, Consumer<FetchMessage> responder) {
+    QuorumState state = log.getState();
+    boolean isPreVote = request.epoch() == WitnessVoteRequest.PRE_VOTE_EPOCH;
+    boolean isGranted =
+        (isPreVote || request.epoch() > getEpoch())
+            && request.endPosition().compareTo(state.witnessedPosition()) >= 0
+            // After the loss of its disk, a witness regains the positions by fetching the entries.
+            && request.endPosition().compareTo(log.getEntries().getEndPosition()) >= 0;
+    var response =
+        new WitnessVoteResponse(request.roundId(), getEpoch(), isGranted, !state.isWitness());
+    if (isGranted && !isPreVote) {
+      log.setState(state.withEpoch(request.epoch()));
+      log.runAfterSync(() -> responder.accept(response));
+    } else {
+      responder.accept(response);
+    }
+  }
+
+  void handleAppendRequest(WitnessAppendRequest request, Consumer<FetchMessage> responder) {
+    QuorumState state = log.getState();
+    if (request.epoch() >= getEpoch()) {
+      log.setState(state.withEpoch(request.epoch()));
+      if (request.position().compareTo(state.witnessedPosition()) > 0) {
+        log.setState(log.getState().withWitnessedPosition(request.position()));
+        log.runAfterSync(() -> responder.accept(createAppendResponse()));
+      }
+    }
+    responder.accept(createAppendResponse());
+  }
+
+  private WitnessAppendResponse createAppendResponse() {
+    return new WitnessAppendResponse(
+        getEpoch(), log.getSyncedState().witnessedPosition(), !log.getState().isWitness());
+  }
+
+  private int getEpoch() {
+    return Math.max(log.getState().epoch(), log.getEntries().getEndPosition().epoch());
+  }
+}

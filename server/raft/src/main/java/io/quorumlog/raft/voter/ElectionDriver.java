@@ -1,0 +1,274 @@
+package io.quorumlog.raft.voter;
+
+import io.quorumlog.common.Uuids;
+import io.quorumlog.raft.Voter;
+import io.quorumlog.raft.cluster.ControllerDirectory;
+import io.quorumlog.raft.election.Election;
+import io.quorumlog.raft.election.ElectionEffect;
+import io.quorumlog.raft.election.ElectionEffect.Report;
+import io.quorumlog.raft.election.ElectionEffect.ReportExpiry;
+import io.quorumlog.raft.election.ElectionEffect.RequestPreVote;
+import io.quorumlog.raft.election.ElectionEffect.RequestVote;
+import io.quorumlog.raft.election.ElectionEffect.RequestWitnessVotes;
+import io.quorumlog.raft.election.ElectionEffect.Respond;
+import io.quorumlog.raft.election.ElectionEffect.StoreClusterId;
+import io.quorumlog.raft.election.ElectionEffect.StoreEpoch;
+import io.quorumlog.raft.election.ElectionEffect.StoreVote;
+import io.quorumlog.raft.election.ElectionEvent;
+import io.quorumlog.raft.election.ElectionEvent.ClusterIdStored;
+import io.quorumlog.raft.election.ElectionEvent.LeaderContacted;
+import io.quorumlog.raft.election.ElectionEvent.Tick;
+import io.quorumlog.raft.election.ElectionEvent.VoteStored;
+import io.quorumlog.raft.election.ElectionState;
+import io.quorumlog.raft.election.NodeView;
+import io.quorumlog.raft.election.Role;
+import io.quorumlog.raft.election.VoteTally;
+import io.quorumlog.raft.log.LogPosition;
+import io.quorumlog.raft.log.MetadataLog;
+import io.quorumlog.raft.message.VoterMessage;
+import io.quorumlog.raft.observer.FetchServer;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects the pure {@link Election} to the clock, the log and the connections. */
+final class ElectionDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(ElectionDriver.class);
+
+  /** A wake-up costs more than the work of an idle follower's tick. */
+  private static final int TICKS_PER_IDLE_TICK = 5;
+
+  private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final VoterContext context;
+  private final MetadataLog log;
+  private final FetchServer fetchServer;
+  private final GenesisGuard genesisGuard;
+  private final Runnable onLeaderChange;
+
+  private ElectionState state;
+  private LogPosition observedPosition = LogPosition.EMPTY;
+  private long lastLeaderMessageNanos;
+  private long nextWarningNanos;
+  private boolean isStateMachineLoaded;
+
+  /**
+   * Whether a write has succeeded since the start. A voter whose disk refuses writes halts on its
+   * first one, and would otherwise interrupt the others' candidacies after each restart.
+   */
+  private boolean hasWrittenState;
+
+  /** {@code onLeaderChange} runs after each change of the epoch or of {@link #getLeaderId}. */
+  ElectionDriver(
+      VoterContext context,
+      FetchServer fetchServer,
+      GenesisGuard genesisGuard,
+      Runnable onLeaderChange) {
+    this.context = context;
+    this.log = context.log();
+    this.fetchServer = fetchServer;
+    this.genesisGuard = genesisGuard;
+    this.onLeaderChange = onLeaderChange;
+    log.rewriteState();
+    log.runAfterSync(() -> hasWrittenState = true);
+    int voterIndex = context.getVoters().getIds().indexOf(context.nodeId());
+    state =
+        ElectionState.createInitial(
+            context.getEpoch(), voterIndex * context.timing().getStaggerNanos());
+  }
+
+  int getLeaderId() {
+    return switch (state.role()) {
+      case Role.Leader _ -> context.nodeId();
+      case Role.Follower follower -> follower.voterId();
+      default -> Voter.NO_LEADER;
+    };
+  }
+
+  /** Permits candidacies, since the application could now take over at once. */
+  void handleStateMachineLoaded() {
+    isStateMachineLoaded = true;
+  }
+
+  /** See {@link NodeView#observedPosition}. */
+  void setObservedPosition(LogPosition position) {
+    observedPosition = position;
+  }
+
+  void handleTick() {
+    handleEvent(new Tick());
+    if (isIdleFollower()) {
+      context.clock().skipTicks(TICKS_PER_IDLE_TICK);
+    }
+  }
+
+  /** Handles a message from the leader of {@code epoch}, which is not below the current one. */
+  void followLeader(int leaderId, int epoch) {
+    if (epoch == context.getEpoch()) {
+      if (context.isEpochEstablished()) {
+        context.timeouts().recordEstablishedLeader();
+      }
+      context.timeouts().recordHeartbeat(lastLeaderMessageNanos);
+    }
+    lastLeaderMessageNanos = context.clock().getNanos();
+    handleEvent(new LeaderContacted(leaderId, epoch));
+  }
+
+  /** Handles an event that is no request. */
+  void handleEvent(ElectionEvent event) {
+    handleRequest(event, _ -> {});
+  }
+
+  void handleRequest(ElectionEvent event, Consumer<VoterMessage> responder) {
+    int previousEpoch = state.epoch();
+    int previousLeaderId = getLeaderId();
+    Election.Transition transition = Election.step(state, createView(), event);
+    state = transition.state();
+    for (ElectionEffect effect : transition.effects()) {
+      performEffect(effect, responder);
+    }
+    if (!isIdleFollower()) {
+      context.clock().resumeTicks();
+    }
+    if (state.epoch() != previousEpoch || getLeaderId() != previousLeaderId) {
+      if (state.role() instanceof Role.Follower follower) {
+        LOG.info("Following leaderId={} in epoch={}", follower.voterId(), state.epoch());
+      }
+      onLeaderChange.run();
+    }
+  }
+
+  private void performEffect(ElectionEffect effect, Consumer<VoterMessage> responder) {
+    switch (effect) {
+      case Respond(var response) -> {
+        if (response.isGranted()) {
+          context.runtime().countEvent("raft.vote_granted");
+        }
+        responder.accept(response);
+      }
+      case StoreEpoch(int epoch) -> storeEpoch(epoch);
+      case StoreVote vote -> storeVote(vote, responder);
+      case StoreClusterId _ -> storeClusterId();
+      case RequestPreVote(int voterId, var request) -> {
+        // Each tick repeats a pre-vote, so none is buffered for a pending connection.
+        if (context.transport().isConnected(voterId)) {
+          context.transport().sendRequest(voterId, request);
+        }
+      }
+      case RequestVote(int voterId, var request) ->
+          context.transport().sendRequest(voterId, request);
+      case RequestWitnessVotes(var witnessIds, var request) ->
+          fetchServer.sendToWitnesses(witnessIds, request);
+      case Report(String eventName, String description) -> {
+        LOG.info("{}", description);
+        context.runtime().countEvent(eventName);
+      }
+      case ReportExpiry(VoteTally tally) -> logExpiry(tally);
+    }
+  }
+
+  private void storeEpoch(int epoch) {
+    log.setState(log.getState().withEpoch(epoch));
+    context.timeouts().recordNewEpoch();
+  }
+
+  private void storeVote(StoreVote vote, Consumer<VoterMessage> responder) {
+    storeEpoch(vote.epoch());
+    if (vote.grant() != null) {
+      context.runtime().countEvent("raft.vote_granted");
+    }
+    long voteNanos = context.clock().getNanos();
+    log.runAfterSync(
+        () -> {
+          context.timeouts().recordVoteSync(voteNanos);
+          if (vote.grant() != null) {
+            responder.accept(vote.grant());
+          }
+          handleEvent(new VoteStored(vote.epoch(), vote.candidateId()));
+        });
+  }
+
+  private void storeClusterId() {
+    UUID clusterId = Uuids.createRandomUuid(context.loop().getRandom());
+    LOG.info("Creating the cluster with clusterId={}", clusterId);
+    log.setState(log.getState().withClusterId(clusterId));
+    log.runAfterSync(() -> handleEvent(new ClusterIdStored()));
+  }
+
+  private void logExpiry(VoteTally tally) {
+    if (context.clock().getNanos() < nextWarningNanos) {
+      return;
+    }
+    nextWarningNanos = context.clock().getNanos() + WARNING_INTERVAL_NANOS;
+    LogPosition endPosition = log.getEntries().getEndPosition();
+    if (observedPosition.compareTo(endPosition) > 0) {
+      context.runtime().countEvent("raft.observer_veto");
+      LOG.warn(
+          "The quorum has no leader. This controller's log ends at {}, but a broker has committed entries up to {}",
+          endPosition,
+          observedPosition);
+    } else {
+      LOG.warn(
+          "The quorum has no leader: {}. {}",
+          tally,
+          tally.isGenesis()
+              ? "A new cluster needs every voter"
+              : "An election needs one more than a majority of the voters %s, or a majority of them without lost data and a majority of the witness brokers %s"
+                  .formatted(context.getVoters().getIds(), log.listWitnessSets()));
+    }
+  }
+
+  /** Returns whether this voter follows a leader, and its deadline is over two idle ticks away. */
+  private boolean isIdleFollower() {
+    return state.role() instanceof Role.Follower
+        && state.deadlineNanos() - context.clock().getNanos()
+            > 2 * TICKS_PER_IDLE_TICK * context.timing().getTickNanos();
+  }
+
+  private NodeView createView() {
+    boolean canStoreVote =
+        hasWrittenState && log.getWriteAgeNanos() < context.timing().getShortTimeoutNanos();
+    return new NodeView(
+        context.nodeId(),
+        context.clock().getNanos(),
+        context.loop().getRandom().nextLong(),
+        context.getQuorumRule(),
+        log.getEntries().getEndPosition(),
+        observedPosition,
+        context.verification().getTrust(),
+        log.getState().clusterId() == null,
+        genesisGuard.mayVoteForGenesis(),
+        canStoreVote,
+        canStoreVote && mayBeCandidate(),
+        context.timing(),
+        context.timeouts().getSilenceTimeoutNanos(),
+        context.timeouts().getVoteTimeoutNanos());
+  }
+
+  private boolean mayBeCandidate() {
+    // A voter with entries but no cluster id has lost its state file.
+    boolean mayCreateCluster =
+        log.getEntries().getEndOffset() == 0 && genesisGuard.mayProposeGenesis();
+    return isStateMachineLoaded
+        && context.getVoters().containsVoter(context.nodeId())
+        && !mayHaveForgottenOtherVoters()
+        && log.getState().epoch() == log.getSyncedState().epoch()
+        && (log.getState().clusterId() != null || mayCreateCluster)
+        && !context.isDiskStalled();
+  }
+
+  /**
+   * A sole voter needs no vote, so after a rollback only another controller can tell it that the
+   * quorum has grown.
+   */
+  private boolean mayHaveForgottenOtherVoters() {
+    ControllerDirectory directory = context.directory();
+    return context.getVoters().getSize() == 1
+        && !context.verification().isVerified()
+        && (directory.isVoterSetOutdated()
+            || (directory.getConfiguredVoterCount() > 1
+                && context.clock().getNanos() < context.timing().witnessConnectWaitNanos()));
+  }
+}

@@ -1,0 +1,101 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.client.AdminRequests;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A bare majority of controllers, of which some have restarted, serves while one rack is down. */
+class BareMajorityTest {
+  private static final Duration MAX_ELECTION_TIME = Duration.ofSeconds(1);
+
+  @ParameterizedTest
+  @CsvSource({"5, 6, 1", "5, 6, 2", "5, 6, 3", "3, 12, 3", "5, 4, 1"})
+  void servesAfterRestartOfControllerDuringRackFailure(
+      int voterCount, int brokerCount, int failedBrokerId) {
+    Scenario scenario = createScenario(voterCount, brokerCount, 3);
+    scenario.produceValues("before");
+    ClusterNode active = scenario.waitForActiveController();
+    List<ClusterNode> standbys =
+        scenario.cluster.getControllers().stream().filter(node -> !node.equals(active)).toList();
+    standbys.getFirst().shutDown();
+    scenario.runForMillis(1000);
+    standbys.subList(1, 1 + voterCount / 2).forEach(node -> node.getMachine().losePower());
+    listRack(scenario, failedBrokerId).forEach(node -> node.getMachine().losePower());
+    scenario.runForMillis(1000);
+
+    scenario.startNode(standbys.getFirst());
+
+    waitForElection(scenario);
+    scenario.waitForLeaderOtherThan(failedBrokerId);
+    scenario.produceValues("after");
+    assertThat(scenario.cluster.readCommittedValues(scenario.partition))
+        .containsExactly("before", "after");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void servesAfterPowerLossWithThreeControllersAndSevenOfEightRacks(int absentBrokerId) {
+    Scenario scenario = createScenario(5, 48, 8);
+    List<ClusterNode> absentBrokers = listRack(scenario, absentBrokerId);
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+
+    scenario.cluster.getControllers().subList(0, 3).forEach(scenario::startNode);
+    scenario.cluster.getBrokers().stream()
+        .filter(broker -> !absentBrokers.contains(broker))
+        .forEach(scenario::startNode);
+
+    waitForElection(scenario);
+    scenario.cluster.waitUntil(
+        "exactly the absent brokers are fenced",
+        () ->
+            scenario.cluster.getBrokers().stream()
+                .allMatch(
+                    broker ->
+                        scenario.cluster.isFenced(broker.getId())
+                            == absentBrokers.contains(broker)));
+    scenario.runForMillis(1000);
+    var topic =
+        new CreatableTopic().setName("later").setNumPartitions(1).setReplicationFactor((short) 3);
+    assertThat(
+            scenario
+                .<String>callClient(
+                    callback -> new AdminRequests(scenario.client, 2).createTopic(topic, callback))
+                .isSuccess())
+        .isTrue();
+  }
+
+  private static Scenario createScenario(int voterCount, int brokerCount, int rackCount) {
+    return new Scenario(
+        Scenario.createBuilder()
+            .voterCount(voterCount)
+            .brokerCount(brokerCount)
+            .rackCount(rackCount));
+  }
+
+  private static void waitForElection(Scenario scenario) {
+    scenario.simulator.waitUntil(
+        "a controller is active",
+        MAX_ELECTION_TIME,
+        () -> scenario.cluster.getControllers().stream().anyMatch(ClusterNode::isActiveController));
+  }
+
+  /** Returns the brokers that share the rack of {@code brokerId}, itself included. */
+  private static List<ClusterNode> listRack(Scenario scenario, int brokerId) {
+    String rack = getRack(scenario, brokerId);
+    return scenario.cluster.getBrokers().stream()
+        .filter(broker -> getRack(scenario, broker.getId()).equals(rack))
+        .toList();
+  }
+
+  private static String getRack(Scenario scenario, int brokerId) {
+    return Objects.requireNonNull(scenario.cluster.getImage().getBroker(brokerId)).rack();
+  }
+}
