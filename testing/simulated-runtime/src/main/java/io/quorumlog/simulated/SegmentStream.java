@@ -60,8 +60,13 @@ final class SegmentStream implements Runnable {
     }
   }
 
+  /** TCP's handshake needs both directions, so a new connection waits for the reverse one too. */
   boolean isReachable() {
-    return network.isReachable(source, target);
+    Transmission next = inFlight.peek();
+    return network.isReachable(source, target)
+        && !(next != null
+            && next.segment instanceof Segment.Connect
+            && network.isBlocked(/* source= */ target, /* target= */ source));
   }
 
   @Override

@@ -136,15 +136,19 @@ public final class SimulatedNetwork {
    * right}, and refuses new ones, as a firewall's REJECT rule does.
    */
   public void reject(Collection<SimulatedMachine> left, Collection<SimulatedMachine> right) {
-    for (SimulatedMachine first : left) {
-      for (SimulatedMachine second : right) {
-        if (!first.equals(second)) {
-          rejectedLinks.set(getLinkIndex(first, second));
-          rejectedLinks.set(getLinkIndex(second, first));
-          resetConnections(first, second);
-        }
-      }
-    }
+    setRejected(left, right, true);
+  }
+
+  /** Undoes {@link #reject}. */
+  public void stopRejecting(Collection<SimulatedMachine> left, Collection<SimulatedMachine> right) {
+    setRejected(left, right, false);
+  }
+
+  /** Returns whether the link is neither rejected nor blocked in either direction. */
+  public boolean isLinkUp(SimulatedMachine first, SimulatedMachine second) {
+    return !rejectedLinks.get(getLinkIndex(first, second))
+        && !blockedLinks.get(getLinkIndex(first, second))
+        && !blockedLinks.get(getLinkIndex(second, first));
   }
 
   /** Unblocks every link, and ends every rejection. */
@@ -204,6 +208,10 @@ public final class SimulatedNetwork {
     return target.isPowered() && !blockedLinks.get(getLinkIndex(source, target));
   }
 
+  boolean isBlocked(SimulatedMachine source, SimulatedMachine target) {
+    return blockedLinks.get(getLinkIndex(source, target));
+  }
+
   boolean isRejected(String sourceHost, SimulatedMachine target) {
     return rejectedLinks.get(getLinkIndex(Objects.requireNonNull(findMachine(sourceHost)), target));
   }
@@ -255,6 +263,21 @@ public final class SimulatedNetwork {
           queue.schedule(random.nextLong(maxRetransmissionDelayNanos + 1), stream);
           return true;
         });
+  }
+
+  private void setRejected(
+      Collection<SimulatedMachine> left, Collection<SimulatedMachine> right, boolean isRejected) {
+    for (SimulatedMachine first : left) {
+      for (SimulatedMachine second : right) {
+        if (!first.equals(second)) {
+          rejectedLinks.set(getLinkIndex(first, second), isRejected);
+          rejectedLinks.set(getLinkIndex(second, first), isRejected);
+          if (isRejected) {
+            resetConnections(first, second);
+          }
+        }
+      }
+    }
   }
 
   private static List<SimulatedConnection> listConnections(

@@ -38,6 +38,11 @@ public final class Simulator {
   private final SimulatedNetwork network;
   private final Map<String, SimulatedMachine> machines = new LinkedHashMap<>();
   private final List<Runnable> invariantChecks = new ArrayList<>();
+  private final List<Consumer<SimulatedMachine>> machineChecks = new ArrayList<>();
+
+  /** The machines whose code has run since the last checks. */
+  private final List<SimulatedMachine> uncheckedMachines = new ArrayList<>();
+
   private final Map<String, Long> eventCounts = new HashMap<>();
   private final List<Consumer<String>> eventListeners = new ArrayList<>();
   private final List<Halt> halts = new ArrayList<>();
@@ -95,6 +100,14 @@ public final class Simulator {
   /** Runs {@code check} after every event. An exception from it fails the run. */
   public void addInvariantCheck(Runnable check) {
     invariantChecks.add(check);
+  }
+
+  /**
+   * Runs {@code check} after every event for each machine whose code has run in it. Unlike that of
+   * {@link #addInvariantCheck}, its cost does not grow with the cluster.
+   */
+  public void addMachineCheck(Consumer<SimulatedMachine> check) {
+    machineChecks.add(check);
   }
 
   /** Lets halts that match {@code filter} pass. Every other halt fails the run. */
@@ -187,6 +200,9 @@ public final class Simulator {
 
   void setCurrentMachine(@Nullable SimulatedMachine machine) {
     currentMachine = machine;
+    if (machine != null && !uncheckedMachines.contains(machine)) {
+      uncheckedMachines.add(machine);
+    }
   }
 
   EventQueue getQueue() {
@@ -207,6 +223,7 @@ public final class Simulator {
     try {
       action.run();
       checkHalts();
+      runMachineChecks();
       for (int index = 0; index < invariantChecks.size(); index++) {
         invariantChecks.get(index).run();
       }
@@ -214,6 +231,15 @@ public final class Simulator {
       throw failure;
     } catch (RuntimeException | AssertionError e) {
       throw createFailure(e.toString(), e);
+    }
+  }
+
+  private void runMachineChecks() {
+    while (!uncheckedMachines.isEmpty()) {
+      SimulatedMachine machine = uncheckedMachines.removeLast();
+      for (int index = 0; index < machineChecks.size(); index++) {
+        machineChecks.get(index).accept(machine);
+      }
     }
   }
 

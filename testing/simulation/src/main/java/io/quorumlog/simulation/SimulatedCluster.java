@@ -1,5 +1,6 @@
 package io.quorumlog.simulation;
 
+import java.util.IdentityHashMap;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -59,6 +60,8 @@ public final class SimulatedCluster {
   private final List<ClusterNode> controllers = new ArrayList<>();
   private final List<ClusterNode> brokers = new ArrayList<>();
   private final NavigableMap<Integer, Endpoint> clientEndpoints = new TreeMap<>();
+  private final Map<SimulatedMachine, ClusterNode> nodesByMachine = new IdentityHashMap<>();
+  private final Topology topology;
   private final SimulatedMachine clientMachine;
   private final SimulatedEventLoop clientLoop;
   private final SimulatedClient client;
@@ -106,10 +109,26 @@ public final class SimulatedCluster {
                                       .formatted(entry.getKey(), endpoint.host(), entry.getValue()))
                           .collect(Collectors.joining(",")))));
     }
+    this.topology =
+        Topology.create(controllers, brokers, builder.rackCount, builder.brokersPerHost);
+    this.topology =
+        Topology.create(controllers, brokers, builder.rackCount, builder.brokersPerHost);
     this.clientMachine = simulator.addMachine("client");
     this.clientLoop = clientMachine.startProcess().createEventLoop("client");
     this.client = createClient(Duration.ofSeconds(3));
-    simulator.addInvariantCheck(() -> controllers.forEach(ClusterNode::recordActivation));
+    getNodes().forEach(node -> nodesByMachine.put(node.getMachine(), node));
+    addNodeCheck(ClusterNode::recordActivation);
+  }
+
+  /** Runs {@code check} after every event, for each node whose code has run in it. */
+  public void addNodeCheck(Consumer<ClusterNode> check) {
+    simulator.addMachineCheck(
+        machine -> {
+          ClusterNode node = nodesByMachine.get(machine);
+          if (node != null) {
+            check.accept(node);
+          }
+        });
   }
 
   public static Builder builder() {
@@ -123,6 +142,10 @@ public final class SimulatedCluster {
 
   public Simulator getSimulator() {
     return simulator;
+  }
+
+  public Topology getTopology() {
+    return topology;
   }
 
   public History getHistory() {
@@ -371,6 +394,7 @@ public final class SimulatedCluster {
     private int nonVoterCount;
     private int brokerCount = 3;
     private int rackCount;
+    private int brokersPerHost = 1;
 
     private Builder() {}
 
@@ -407,8 +431,14 @@ public final class SimulatedCluster {
       return this;
     }
 
+    /** Groups the brokers of each rack into hosts, as {@link Topology} describes. */
+    public Builder brokersPerHost(int brokersPerHost) {
+      this.brokersPerHost = brokersPerHost;
+      return this;
+    }
+
     private String getRack(int brokerId) {
-      return rackCount == 0 ? "" : "rack-" + (brokerId - 1) % rackCount;
+      return rackCount == 0 ? "" : "rack-" + Topology.getRackIndex(brokerId - 1, rackCount);
     }
 
     /** Sets a configuration key on every node. */

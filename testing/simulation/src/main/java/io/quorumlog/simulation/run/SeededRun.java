@@ -1,5 +1,10 @@
 package io.quorumlog.simulation.run;
 
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import java.util.stream.IntStream;
+import io.quorumlog.simulation.run.fault.PersistentFaults;
+import io.quorumlog.simulation.run.plan.ClusterSize;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
@@ -31,9 +36,11 @@ final class SeededRun {
 
   private final Simulator simulator;
   private final FaultProfile profile;
+  private final ClusterSize size;
   private final RandomGenerator random;
 
-  SeededRun(Simulator simulator, FaultProfile profile) {
+  SeededRun(Simulator simulator, FaultProfile profile, ClusterSize size) {
+    this.size = size;
     this.simulator = simulator;
     this.profile = profile;
     this.random = simulator.createRandom();
@@ -42,19 +49,25 @@ final class SeededRun {
   /** Throws an {@link AssertionError} if a property is violated. */
   void execute() {
 
-    RunPlan plan = RunPlan.draw(random);
+    RunPlan plan = RunPlan.draw(random, size, profile);
     boolean cleansUp = random.nextBoolean();
     // The restarts would disturb the availability checks and the scripted sequences.
     boolean upgrades =
         profile != FaultProfile.CONTROLLERS
             && profile != FaultProfile.REPLICATION
+            && profile != FaultProfile.PERSISTENT
             && random.nextInt(5) == 0;
     SimulatedCluster cluster = startCluster(plan, cleansUp);
     CleanupTopic cleanupTopic = cleansUp ? new CleanupTopic(cluster, plan) : null;
     List<TopicPartition> partitions =
         cluster.createTopic("orders", plan.partitionCount(), plan.replicationFactor());
+    List<TopicPartition> widePartitions =
+        size == ClusterSize.LARGE || profile == FaultProfile.PERSISTENT
+            ? createWideTopic(cluster)
+            : List.of();
     ReplicaInvariants.install(cluster);
     Workloads workloads = new Workloads(cluster, partitions, plan, profile);
+    workloads.addWideTopicWriters(widePartitions);
     if (cleanupTopic != null) {
       workloads.addWorkloads(cleanupTopic.createWorkloads());
     }
@@ -76,8 +89,12 @@ final class SeededRun {
     if (profile == FaultProfile.REPLICATION) {
       sequences.start();
     }
-    simulator.runFor(
-        FAULT_PHASE_DURATION.multipliedBy(profile == FaultProfile.REPLICATION ? 2 : 1));
+    if (profile == FaultProfile.PERSISTENT) {
+      checkAvailability(cluster, faults.createPersistentFaults(), widePartitions);
+    } else {
+      simulator.runFor(
+          FAULT_PHASE_DURATION.multipliedBy(profile == FaultProfile.REPLICATION ? 2 : 1));
+    }
     sequences.stop();
     faults.stop();
     workloads.stopChanges();
@@ -102,6 +119,7 @@ final class SeededRun {
     }
     workloads.stop();
     partitions.forEach(cluster::readCommittedValues);
+    widePartitions.forEach(cluster::readCommittedValues);
 
     if (cleanupTopic != null) {
       cleanupTopic.checkReplicas();
@@ -111,6 +129,38 @@ final class SeededRun {
     cluster.waitUntilConverged();
     cluster.getBroker(cluster.getLeaderId(partitions.getFirst())).getMachine().crash();
     partitions.forEach(cluster::readCommittedValues);
+  }
+
+  /** Creates one partition for each broker, on it and the next two. */
+  private List<TopicPartition> createWideTopic(SimulatedCluster cluster) {
+    int brokerCount = cluster.getBrokers().size();
+    CreatableTopic topic =
+        new CreatableTopic().setName("wide").setNumPartitions(-1).setReplicationFactor((short) -1);
+    for (int index = 0; index < brokerCount; index++) {
+      int firstIndex = index;
+      topic
+          .assignments()
+          .add(
+              new CreatableReplicaAssignment()
+                  .setPartitionIndex(index)
+                  .setBrokerIds(
+                      IntStream.range(0, 3)
+                          .mapToObj(offset -> 1 + (firstIndex + offset) % brokerCount)
+                          .toList()));
+    }
+    return cluster.createTopic(topic);
+  }
+
+  /** The first round hits brokers that have only just registered, and the second older ones. */
+  private static void checkAvailability(
+      SimulatedCluster cluster, PersistentFaults faults, List<TopicPartition> partitions) {
+    var monitor = new AvailabilityMonitor(cluster, partitions);
+    for (int round = 0; round < 2; round++) {
+      cluster.waitUntilConverged();
+      faults.beginFaults();
+      monitor.checkAvailability(PersistentFaults.INJECTION_PERIOD);
+      faults.endFaults();
+    }
   }
 
   private SimulatedCluster startCluster(RunPlan plan, boolean cleansUp) {
@@ -124,6 +174,8 @@ final class SeededRun {
             .voterCount(plan.voterCount())
             .nonVoterCount(plan.nonVoterCount())
             .brokerCount(plan.brokerCount())
+            .rackCount(plan.rackCount())
+.brokersPerHost(plan.brokersPerHost())
             .setting("controller.quorum.snapshot.transfers.max", drawValue(1, 8))
             .setting("group.min.session.timeout.ms", GroupMember.SESSION_TIMEOUT_MILLIS)
             .setting("group.consumer.session.timeout.ms", GroupMember.SESSION_TIMEOUT_MILLIS)

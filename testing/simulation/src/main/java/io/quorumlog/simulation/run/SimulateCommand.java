@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.run;
 
+import io.quorumlog.simulation.run.plan.ClusterSize;
 import io.quorumlog.simulated.SimulationFailure;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.run.plan.FaultProfile;
@@ -53,6 +54,11 @@ public final class SimulateCommand implements Callable<Integer> {
       names = "--profile",
       description = "One of ${COMPLETION-CANDIDATES}. By default the seed selects it.")
   @Nullable FaultProfile profile;
+
+  @Option(
+      names = "--size",
+      description = "SMALL has 3 to 5 brokers, and LARGE 12 to 48 (default: ${DEFAULT-VALUE}).")
+  ClusterSize size = ClusterSize.SMALL;
 
   @Option(
       names = "--threads",
@@ -112,7 +118,8 @@ public final class SimulateCommand implements Callable<Integer> {
     try {
       new SeededRun(
               simulator,
-              profile != null ? profile : FaultProfile.selectForSeed(simulator.getSeed()))
+              profile != null ? profile : FaultProfile.selectForSeed(simulator.getSeed()),
+ size)
           .execute();
     } catch (RuntimeException | Error e) {
       failure =
@@ -128,11 +135,12 @@ public final class SimulateCommand implements Callable<Integer> {
     failure.ifPresent(
         cause -> {
           System.out.printf(
-              "FAILED %s%n  replay at commit %s: bin/simulate --seed %d%s%n",
+              "FAILED %s%n  replay at commit %s: bin/simulate --seed %d%s%s%n",
               cause.getMessage(),
               System.getProperty("quorumlog.commit", "unknown"),
               simulator.getSeed(),
-              profile == null ? "" : " --profile " + profile);
+              profile == null ? "" : " --profile " + profile,
+ size == ClusterSize.SMALL ? "" : " --size " + size);
         });
   }
 }

@@ -1,5 +1,7 @@
 package io.quorumlog.simulation.run;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import io.quorumlog.simulation.run.plan.ClusterSize;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.simulated.Simulator;
@@ -28,9 +30,19 @@ class SeededRunTest {
     assertThat(runSeed(4).getTraceHash()).isNotEqualTo(traceHash);
   }
 
+  @ParameterizedTest(name = "bin/simulate --seed {0} --size large")
+  @ValueSource(longs = {4, 11})
+  void keepsEveryPromiseInLargeCluster(long seed) {
+    assertThat(runSeed(seed, ClusterSize.LARGE).getEventCount("client.Produce.NONE")).isPositive();
+  }
+
   private static Simulator runSeed(long seed) {
+    return runSeed(seed, ClusterSize.SMALL);
+  }
+
+  private static Simulator runSeed(long seed, ClusterSize size) {
     Simulator simulator = new Simulator(seed);
-    new SeededRun(simulator, FaultProfile.selectForSeed(seed)).execute();
+    new SeededRun(simulator, FaultProfile.selectForSeed(seed), size).execute();
     return simulator;
   }
 }

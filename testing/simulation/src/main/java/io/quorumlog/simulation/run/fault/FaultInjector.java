@@ -72,7 +72,11 @@ final class FaultInjector {
               () -> machine.setThreadStalls(0, Duration.ZERO));
       case EVENT_LOOP_STALL -> controlPlaneFaults.stallEventLoop(node, duration);
       case CLOCK_JUMP -> {
-        Duration offset = Duration.ofSeconds(random.nextInt(-3600, 3600));
+        // Two clocks that are ahead by the default retention of seven days would delete records.
+        Duration offset =
+            random.nextBoolean()
+                ? Duration.ofSeconds(random.nextInt(-3600, 3600))
+                : Duration.ofHours(random.nextInt(-10 * 24, 2 * 24));
         yield runThen(
             () -> machine.getClock().jumpWallClock(offset),
             () -> machine.getClock().jumpWallClock(offset.negated()));
@@ -91,6 +95,20 @@ final class FaultInjector {
             random.nextInt(4) != 0);
       }
       case LINK_CUTS -> cutLinks(List.of(node), drawSubset(random, nodes), random.nextBoolean());
+      case REJECTED_CONNECTIONS -> {
+        List<SimulatedMachine> others =
+            (random.nextBoolean() ? cluster.getNodes() : drawSubset(random, cluster.getNodes()))
+                .stream().map(ClusterNode::getMachine).toList();
+        yield runThen(
+            () -> network.reject(List.of(machine), others),
+            () -> network.stopRejecting(List.of(machine), others));
+      }
+      case RACK_ISOLATION -> {
+        List<ClusterNode> rack = findGroup(cluster.getTopology().racks(), node);
+        yield cutLinks(rack, nodes.stream().filter(other -> !rack.contains(other)).toList(), true);
+      }
+      case HOST_FAILURE -> stopGroup(findGroup(cluster.getTopology().hosts(), node), duration);
+      case RACK_FAILURE -> stopGroup(findGroup(cluster.getTopology().racks(), node), duration);
       case CLIENT_CUT -> {
         SimulatedMachine client = cluster.getClientMachine();
         yield random.nextBoolean()
@@ -184,6 +202,22 @@ final class FaultInjector {
                 dataLossFaults.corruptFile(machine, disk::truncateFile);
               });
     };
+  }
+
+  /** Returns the group that contains {@code node}, or that node alone. */
+  private static List<ClusterNode> findGroup(List<List<ClusterNode>> groups, ClusterNode node) {
+    return groups.stream().filter(group -> group.contains(node)).findFirst().orElse(List.of(node));
+  }
+
+  private Runnable stopGroup(List<ClusterNode> group, Duration downtime) {
+    Consumer<SimulatedMachine> stopAction =
+        random.nextBoolean() ? SimulatedMachine::crash : SimulatedMachine::losePower;
+    LOG.info("Stopping {}", group);
+    for (ClusterNode member : group) {
+      supervisor.keepDown(member.getMachine(), downtime);
+      stopAction.accept(member.getMachine());
+    }
+    return () -> {};
   }
 
   private Runnable stopMachine(SimulatedMachine machine, Duration downtime, Runnable stopAction) {

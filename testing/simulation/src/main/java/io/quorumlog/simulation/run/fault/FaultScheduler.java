@@ -82,6 +82,10 @@ public final class FaultScheduler {
     return new ReplicationFaults(cluster, partitions, supervisor, budget);
   }
 
+  public PersistentFaults createPersistentFaults() {
+    return new PersistentFaults(cluster, supervisor);
+  }
+
   public DataLossFaults getDataLossFaults() {
     return dataLossFaults;
   }

@@ -19,11 +19,13 @@ public enum FaultProfile {
   CONTROLLERS,
   /** The sequences of {@code ReplicationFaults}, and no independent faults. */
   REPLICATION,
+  /** Faults that stay, under which {@code AvailabilityMonitor} checks that writes succeed. */
+  PERSISTENT,
   ALL;
 
   public List<Fault> listFaults() {
     return switch (this) {
-      case NONE, REPLICATION -> List.of();
+      case NONE, REPLICATION, PERSISTENT -> List.of();
       case PROCESS -> List.copyOf(EnumSet.range(Fault.CRASH, Fault.CLOCK_DRIFT));
       case NETWORK -> List.copyOf(EnumSet.range(Fault.ISOLATION, Fault.DELAY_SPIKES));
       case POWER -> List.copyOf(EnumSet.range(Fault.POWER_LOSS, Fault.DISK_ERROR));
@@ -36,6 +38,9 @@ public enum FaultProfile {
                       Fault.CLIENT_REQUEST_DELAYS,
                       Fault.DELAY_SPIKES,
                       Fault.EVENT_LOOP_STALL,
+                      Fault.HOST_FAILURE,
+                      Fault.RACK_FAILURE,
+                      Fault.RACK_ISOLATION,
                       Fault.METADATA_FORK,
                       Fault.RECENT_ROLLBACK,
                       Fault.STALLED_COMMITS)));
@@ -50,6 +55,6 @@ public enum FaultProfile {
     }
     return seed % 2 == 0
         ? ALL
-        : List.of(PROCESS, NETWORK, POWER, DISK, CONTROLLERS).get(Math.floorMod(seed / 2, 5));
+        : List.of(PROCESS, NETWORK, POWER, DISK, CONTROLLERS, PERSISTENT).get(Math.floorMod(seed / 2, 6));
   }
 }

@@ -87,6 +87,13 @@ public final class Workloads {
     workloads.addAll(additionalWorkloads);
   }
 
+  /** Adds one writer for every six of {@code partitions}. */
+  public void addWideTopicWriters(List<TopicPartition> partitions) {
+    for (int index = 0; index < partitions.size() / 6; index++) {
+      workloads.add(new WideTopicWorkload(cluster, partitions, index));
+    }
+  }
+
   public void start() {
     workloads.forEach(Workload::start);
   }

@@ -1,0 +1,43 @@
+package io.quorumlog.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The groups of nodes that fail together. Brokers and controllers are each dealt to the racks in
+ * turn, and a host is a group of brokers within one rack. Every node still has its own address.
+ *
+ * @param racks empty if the brokers have no {@code broker.rack}
+ */
+public record Topology(List<List<ClusterNode>> racks, List<List<ClusterNode>> hosts) {
+  static Topology create(
+      List<ClusterNode> controllers, List<ClusterNode> brokers, int rackCount, int brokersPerHost) {
+    List<List<ClusterNode>> racks = new ArrayList<>();
+    List<List<ClusterNode>> hosts = new ArrayList<>();
+    for (int rackIndex = 0; rackIndex < Math.max(1, rackCount); rackIndex++) {
+      List<ClusterNode> rack = selectRackMembers(brokers, rackIndex, rackCount);
+      for (int index = 0; index < rack.size(); index += brokersPerHost) {
+        hosts.add(List.copyOf(rack.subList(index, Math.min(index + brokersPerHost, rack.size()))));
+      }
+      rack.addAll(selectRackMembers(controllers, rackIndex, rackCount));
+      racks.add(rack);
+    }
+    return new Topology(rackCount == 0 ? List.of() : racks, hosts);
+  }
+
+  /** Returns the rack of the node at {@code nodeIndex} among the brokers or the controllers. */
+  static int getRackIndex(int nodeIndex, int rackCount) {
+    return nodeIndex % Math.max(1, rackCount);
+  }
+
+  private static List<ClusterNode> selectRackMembers(
+      List<ClusterNode> nodes, int rackIndex, int rackCount) {
+    List<ClusterNode> members = new ArrayList<>();
+    for (int index = 0; index < nodes.size(); index++) {
+      if (getRackIndex(index, rackCount) == rackIndex) {
+        members.add(nodes.get(index));
+      }
+    }
+    return members;
+  }
+}
