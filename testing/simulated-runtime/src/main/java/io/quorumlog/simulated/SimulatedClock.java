@@ -17,8 +17,10 @@ public final class SimulatedClock {
   private long anchorElapsedNanos;
   private double rate = 1;
   private long wallClockOffsetMillis;
+  private final Runnable adjustmentListener;
 
-  SimulatedClock(EventQueue queue, RandomGenerator random) {
+  SimulatedClock(EventQueue queue, RandomGenerator random, Runnable adjustmentListener) {
+    this.adjustmentListener = adjustmentListener;
     this.queue = queue;
     this.originNanos = random.nextLong(1, Duration.ofDays(1).toNanos());
   }
@@ -34,6 +36,7 @@ public final class SimulatedClock {
   /** Moves the wall clock by {@code offset}, which may be negative. */
   public void jumpWallClock(Duration offset) {
     wallClockOffsetMillis += offset.toMillis();
+    adjustmentListener.run();
   }
 
   /** Makes both clocks advance {@code rate} times as fast as true time. */
@@ -41,6 +44,7 @@ public final class SimulatedClock {
     anchorElapsedNanos = getElapsedNanos();
     anchorTrueNanos = queue.getNanos();
     this.rate = rate;
+    adjustmentListener.run();
   }
 
   /** Returns the true time until this clock reaches {@code deadlineNanos} at its current rate. */

@@ -33,7 +33,7 @@ public final class SimulatedMachine {
     this.host = host;
     this.index = index;
     this.random = random;
-    this.clock = new SimulatedClock(simulator.getQueue(), random);
+    this.clock = new SimulatedClock(simulator.getQueue(), random, simulator::recordClockAdjustment);
     this.disk = new SimulatedDisk(host, random.split());
   }
 

@@ -48,6 +48,7 @@ public final class Simulator {
   private final List<Halt> halts = new ArrayList<>();
   private Predicate<Halt> haltFilter = _ -> false;
   private int checkedHaltCount;
+  private boolean hasAdjustedClock;
   private long traceHash;
   private long stepCount;
   private @Nullable SimulatedMachine currentMachine;
@@ -203,6 +204,15 @@ public final class Simulator {
     if (machine != null && !uncheckedMachines.contains(machine)) {
       uncheckedMachines.add(machine);
     }
+  }
+
+  /** Returns whether any machine's clock has jumped or changed its rate. */
+  public boolean hasAdjustedClock() {
+    return hasAdjustedClock;
+  }
+
+  void recordClockAdjustment() {
+    hasAdjustedClock = true;
   }
 
   EventQueue getQueue() {

@@ -1,6 +1,5 @@
 package io.quorumlog.simulation;
 
-import java.util.IdentityHashMap;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -25,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -109,8 +109,6 @@ public final class SimulatedCluster {
                                       .formatted(entry.getKey(), endpoint.host(), entry.getValue()))
                           .collect(Collectors.joining(",")))));
     }
-    this.topology =
-        Topology.create(controllers, brokers, builder.rackCount, builder.brokersPerHost);
     this.topology =
         Topology.create(controllers, brokers, builder.rackCount, builder.brokersPerHost);
     this.clientMachine = simulator.addMachine("client");

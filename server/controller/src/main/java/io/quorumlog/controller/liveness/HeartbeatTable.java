@@ -145,14 +145,6 @@ final class HeartbeatTable {
         .toList();
   }
 
-  /** Returns the heartbeats, of any process, that arrived within {@code periodNanos}. */
-  List<Heartbeat> listRecentHeartbeats(long periodNanos) {
-    return entries.values().stream()
-        .filter(entry -> !clock.hasElapsed(entry.arrivalNanos, periodNanos))
-        .map(entry -> entry.heartbeat)
-        .toList();
-  }
-
   /** Forgets the processes that are neither connected nor registered in {@code image}. */
   void removeStaleEntries(ClusterImage image) {
     entries

@@ -12,7 +12,6 @@ import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -30,36 +29,31 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class ReplicaInvariants {
-  private final List<ClusterNode> nodes;
   private final Map<PartitionId, CommittedLog> committedLogs = new HashMap<>();
   private final Map<Long, BrokerObserver> observersByBrokerEpoch = new HashMap<>();
   private final Set<PartitionId> changedPartitions = new LinkedHashSet<>();
   private ClusterImage image = ClusterImages.createEmpty();
 
-  private ReplicaInvariants(SimulatedCluster cluster) {
-    this.nodes = cluster.getNodes();
-  }
+  private ReplicaInvariants() {}
 
   /** Checks {@code cluster} from now on. Its faults must stay within the fault model. */
   public static void install(SimulatedCluster cluster) {
-    var invariants = new ReplicaInvariants(cluster);
-    cluster.getSimulator().addInvariantCheck(invariants::checkCluster);
+    var invariants = new ReplicaInvariants();
+    cluster.getNodes().forEach(invariants::checkNode);
+    cluster.addNodeCheck(invariants::checkNode);
   }
 
-  private void checkCluster() {
-    for (ClusterNode node : nodes) {
-      if (node.getImage().getEndOffset() > image.getEndOffset()) {
-        image = node.getImage();
-        image
-            .getBrokers()
-            .forEach(
-                broker ->
-                    changedPartitions.addAll(image.listPartitionsOfBroker(broker.brokerId())));
-      }
-      BrokerNode broker = node.findBrokerNode();
-      if (broker != null && broker.getBrokerEpoch() != ControllerSession.UNREGISTERED) {
-        observeBroker(node.getId(), broker);
-      }
+  private void checkNode(ClusterNode node) {
+    if (node.getImage().getEndOffset() > image.getEndOffset()) {
+      image = node.getImage();
+      image
+          .getBrokers()
+          .forEach(
+              broker -> changedPartitions.addAll(image.listPartitionsOfBroker(broker.brokerId())));
+    }
+    BrokerNode broker = node.findBrokerNode();
+    if (broker != null && broker.getBrokerEpoch() != ControllerSession.UNREGISTERED) {
+      observeBroker(node.getId(), broker);
     }
     if (!changedPartitions.isEmpty()) {
       changedPartitions.forEach(this::checkPartition);

@@ -87,7 +87,10 @@ final class AvailabilityRule {
     return isRunning(first.getMachine())
         && isRunning(second.getMachine())
         && (first.equals(second)
-            || cluster.getSimulator().getNetwork().isLinkUp(first.getMachine(), second.getMachine()));
+            || cluster
+                .getSimulator()
+                .getNetwork()
+                .isLinkUp(first.getMachine(), second.getMachine()));
   }
 
   private static boolean isRunning(SimulatedMachine machine) {

@@ -1,17 +1,14 @@
 package io.quorumlog.simulation.run;
 
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
-import java.util.stream.IntStream;
-import io.quorumlog.simulation.run.fault.PersistentFaults;
-import io.quorumlog.simulation.run.plan.ClusterSize;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.replica.ReplicaInvariants;
 import io.quorumlog.simulation.run.fault.ControllerDataLoss;
 import io.quorumlog.simulation.run.fault.FaultScheduler;
+import io.quorumlog.simulation.run.fault.PersistentFaults;
 import io.quorumlog.simulation.run.fault.ReplicationFaults;
+import io.quorumlog.simulation.run.plan.ClusterSize;
 import io.quorumlog.simulation.run.plan.Fault;
 import io.quorumlog.simulation.run.plan.FaultProfile;
 import io.quorumlog.simulation.run.plan.RunPlan;
@@ -22,7 +19,10 @@ import io.quorumlog.simulation.run.workload.Workloads;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -175,7 +175,7 @@ final class SeededRun {
             .nonVoterCount(plan.nonVoterCount())
             .brokerCount(plan.brokerCount())
             .rackCount(plan.rackCount())
-.brokersPerHost(plan.brokersPerHost())
+            .brokersPerHost(plan.brokersPerHost())
             .setting("controller.quorum.snapshot.transfers.max", drawValue(1, 8))
             .setting("group.min.session.timeout.ms", GroupMember.SESSION_TIMEOUT_MILLIS)
             .setting("group.consumer.session.timeout.ms", GroupMember.SESSION_TIMEOUT_MILLIS)

@@ -1,10 +1,12 @@
 package io.quorumlog.simulation.run;
 
-import io.quorumlog.simulation.run.plan.ClusterSize;
 import io.quorumlog.simulated.SimulationFailure;
 import io.quorumlog.simulated.Simulator;
+import io.quorumlog.simulation.run.plan.ClusterSize;
 import io.quorumlog.simulation.run.plan.FaultProfile;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -70,6 +73,9 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "The log level for --seed (default: ${DEFAULT-VALUE}).")
   String logLevel = "info";
 
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  private final LongAdder cpuNanos = new LongAdder();
   private final RunSummary summary = new RunSummary();
 
   public static void main(String[] arguments) {
@@ -102,7 +108,9 @@ public final class SimulateCommand implements Callable<Integer> {
     if (seeds.single == null) {
       summary.formatLines().forEach(System.out::println);
     }
-    System.out.printf("%s took %.1f s%n", summary, (System.nanoTime() - startNanos) / 1e9);
+    System.out.printf(
+        "%s took %.1f s, and %.1f s of CPU time%n",
+        summary, (System.nanoTime() - startNanos) / 1e9, cpuNanos.sum() / 1e9);
     return summary.hasFailure() ? 1 : 0;
   }
 
@@ -114,18 +122,20 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private Optional<Throwable> runSeed(Simulator simulator) {
+    long startCpuNanos = THREADS.getCurrentThreadCpuTime();
     Optional<Throwable> failure = Optional.empty();
     try {
       new SeededRun(
               simulator,
               profile != null ? profile : FaultProfile.selectForSeed(simulator.getSeed()),
- size)
+              size)
           .execute();
     } catch (RuntimeException | Error e) {
       failure =
           Optional.of(
               e instanceof SimulationFailure ? e : simulator.createFailure(e.toString(), e));
     }
+    cpuNanos.add(THREADS.getCurrentThreadCpuTime() - startCpuNanos);
     recordRun(simulator, failure);
     return failure;
   }
@@ -140,7 +150,7 @@ public final class SimulateCommand implements Callable<Integer> {
               System.getProperty("quorumlog.commit", "unknown"),
               simulator.getSeed(),
               profile == null ? "" : " --profile " + profile,
- size == ClusterSize.SMALL ? "" : " --size " + size);
+              size == ClusterSize.SMALL ? "" : " --size " + size);
         });
   }
 }

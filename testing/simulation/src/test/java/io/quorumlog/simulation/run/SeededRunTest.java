@@ -1,15 +1,15 @@
 package io.quorumlog.simulation.run;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.quorumlog.simulation.run.plan.ClusterSize;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.simulated.Simulator;
+import io.quorumlog.simulation.run.plan.ClusterSize;
 import io.quorumlog.simulation.run.plan.FaultProfile;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SeededRunTest {
   static LongStream listSeeds() {

@@ -130,7 +130,9 @@ public final class PersistentFaults {
     }
   }
 
-  /** Rejects the connections between the groups, or drops their packets in one or both directions. */
+  /**
+   * Rejects the connections between the groups, or drops their packets in one or both directions.
+   */
   private void cutLinks(List<ClusterNode> left, List<ClusterNode> right) {
     int mode = random.nextInt(4);
     LOG.info("Cutting {} {} {}", left, List.of("rejects", "<->", "->", "<-").get(mode), right);

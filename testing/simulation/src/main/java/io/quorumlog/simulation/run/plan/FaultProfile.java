@@ -55,6 +55,7 @@ public enum FaultProfile {
     }
     return seed % 2 == 0
         ? ALL
-        : List.of(PROCESS, NETWORK, POWER, DISK, CONTROLLERS, PERSISTENT).get(Math.floorMod(seed / 2, 6));
+        : List.of(PROCESS, NETWORK, POWER, DISK, CONTROLLERS, PERSISTENT)
+            .get(Math.floorMod(seed / 2, 6));
   }
 }

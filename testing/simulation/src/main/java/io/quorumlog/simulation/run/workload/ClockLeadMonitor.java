@@ -40,6 +40,9 @@ final class ClockLeadMonitor {
   }
 
   private void sampleClocks() {
+    if (!cluster.getSimulator().hasAdjustedClock()) {
+      return;
+    }
     for (int index = 0; index < clocks.size(); index++) {
       SimulatedClock clock = clocks.get(index);
       maxLeadMillis[index] =
