@@ -2,6 +2,7 @@ package io.quorumlog.coordinator;
 
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.coordinator.api.BatchRunner;
 import io.quorumlog.coordinator.api.ClassicGroupApis;
 import io.quorumlog.coordinator.api.ConsumerGroupApis;
 import io.quorumlog.coordinator.api.FindCoordinatorApi;
@@ -9,6 +10,9 @@ import io.quorumlog.coordinator.api.GroupDeletionApis;
 import io.quorumlog.coordinator.api.GroupDescriptionApis;
 import io.quorumlog.coordinator.api.OffsetCommitApi;
 import io.quorumlog.coordinator.api.OffsetFetchApi;
+import io.quorumlog.coordinator.consumer.AssignmentService;
+import io.quorumlog.coordinator.group.BackgroundWork;
+import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.partition.CoordinatorEnvironment;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
@@ -16,8 +20,10 @@ import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.Authorizer;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.SliceScheduler;
 import java.time.Duration;
@@ -49,27 +55,36 @@ public final class GroupCoordinator {
       MetadataView metadata,
       Replicas replicas,
       Authorizer authorizer) {
+    var background = new BackgroundWork(new SliceScheduler(loop), loop.createWorker("groups"));
+    var memory =
+        new GroupMemory(
+            runtime, loop, runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.GROUPS));
     var environment =
         new CoordinatorEnvironment(
             runtime,
             loop,
-            new SliceScheduler(loop),
+            background,
+            memory,
             metadata,
-            authorizer,
+            new AssignmentService(metadata, authorizer, background, memory),
             CoordinatorSettings.readGroupLimits(settings),
             CoordinatorSettings.readLogLimits(settings),
             Duration.ofMinutes(settings.get(CoordinatorSettings.OFFSETS_RETENTION_MINUTES)),
             settings.get(CoordinatorSettings.RETENTION_CHECK_INTERVAL));
     router = new GroupRouter(environment, replicas, settings.get(NodeSettings.NODE_ID));
-    var discovery = new FindCoordinatorApi(metadata, replicas);
-    var classic = new ClassicGroupApis(router, environment.groupLimits());
-    var consumer = new ConsumerGroupApis(router);
+    var batches = new BatchRunner(background.slices(), new ResponseWorker(loop, "group-response"));
+    var discovery = new FindCoordinatorApi(metadata, replicas, batches);
+    var classic = new ClassicGroupApis(router, batches, environment.groupLimits());
+    var consumer = new ConsumerGroupApis(router, batches);
     var commits =
         new OffsetCommitApi(
-            router, environment, settings.get(CoordinatorSettings.MAX_OFFSET_METADATA_BYTES));
-    var fetches = new OffsetFetchApi(router, metadata);
-    var descriptions = new GroupDescriptionApis(router);
-    var deletions = new GroupDeletionApis(router, metadata);
+            router,
+            batches,
+            environment,
+            settings.get(CoordinatorSettings.MAX_OFFSET_METADATA_BYTES));
+    var fetches = new OffsetFetchApi(router, batches, metadata);
+    var descriptions = new GroupDescriptionApis(router, batches);
+    var deletions = new GroupDeletionApis(router, batches, metadata);
     apiBindings =
         List.of(
             ApiBinding.of(FindCoordinatorRequestData.class, 0, 6, discovery::findCoordinator),

@@ -3,6 +3,8 @@ package io.quorumlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.protocol.ByteBufReader;
 import io.quorumlog.protocol.ClientSession;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.simulated.Simulator;
@@ -92,7 +94,11 @@ final class Call<R extends ApiMessage> implements RequestContext {
 
   @Override
   public void sendEncodedResponse(Consumer<ByteBuf> encoder) {
-    throw new UnsupportedOperationException();
+    assertThat(completed).as("request was completed before").isFalse();
+    ByteBuf body = Unpooled.buffer();
+    encoder.accept(body);
+    response.read(new ByteBufReader(body), version);
+    completed = true;
   }
 
   @Override

@@ -12,14 +12,12 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A scripted member of the group "group" that uses the consumer protocol. It adopts each assignment
- * as it arrives.
- */
+/** A scripted member that uses the consumer protocol. It adopts each assignment as it arrives. */
 final class ConsumerClient {
   static final int REBALANCE_TIMEOUT_MILLIS = 10_000;
 
   final String memberId;
+  String groupId = "group";
   @Nullable String instanceId;
   @Nullable String assignorName;
   String topicRegex = "";
@@ -52,7 +50,7 @@ final class ConsumerClient {
   Call<ConsumerGroupHeartbeatResponseData> startHeartbeat() {
     var request =
         new ConsumerGroupHeartbeatRequestData()
-            .setGroupId("group")
+            .setGroupId(groupId)
             .setMemberId(memberId)
             .setMemberEpoch(memberEpoch)
             .setInstanceId(instanceId)
@@ -99,7 +97,7 @@ final class ConsumerClient {
   }
 
   Errors commitOffset(int epoch, int partitionIndex) {
-    GroupClient committer = new GroupClient(fixture, "group");
+    GroupClient committer = new GroupClient(fixture, groupId);
     committer.memberId = memberId;
     committer.generation = epoch;
     return committer.commitOffset(partitionIndex, 42);

@@ -63,6 +63,9 @@ final class CoordinatorFixture {
 
   String clientSoftwareName = "";
 
+  /** Each resolution of a subscription by pattern looks up its owner's rights. */
+  int accessLookupCount;
+
   CoordinatorFixture() {
     this(1, Map.of());
   }
@@ -130,7 +133,10 @@ final class CoordinatorFixture {
             settings.withValue("node.id", Integer.toString(brokerId)),
             metadata,
             new SingleReplica(replica),
-            (_, _) -> Access.UNRESTRICTED));
+            (_, _) -> {
+              accessLookupCount++;
+              return Access.UNRESTRICTED;
+            }));
     return replica;
   }
 

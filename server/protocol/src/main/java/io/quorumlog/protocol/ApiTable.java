@@ -3,7 +3,6 @@ package io.quorumlog.protocol;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,7 +21,6 @@ final class ApiTable {
   private final @Nullable ApiBinding<?>[] bindingsByKey;
   private final ApiBinding<ApiVersionsRequestData> apiVersions =
       ApiBinding.of(ApiVersionsRequestData.class, 0, 5, this::handleApiVersions);
-  private final Map<Integer, KeyCollisionGuard> collisionGuards = new HashMap<>();
   private final Map<ApiKeys, ApiStatistics> statistics = new EnumMap<>(ApiKeys.class);
   private final int nodeId;
   private final Supplier<@Nullable UUID> clusterIdSource;
@@ -72,11 +70,6 @@ final class ApiTable {
         new ApiVersionsResponseData().setErrorCode(Errors.UNSUPPORTED_VERSION.code());
     response.apiKeys().add(describeBinding(apiVersions));
     return response;
-  }
-
-  KeyCollisionGuard getCollisionGuard(ApiKeys apiKey, short version) {
-    return collisionGuards.computeIfAbsent(
-        apiKey.id << Short.SIZE | version, _ -> new KeyCollisionGuard(apiKey, version));
   }
 
   private void handleApiVersions(ApiVersionsRequestData request, RequestContext context) {

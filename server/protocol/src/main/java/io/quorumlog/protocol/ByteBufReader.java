@@ -144,7 +144,7 @@ public final class ByteBufReader implements Readable {
       largeInputCheck.run();
     }
     if (fieldCount > maxFieldCount) {
-      throw new MalformedMessageException(
+      throw new WorkLimitException(
           "the request exceeds request.max.fields=%d".formatted(maxFieldCount));
     }
   }

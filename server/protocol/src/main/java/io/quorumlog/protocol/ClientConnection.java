@@ -75,14 +75,14 @@ final class ClientConnection implements ConnectionHandler {
                 abortConnection("protocol.closed_by_session", reason);
               }
             });
-    decoder = new RequestDecoder(apis, session, limits.maxRequestFields());
+    decoder = new RequestDecoder(apis, server.getLoopDecoder(), session, limits.maxRequestFields());
   }
 
   @Override
   public void handleFrame(ByteBuf frame) {
     idleSweepCount = 0;
     memoryAccount.releaseRequest();
-    RequestDecoder.DecodedRequest decoded;
+    RequestDecoder.Request decoded;
     ClientRequest request;
     try {
       decoded = decoder.decodeFrame(frame);
@@ -92,8 +92,10 @@ final class ClientConnection implements ConnectionHandler {
       abortConnection("protocol.malformed_request", "invalid request: " + e.getMessage());
       return;
     }
-    server.getLoop().setTaskName(decoded.header().apiKey().name());
-    runContained(() -> decoded.handler().accept(request));
+    switch (decoded) {
+      case RequestDecoder.DecodedRequest small -> runHandler(small, request);
+      case RequestDecoder.LargeRequest large -> decodeOnWorker(large, request);
+    }
     handleBufferChange();
   }
 
@@ -254,7 +256,7 @@ final class ClientConnection implements ConnectionHandler {
     updateReadEnabled();
   }
 
-  /** Takes effect when the completion of the suspending request is processed. */
+  /** Takes effect at the next {@link #updateReadEnabled}. */
   void removeReadSuspension() {
     readSuspensionCount--;
   }
@@ -282,7 +284,28 @@ final class ClientConnection implements ConnectionHandler {
     }
   }
 
-  private ClientRequest enqueueRequest(RequestDecoder.DecodedRequest decoded) {
+  private void runHandler(RequestDecoder.DecodedRequest decoded, ClientRequest request) {
+    server.getLoop().setTaskName(decoded.header().apiKey().name());
+    runContained(() -> decoded.handler().accept(request));
+  }
+
+  /** The connection is not read meanwhile, so handlers still see its requests in order. */
+  private void decodeOnWorker(RequestDecoder.LargeRequest large, ClientRequest request) {
+    server.decodeOnWorker(
+        large,
+        request,
+        decoded -> {
+          if (open) {
+            request.heapBytes += decoded.heapBytes();
+            inFlightRequestBytes += decoded.heapBytes();
+            request.resumeReading();
+            runHandler(decoded, request);
+            handleBufferChange();
+          }
+        });
+  }
+
+  private ClientRequest enqueueRequest(RequestDecoder.Request decoded) {
     ApiKeys apiKey = decoded.header().apiKey();
     var request =
         new ClientRequest(

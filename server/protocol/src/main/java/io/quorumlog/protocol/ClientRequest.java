@@ -34,7 +34,7 @@ final class ClientRequest implements RequestContext {
   @Nullable String closeReason;
 
   /** What the connection charges for this request while it is in flight. */
-  final long heapBytes;
+  long heapBytes;
 
   ClientRequest(
       ClientConnection connection,
@@ -214,6 +214,13 @@ final class ClientRequest implements RequestContext {
     closeReason = reason;
   }
 
+  void resumeReading() {
+    if (suspendsReading) {
+      suspendsReading = false;
+      connection.removeReadSuspension();
+    }
+  }
+
   void handleLeaderQuery() {
     if (!completed && leaderQueryListener != null) {
       leaderQueryListener.run();
@@ -241,9 +248,7 @@ final class ClientRequest implements RequestContext {
     }
     completed = true;
     statistics.durations().recordNanos(connection.getNanos() - startNanos);
-    if (suspendsReading) {
-      connection.removeReadSuspension();
-    }
+    resumeReading();
     return connection.isOpen();
   }
 }

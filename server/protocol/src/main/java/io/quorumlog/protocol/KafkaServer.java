@@ -40,6 +40,9 @@ public final class KafkaServer {
   private final EventLoop loop;
   private final ApiTable apis;
   private final ClientConnection.Limits limits;
+  private final BodyDecoder loopDecoder;
+  private final BodyDecoder workerDecoder;
+  private final ResponseWorker decodingWorker;
   private final ClientMemory memory;
   private final int maxRequestBytes;
   private final int maxConnectionCount;
@@ -75,6 +78,9 @@ public final class KafkaServer {
             settings.get(ProtocolSettings.MAX_IN_FLIGHT_REQUESTS),
             settings.get(ProtocolSettings.MAX_BUFFERED_RESPONSE_BYTES),
             settings.get(ProtocolSettings.MAX_REQUEST_FIELDS));
+    loopDecoder = BodyDecoder.createForLoop(limits.maxRequestFields());
+    workerDecoder = BodyDecoder.createForWorker(limits.maxRequestFields());
+    decodingWorker = new ResponseWorker(loop, "request-decoder");
     memory = new ClientMemory(runtime, loop, settings);
     maxRequestBytes =
         Math.min(settings.get(ProtocolSettings.MAX_REQUEST_BYTES), memory.getMaxReservedBytes());
@@ -127,6 +133,21 @@ public final class KafkaServer {
   long allocateOpenNanos() {
     lastOpenNanos = Math.max(loop.getNanos(), lastOpenNanos + 1);
     return lastOpenNanos;
+  }
+
+  BodyDecoder getLoopDecoder() {
+    return loopDecoder;
+  }
+
+  /**
+   * Calls {@code callback} on the loop, unless the request is invalid and closes its connection.
+   */
+  void decodeOnWorker(
+      RequestDecoder.LargeRequest request,
+      RequestContext context,
+      Consumer<RequestDecoder.DecodedRequest> callback) {
+    runtime.countEvent("protocol.request_decoded_on_worker");
+    decodingWorker.submitTask(context, () -> request.decodeBody(workerDecoder), callback);
   }
 
   EventLoop getLoop() {

@@ -43,8 +43,6 @@ final class KeyCollisionGuard {
    */
   private static final long PROBES_PER_DISTINCT_HASH_CODE = 70_000;
 
-  private static final long MAX_PROBE_COUNT = 300_000_000;
-
   /**
    * A field, with the fields of its structure or the element of its array as children.
    *
@@ -56,6 +54,7 @@ final class KeyCollisionGuard {
     }
   }
 
+  private final long maxProbeCount;
   private final short version;
   private final boolean flexible;
   private final Field root;
@@ -66,7 +65,8 @@ final class KeyCollisionGuard {
   private long elementCount;
   private long distinctHashCodeCount;
 
-  KeyCollisionGuard(ApiKeys apiKey, short version) {
+  KeyCollisionGuard(ApiKeys apiKey, short version, long maxProbeCount) {
+    this.maxProbeCount = maxProbeCount;
     this.version = version;
     flexible = apiKey.requestHeaderVersion(version) >= 2;
     root =
@@ -76,7 +76,7 @@ final class KeyCollisionGuard {
     containsTable = root.containsTable();
   }
 
-  /** Throws a {@link MalformedMessageException} if decoding {@code body} would take too long. */
+  /** Throws a {@link WorkLimitException} if decoding {@code body} would take too long. */
   void checkBody(ByteBuf body, int maxFieldCount) {
     if (containsTable) {
       probeCount = 0;
@@ -216,10 +216,10 @@ final class KeyCollisionGuard {
     probeCount += count;
     if (probeCount
         > Math.min(
-            MAX_PROBE_COUNT,
+            maxProbeCount,
             PROBES_PER_ELEMENT * elementCount
                 + PROBES_PER_DISTINCT_HASH_CODE * distinctHashCodeCount)) {
-      throw new MalformedMessageException(
+      throw new WorkLimitException(
           "too many of the request's %d keys are equal or have colliding hash codes"
               .formatted(elementCount));
     }

@@ -2,18 +2,16 @@ package io.quorumlog.protocol;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.MalformedMessageException;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
 
 /** Turns the frames of one connection into requests, and refuses those that no handler may see. */
 final class RequestDecoder {
-  /** An estimate of the heap that a request in progress takes, as a base and per decoded field. */
+  /** An estimate of the heap that a request in progress takes, without its body. */
   private static final long REQUEST_BASE_BYTES = 256;
-
-  private static final long REQUEST_FIELD_BYTES = 32;
 
   /** A longer id is cut, because groups store it and build member ids from it. */
   private static final int MAX_CLIENT_ID_BYTES = 1024;
@@ -21,14 +19,32 @@ final class RequestDecoder {
   /** The largest request of a client that has yet to authenticate. */
   static final int MAX_UNAUTHENTICATED_BYTES = 16 << 10;
 
-  /**
-   * A request and the call that serves it, which is valid only as long as the frame.
-   *
-   * @param heapBytes an estimate of the memory that the request takes until it is answered
-   */
-  record DecodedRequest(RequestHeader header, long heapBytes, Consumer<RequestContext> handler) {}
+  /** The outcome of {@link #decodeFrame}. */
+  sealed interface Request {
+    RequestHeader header();
+
+    /** Returns an estimate of the memory that the request takes until it is answered. */
+    long heapBytes();
+  }
+
+  /** A request and the call that serves it, which is valid only as long as the frame. */
+  record DecodedRequest(RequestHeader header, long heapBytes, Consumer<RequestContext> handler)
+      implements Request {}
+
+  /** A request whose body is too much work for the event loop, with a copy of that body. */
+  record LargeRequest(RequestHeader header, ApiBinding<?> binding, byte[] body) implements Request {
+    @Override
+    public long heapBytes() {
+      return REQUEST_BASE_BYTES + body.length;
+    }
+
+    DecodedRequest decodeBody(BodyDecoder decoder) {
+      return RequestDecoder.decodeBody(decoder, header, binding, Unpooled.wrappedBuffer(body));
+    }
+  }
 
   private final ApiTable apis;
+  private final BodyDecoder bodyDecoder;
   private final ClientSession session;
   private final int maxFieldCount;
 
@@ -36,21 +52,22 @@ final class RequestDecoder {
   private byte[] clientIdBytes = new byte[0];
   private String clientId = "";
 
-  RequestDecoder(ApiTable apis, ClientSession session, int maxFieldCount) {
+  RequestDecoder(ApiTable apis, BodyDecoder bodyDecoder, ClientSession session, int maxFieldCount) {
     this.apis = apis;
+    this.bodyDecoder = bodyDecoder;
     this.session = session;
     this.maxFieldCount = maxFieldCount;
   }
 
   /** Throws a {@link RuntimeException} of any type if {@code frame} is invalid. */
-  DecodedRequest decodeFrame(ByteBuf frame) {
+  Request decodeFrame(ByteBuf frame) {
     return session.isAuthenticated() ? decodeRequest(frame) : decodeUnauthenticatedFrame(frame);
   }
 
   /**
    * Lets through only what authenticates a client, so no other handler or decoder sees its input.
    */
-  private DecodedRequest decodeUnauthenticatedFrame(ByteBuf frame) {
+  private Request decodeUnauthenticatedFrame(ByteBuf frame) {
     if (frame.readableBytes() > MAX_UNAUTHENTICATED_BYTES) {
       throw new MalformedMessageException(
           "%d bytes before authentication".formatted(frame.readableBytes()));
@@ -73,7 +90,7 @@ final class RequestDecoder {
     return decodeRequest(frame);
   }
 
-  private DecodedRequest decodeRequest(ByteBuf frame) {
+  private Request decodeRequest(ByteBuf frame) {
     int frameBytes = frame.readableBytes();
     short apiKeyId = frame.readShort();
     short version = frame.readShort();
@@ -93,7 +110,13 @@ final class RequestDecoder {
     if (apiKey.requestHeaderVersion(version) >= 2) {
       headerReader.skipTaggedFields();
     }
-    return decodeBody(createHeader(apiKey, version, correlationId), binding, frame);
+    RequestHeader header = createHeader(apiKey, version, correlationId);
+    int bodyIndex = frame.readerIndex();
+    try {
+      return decodeBody(bodyDecoder, header, binding, frame);
+    } catch (WorkLimitException _) {
+      return new LargeRequest(header, binding, ByteBufUtil.getBytes(frame.readerIndex(bodyIndex)));
+    }
   }
 
   private DecodedRequest refuseVersion(ApiBinding<?> binding, short version, int correlationId) {
@@ -108,19 +131,13 @@ final class RequestDecoder {
         context -> context.sendResponse(apis.createUnsupportedVersionResponse()));
   }
 
-  private DecodedRequest decodeBody(RequestHeader header, ApiBinding<?> binding, ByteBuf frame) {
-    int bodyIndex = frame.readerIndex();
-    ByteBufReader reader = new ByteBufReader(frame, maxFieldCount);
-    reader.setLargeInputCheck(
-        () ->
-            apis.getCollisionGuard(header.apiKey(), header.version())
-                .checkBody(frame.duplicate().readerIndex(bodyIndex), maxFieldCount));
-    ApiMessage body = header.apiKey().messageType.newRequest();
-    body.read(reader, header.version());
+  private static DecodedRequest decodeBody(
+      BodyDecoder decoder, RequestHeader header, ApiBinding<?> binding, ByteBuf input) {
+    BodyDecoder.Body body = decoder.decodeBody(header, input);
     return new DecodedRequest(
         header,
-        REQUEST_BASE_BYTES + REQUEST_FIELD_BYTES * reader.getFieldCount() + reader.getCopiedBytes(),
-        context -> binding.handleRequest(body, context));
+        REQUEST_BASE_BYTES + body.heapBytes(),
+        context -> binding.handleRequest(body.message(), context));
   }
 
   private RequestHeader createHeader(ApiKeys apiKey, short version, int correlationId) {

@@ -55,7 +55,8 @@ class KeyCollisionGuardTest {
     ByteBuf body = Unpooled.buffer();
     ByteBufWriter.writeMessage(body, request, (short) 7);
 
-    new KeyCollisionGuard(ApiKeys.CREATE_TOPICS, (short) 7).checkBody(body, Integer.MAX_VALUE);
+    new KeyCollisionGuard(ApiKeys.CREATE_TOPICS, (short) 7, BodyDecoder.MAX_PROBE_COUNT)
+        .checkBody(body, Integer.MAX_VALUE);
     assertThat(body.readableBytes()).isZero();
   }
 
@@ -81,6 +82,7 @@ class KeyCollisionGuardTest {
       byte[] name = topicNames.apply(index).getBytes(StandardCharsets.UTF_8);
       body.writeShort(name.length).writeBytes(name).writeInt(0);
     }
-    new KeyCollisionGuard(ApiKeys.PRODUCE, (short) 3).checkBody(body, Integer.MAX_VALUE);
+    new KeyCollisionGuard(ApiKeys.PRODUCE, (short) 3, BodyDecoder.MAX_PROBE_COUNT)
+        .checkBody(body, Integer.MAX_VALUE);
   }
 }

@@ -21,15 +21,17 @@ final class OffsetsLogTarget implements Target {
     for (long offset = 0; input.hasBytes(); offset++) {
       try {
         if (input.readOneIn(4)) {
-          store = GroupStore.decodeCheckpoint(input.mutateBytes(store.encodeCheckpoint(), 0));
+          store =
+              GroupStore.decodeCheckpoint(input.mutateBytes(store.captureCheckpoint().get(), 0));
         } else {
           applyRecord(input, store, offset);
         }
       } catch (MalformedMessageException e) {
         continue;
       }
-      byte[] checkpoint = store.encodeCheckpoint();
-      if (!Arrays.equals(GroupStore.decodeCheckpoint(checkpoint).encodeCheckpoint(), checkpoint)) {
+      byte[] checkpoint = store.captureCheckpoint().get();
+      if (!Arrays.equals(
+          GroupStore.decodeCheckpoint(checkpoint).captureCheckpoint().get(), checkpoint)) {
         throw new AssertionError(
             "the checkpoint at offset=%d restores another state".formatted(offset));
       }

@@ -1,6 +1,7 @@
 package io.quorumlog.simulated;
 
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.runtime.MemoryBudget;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,6 +25,7 @@ public final class SimulatedMachine {
   private final SimulatedSharedMemory sharedMemory = new SimulatedSharedMemory();
   final Map<String, Long> eventCounts = new HashMap<>();
   private @Nullable SimulatedProcess process;
+  private MemoryBudget memoryBudget = MemoryBudget.LARGE;
   private boolean powered = true;
   private double threadStallProbability;
   private long maxThreadStallNanos;
@@ -51,6 +53,15 @@ public final class SimulatedMachine {
 
   public SimulatedClock getClock() {
     return clock;
+  }
+
+  MemoryBudget getMemoryBudget() {
+    return memoryBudget;
+  }
+
+  /** Takes effect for the components that are created afterwards. */
+  public void setMemoryBudget(MemoryBudget memoryBudget) {
+    this.memoryBudget = memoryBudget;
   }
 
   public SimulatedDisk getDisk() {

@@ -3,6 +3,7 @@ package io.quorumlog.simulated;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Service;
 import io.quorumlog.runtime.SharedMemory;
@@ -49,6 +50,11 @@ public final class SimulatedProcess implements NodeRuntime {
     SimulatedEventLoop loop = new SimulatedEventLoop(this, random.split());
     eventLoops.put(name, loop);
     return loop;
+  }
+
+  @Override
+  public MemoryBudget getMemoryBudget() {
+    return machine.getMemoryBudget();
   }
 
   @Override

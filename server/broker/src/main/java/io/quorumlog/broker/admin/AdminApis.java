@@ -8,6 +8,7 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
@@ -53,7 +54,7 @@ public final class AdminApis {
       List<Setting<?>> brokerSettings) {
     int brokerId = settings.get(NodeSettings.NODE_ID);
     var controller = new AdminForwarder(runtime, loop, settings, view, session);
-    var worker = new ResponseWorker(loop);
+    var worker = new ResponseWorker(loop, "admin-response");
     var directory = new BrokerDirectory(runtime, brokerId, view, replicas);
     var metadata =
         new MetadataHandler(
@@ -66,10 +67,10 @@ public final class AdminApis {
             failoverDelay,
             loop);
     var creation = new CreateTopicsHandler(controller, worker, loop.getRandom());
-    var growth = new CreatePartitionsHandler(controller);
-    var elections = new ElectionHandler(view, controller);
-    var reassignments = new ReassignmentHandler(view, controller);
-    var deletion = new DeleteTopicsHandler(controller);
+    var growth = new CreatePartitionsHandler(controller, worker);
+    var elections = new ElectionHandler(view, controller, worker);
+    var reassignments = new ReassignmentHandler(view, controller, worker);
+    var deletion = new DeleteTopicsHandler(controller, worker);
     var descriptions =
         new DescribeConfigsHandler(settings, brokerSettings, view, controller, worker);
     var alterations = new AlterConfigsHandler(controller);

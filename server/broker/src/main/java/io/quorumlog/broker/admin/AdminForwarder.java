@@ -11,6 +11,7 @@ import io.quorumlog.protocol.admin.AdminResponse;
 import io.quorumlog.protocol.admin.TopicResult;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.SliceScheduler;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -48,6 +49,7 @@ final class AdminForwarder {
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
+  private final SliceScheduler slices;
   private final MetadataView view;
   private final ControllerSession session;
   private final long defaultTimeoutNanos;
@@ -80,6 +82,7 @@ final class AdminForwarder {
       ControllerSession session) {
     this.runtime = runtime;
     this.loop = loop;
+    slices = new SliceScheduler(loop);
     this.view = view;
     this.session = session;
     defaultTimeoutNanos = settings.get(AdminSettings.REQUEST_TIMEOUT).toNanos();
@@ -159,32 +162,37 @@ final class AdminForwarder {
 
   private <T, F> void sendItems(
       Translation<T, F> translation, long deadlineNanos, Consumer<List<ItemResult<T>>> callback) {
-    List<TopicResult> results =
-        new ArrayList<>(Collections.nCopies(translation.items.size(), TopicResult.SUCCESS));
+    List<ItemResult<T>> results = new ArrayList<>(translation.items.size());
     List<F> forwardedItems = new ArrayList<>();
     List<Integer> forwardedIndexes = new ArrayList<>();
-    for (int index = 0; index < results.size(); index++) {
-      try {
-        F item = translation.itemConverter.apply(translation.items.get(index));
-        if (item != null) {
-          forwardedItems.add(item);
-          forwardedIndexes.add(index);
-        }
-      } catch (ApiException e) {
-        results.set(index, TopicResult.createFailure(e));
-      }
-    }
-    sendSlices(
-        translation,
-        forwardedItems,
-        new ArrayList<>(),
-        deadlineNanos,
+    Consumer<List<TopicResult>> completion =
         forwardedResults -> {
           for (int index = 0; index < forwardedIndexes.size(); index++) {
-            results.set(forwardedIndexes.get(index), forwardedResults.get(index));
+            int itemIndex = forwardedIndexes.get(index);
+            results.set(
+                itemIndex,
+                new ItemResult<>(translation.items.get(itemIndex), forwardedResults.get(index)));
           }
-          callback.accept(translation.pairWithItems(results));
-        });
+          callback.accept(results);
+        };
+    slices.<T>processItems(
+        translation.items,
+        item -> {
+          TopicResult result = TopicResult.SUCCESS;
+          try {
+            F forwarded = translation.itemConverter.apply(item);
+            if (forwarded != null) {
+              forwardedItems.add(forwarded);
+              forwardedIndexes.add(results.size());
+            }
+          } catch (ApiException e) {
+            result = TopicResult.createFailure(e);
+          }
+          results.add(new ItemResult<>(item, result));
+          return 1;
+        },
+        () ->
+            sendSlices(translation, forwardedItems, new ArrayList<>(), deadlineNanos, completion));
   }
 
   /** Forwards the items after those that {@code results} already covers. */

@@ -4,6 +4,7 @@ import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.protocol.admin.AdminRequest.GrowTopics;
 import io.quorumlog.protocol.admin.AdminRequest.TopicGrowth;
 import java.util.List;
@@ -20,9 +21,11 @@ import org.apache.kafka.common.protocol.Errors;
  */
 final class CreatePartitionsHandler {
   private final AdminForwarder controller;
+  private final ResponseWorker worker;
 
-  CreatePartitionsHandler(AdminForwarder controller) {
+  CreatePartitionsHandler(AdminForwarder controller, ResponseWorker worker) {
     this.controller = controller;
+    this.worker = worker;
   }
 
   void handleRequest(CreatePartitionsRequestData request, RequestContext context) {
@@ -37,10 +40,15 @@ final class CreatePartitionsHandler {
         translation,
         request.timeoutMs(),
         results ->
-            context.sendResponse(
-                new CreatePartitionsResponseData()
-                    .setResults(
-                        results.stream().map(CreatePartitionsHandler::convertResult).toList())));
+            worker.sendSizedResponse(
+                context,
+                results.size(),
+                () ->
+                    new CreatePartitionsResponseData()
+                        .setResults(
+                            results.stream()
+                                .map(CreatePartitionsHandler::convertResult)
+                                .toList())));
   }
 
   private TopicGrowth convertTopic(CreatePartitionsTopic requested, Access access) {

@@ -6,6 +6,7 @@ import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.KafkaUuids;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseTables;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.protocol.admin.AdminRequest.ConfigChange;
 import io.quorumlog.protocol.admin.AdminRequest.CreateTopics;
 import io.quorumlog.protocol.admin.AdminRequest.TopicCreation;

@@ -6,6 +6,7 @@ import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.KafkaUuids;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseTables;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.protocol.admin.AdminRequest.DeleteTopics;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,9 +22,11 @@ import org.apache.kafka.common.protocol.Errors;
 /** Answers DeleteTopics, by name or by id. */
 final class DeleteTopicsHandler {
   private final AdminForwarder controller;
+  private final ResponseWorker worker;
 
-  DeleteTopicsHandler(AdminForwarder controller) {
+  DeleteTopicsHandler(AdminForwarder controller, ResponseWorker worker) {
     this.controller = controller;
+    this.worker = worker;
   }
 
   void handleRequest(DeleteTopicsRequestData request, RequestContext context) {
@@ -43,22 +46,26 @@ final class DeleteTopicsHandler {
     controller.resolveAndForwardItems(
         translation,
         request.timeoutMs(),
-        results -> {
-          var response = new DeleteTopicsResponseData();
-          for (ItemResult<DeletableTopicResult> result : results) {
-            result
-                .item()
-                .setErrorCode(result.getErrorCode())
-                .setErrorMessage(result.getErrorMessage());
-          }
-          ResponseTables.fillByName(
-              response.responses(),
-              topics,
-              DeletableTopicResult::name,
-              DeletableTopicResult::setName);
+        results ->
+            worker.sendSizedResponse(context, results.size(), () -> createResponse(results)));
+  }
 
-          context.sendResponse(response);
-        });
+  private static DeleteTopicsResponseData createResponse(
+      List<ItemResult<DeletableTopicResult>> results) {
+    var response = new DeleteTopicsResponseData();
+    ResponseTables.fillByName(
+        response.responses(),
+        results.stream()
+            .map(
+                result ->
+                    result
+                        .item()
+                        .setErrorCode(result.getErrorCode())
+                        .setErrorMessage(result.getErrorMessage()))
+            .toList(),
+        DeletableTopicResult::name,
+        DeletableTopicResult::setName);
+    return response;
   }
 
   /** Completes {@code entry} with whichever of the name and the id the client left out. */

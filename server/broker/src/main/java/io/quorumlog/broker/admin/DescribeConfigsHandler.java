@@ -7,6 +7,7 @@ import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.protocol.admin.TopicNames;
 import io.quorumlog.protocol.admin.TopicResult;
 import java.util.ArrayList;

@@ -5,14 +5,15 @@ import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.SliceScheduler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,11 +28,10 @@ import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDi
 
 /** Answers DescribeLogDirs for the broker's one data directory. */
 final class DescribeLogDirsHandler {
-  private static final int SLICE_PARTITION_COUNT = 1024;
 
   private record LogSize(PartitionId partitionId, long sizeBytes) {}
 
-  private final EventLoop loop;
+  private final SliceScheduler slices;
   private final int brokerId;
   private final MetadataView view;
   private final Replicas replicas;
@@ -45,7 +45,7 @@ final class DescribeLogDirsHandler {
       Replicas replicas,
       Disk disk,
       ResponseWorker worker) {
-    this.loop = loop;
+    slices = new SliceScheduler(loop);
     this.brokerId = brokerId;
     this.view = view;
     this.replicas = replicas;
@@ -64,27 +64,19 @@ final class DescribeLogDirsHandler {
                 ? image.listPartitionsOfBroker(brokerId)
                 : listRequestedPartitions(request, image),
         partitionIds ->
-            readSizes(
-                partitionIds.iterator(),
-                sizes,
+            slices.<PartitionId>processItems(
+                partitionIds,
+                partitionId -> readSize(partitionId, sizes),
                 () -> worker.sendResponse(context, () -> createResponse(image, sizes))));
   }
 
-  /** Reads one slice in each iteration of the event loop. */
-  private void readSizes(
-      Iterator<PartitionId> partitionIds, List<LogSize> sizes, Runnable onComplete) {
-    for (int count = 0; count < SLICE_PARTITION_COUNT && partitionIds.hasNext(); count++) {
-      PartitionId partitionId = partitionIds.next();
-      Replica replica = replicas.getReplica(partitionId);
-      if (replica != null) {
-        sizes.add(new LogSize(partitionId, replica.getLog().getSizeBytes()));
-      }
+  /** Returns the units of work. */
+  private int readSize(PartitionId partitionId, List<LogSize> sizes) {
+    Replica replica = replicas.getReplica(partitionId);
+    if (replica != null) {
+      sizes.add(new LogSize(partitionId, replica.getLog().getSizeBytes()));
     }
-    if (partitionIds.hasNext()) {
-      loop.execute(() -> readSizes(partitionIds, sizes, onComplete));
-    } else {
-      onComplete.run();
-    }
+    return 1;
   }
 
   private DescribeLogDirsResponseData createResponse(ClusterImage image, List<LogSize> sizes)

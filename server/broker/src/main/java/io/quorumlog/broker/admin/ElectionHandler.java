@@ -2,10 +2,12 @@ package io.quorumlog.broker.admin;
 
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.protocol.admin.AdminRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,10 +27,12 @@ import org.apache.kafka.common.protocol.Errors;
 final class ElectionHandler {
   private final MetadataView view;
   private final AdminForwarder controller;
+  private final ResponseWorker worker;
 
-  ElectionHandler(MetadataView view, AdminForwarder controller) {
+  ElectionHandler(MetadataView view, AdminForwarder controller, ResponseWorker worker) {
     this.view = view;
     this.controller = controller;
+    this.worker = worker;
   }
 
   void handleElection(ElectLeadersRequestData request, RequestContext context) {
@@ -38,7 +42,18 @@ final class ElectionHandler {
           new ElectLeadersResponseData().setErrorCode(Errors.INVALID_REQUEST.code()));
       return;
     }
-    List<TopicPartition> partitions = listPartitions(request, isPreferred);
+    ClusterImage image = view.getImage();
+    worker.submitTask(
+        context,
+        () -> listPartitions(request, isPreferred, image),
+        partitions -> electLeaders(partitions, isPreferred, request.timeoutMs(), context));
+  }
+
+  private void electLeaders(
+      List<TopicPartition> partitions,
+      boolean isPreferred,
+      int timeoutMillis,
+      RequestContext context) {
     Translation<TopicPartition, PartitionId> translation =
         new Translation<>(
             partitions,
@@ -48,7 +63,10 @@ final class ElectionHandler {
             _ -> 1,
             partitionIds -> new AdminRequest.ElectLeaders(partitionIds, isPreferred));
     controller.resolveAndForwardItems(
-        translation, request.timeoutMs(), results -> context.sendResponse(createResponse(results)));
+        translation,
+        timeoutMillis,
+        results ->
+            worker.sendSizedResponse(context, results.size(), () -> createResponse(results)));
   }
 
   void handleUnregistration(UnregisterBrokerRequestData request, RequestContext context) {
@@ -77,8 +95,8 @@ final class ElectionHandler {
   }
 
   /** Returns the named partitions, or without names all that need the election. */
-  private List<TopicPartition> listPartitions(
-      ElectLeadersRequestData request, boolean isPreferred) {
+  private static List<TopicPartition> listPartitions(
+      ElectLeadersRequestData request, boolean isPreferred, ClusterImage image) {
     List<TopicPartition> partitions = new ArrayList<>();
     if (request.topicPartitions() != null) {
       for (ElectLeadersRequestData.TopicPartitions topic : request.topicPartitions()) {
@@ -88,7 +106,7 @@ final class ElectionHandler {
       }
       return partitions.stream().distinct().toList();
     }
-    for (TopicImage topic : view.getImage().getTopics()) {
+    for (TopicImage topic : image.getTopics()) {
       for (int index = 0; index < topic.getPartitionCount(); index++) {
         int leaderId = topic.getLeaderId(index);
         if (isPreferred

@@ -14,6 +14,7 @@ import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.protocol.admin.AdminRequest.CreateTopics;
 import io.quorumlog.protocol.admin.AdminRequest.TopicCreation;

@@ -6,6 +6,7 @@ import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.protocol.admin.AdminRequest.PartitionReassignment;
 import java.util.ArrayList;
@@ -33,13 +34,15 @@ import org.jspecify.annotations.Nullable;
 final class ReassignmentHandler {
   private final MetadataView view;
   private final AdminForwarder controller;
+  private final ResponseWorker worker;
 
   /** {@code replicas} is null for a cancellation. */
   private record Item(String topicName, int partitionIndex, @Nullable List<Integer> replicas) {}
 
-  ReassignmentHandler(MetadataView view, AdminForwarder controller) {
+  ReassignmentHandler(MetadataView view, AdminForwarder controller, ResponseWorker worker) {
     this.view = view;
     this.controller = controller;
+    this.worker = worker;
   }
 
   void handleAlteration(AlterPartitionReassignmentsRequestData request, RequestContext context) {
@@ -58,8 +61,10 @@ final class ReassignmentHandler {
             AdminRequest.ReassignPartitions::new),
         request.timeoutMs(),
         results ->
-            context.sendResponse(
-                createResponse(results).setAllowReplicationFactorChange(allowsFactorChange)));
+            worker.sendSizedResponse(
+                context,
+                results.size(),
+                () -> createResponse(results).setAllowReplicationFactorChange(allowsFactorChange)));
   }
 
   /**
@@ -67,7 +72,11 @@ final class ReassignmentHandler {
    * lists reassignments whenever it describes a topic.
    */
   void handleListing(ListPartitionReassignmentsRequestData request, RequestContext context) {
-    controller.waitForCurrentMetadata(_ -> context.sendResponse(listReassignments(request)));
+    controller.waitForCurrentMetadata(
+        _ -> {
+          ClusterImage image = view.getImage();
+          worker.sendResponse(context, () -> listReassignments(request, image));
+        });
   }
 
   private PartitionReassignment convertItem(Item item, boolean allowsFactorChange) {
@@ -115,9 +124,8 @@ final class ReassignmentHandler {
         .setResponses(List.copyOf(topics.values()));
   }
 
-  private ListPartitionReassignmentsResponseData listReassignments(
-      ListPartitionReassignmentsRequestData request) {
-    ClusterImage image = view.getImage();
+  private static ListPartitionReassignmentsResponseData listReassignments(
+      ListPartitionReassignmentsRequestData request, ClusterImage image) {
     var response = new ListPartitionReassignmentsResponseData().setErrorMessage(null);
     if (request.topics() == null) {
       image.getTopics().forEach(topic -> describeTopic(topic, _ -> true, response));

@@ -5,6 +5,7 @@ import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.SecurityChange;
 import io.quorumlog.metadata.SecurityImage;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.protocol.admin.AdminRequest;
 import java.util.List;
 import java.util.function.BiFunction;

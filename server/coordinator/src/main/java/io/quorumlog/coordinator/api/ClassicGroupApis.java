@@ -1,9 +1,12 @@
 package io.quorumlog.coordinator.api;
 
 import io.quorumlog.coordinator.classic.ClassicGroup;
+import io.quorumlog.coordinator.classic.ClassicProtocolHandler;
 import io.quorumlog.coordinator.classic.ClassicResponses;
+import io.quorumlog.coordinator.consumer.ConsumerGroup;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.group.GroupLimits;
+import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.coordinator.state.ClassicMembership;
@@ -28,10 +31,12 @@ public final class ClassicGroupApis {
   private static final int FIRST_BATCHED_LEAVE_VERSION = 3;
 
   private final GroupRouter router;
+  private final BatchRunner batches;
   private final GroupLimits limits;
 
-  public ClassicGroupApis(GroupRouter router, GroupLimits limits) {
+  public ClassicGroupApis(GroupRouter router, BatchRunner batches, GroupLimits limits) {
     this.router = router;
+    this.batches = batches;
     this.limits = limits;
   }
 
@@ -46,7 +51,7 @@ public final class ClassicGroupApis {
   }
 
   public void syncGroup(SyncGroupRequestData request, RequestContext context) {
-    ClassicGroup group = findClassicGroup(request.groupId());
+    ClassicProtocolHandler group = findHandler(request.groupId());
     if (group == null) {
       context.sendResponse(ClassicResponses.createSyncError(getLookupError(request.groupId())));
     } else {
@@ -55,7 +60,7 @@ public final class ClassicGroupApis {
   }
 
   public void handleHeartbeat(HeartbeatRequestData request, RequestContext context) {
-    ClassicGroup group = findClassicGroup(request.groupId());
+    ClassicProtocolHandler group = findHandler(request.groupId());
     Errors error =
         group == null
             ? getLookupError(request.groupId())
@@ -85,13 +90,24 @@ public final class ClassicGroupApis {
         Collections.nCopies(identities.size(), error));
   }
 
-  private static void sendLeaveResponse(
+  private void sendLeaveResponse(
       RequestContext context,
       List<MemberIdentity> identities,
       Errors error,
       List<Errors> memberErrors) {
+    short version = context.getApiVersion();
+    batches
+        .worker()
+        .sendSizedResponse(
+            context,
+            identities.size(),
+            () -> createLeaveResponse(version, identities, error, memberErrors));
+  }
+
+  private static LeaveGroupResponseData createLeaveResponse(
+      short version, List<MemberIdentity> identities, Errors error, List<Errors> memberErrors) {
     var response = new LeaveGroupResponseData().setErrorCode(error.code());
-    if (error == Errors.NONE && context.getApiVersion() < FIRST_BATCHED_LEAVE_VERSION) {
+    if (error == Errors.NONE && version < FIRST_BATCHED_LEAVE_VERSION) {
       response.setErrorCode(memberErrors.getFirst().code());
     } else if (error == Errors.NONE) {
       for (int index = 0; index < identities.size(); index++) {
@@ -105,7 +121,7 @@ public final class ClassicGroupApis {
                     .setErrorCode(memberErrors.get(index).code()));
       }
     }
-    context.sendResponse(response);
+    return response;
   }
 
   /** Returns NONE if a group has taken over the request. */
@@ -117,10 +133,10 @@ public final class ClassicGroupApis {
     if (router.exceedsGroupLimit(shard, request.groupId())) {
       return Errors.POLICY_VIOLATION;
     }
-    ClassicGroup group = shard.openClassicGroup(request.groupId());
-    if (group == null) {
-      return Errors.INCONSISTENT_GROUP_PROTOCOL;
+    if (!router.admitMember(request.groupId(), request.memberId(), request.groupInstanceId())) {
+      return GroupMemory.EXHAUSTED;
     }
+    ClassicProtocolHandler group = getHandler(shard.openGroupForClassicMember(request.groupId()));
     group.joinGroup(
         request.memberId(), request.protocolType(), createProfile(request, context), context);
     return Errors.NONE;
@@ -164,11 +180,18 @@ public final class ClassicGroupApis {
         List.copyOf(protocolsByName.values()));
   }
 
-  private @Nullable ClassicGroup findClassicGroup(String groupId) {
-    return router.findGroup(groupId) instanceof ClassicGroup group ? group : null;
+  private @Nullable ClassicProtocolHandler findHandler(String groupId) {
+    Group group = router.findGroup(groupId);
+    return group == null ? null : getHandler(group);
   }
 
-  /** Returns why {@link #findClassicGroup} found nothing. */
+  private static ClassicProtocolHandler getHandler(Group group) {
+    return group instanceof ConsumerGroup consumerGroup
+        ? consumerGroup.getClassicMembers()
+        : (ClassicGroup) group;
+  }
+
+  /** Returns why {@link #findHandler} found nothing. */
   private Errors getLookupError(String groupId) {
     if (groupId.isEmpty()) {
       return Errors.INVALID_GROUP_ID;

@@ -2,6 +2,7 @@ package io.quorumlog.coordinator.api;
 
 import io.quorumlog.coordinator.consumer.ConsumerGroup;
 import io.quorumlog.coordinator.consumer.ConsumerMessages;
+import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.group.GroupSummary;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
@@ -9,6 +10,7 @@ import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.RequestContext;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData.DescribedGroup;
@@ -18,10 +20,16 @@ import org.apache.kafka.common.resource.ResourceType;
 
 /** ConsumerGroupHeartbeat and ConsumerGroupDescribe (KIP-848). */
 public final class ConsumerGroupApis {
-  private final GroupRouter router;
+  // The costs of a description, in units of SliceScheduler.
+  private static final int MEMBER_ENTRY_COUNT = 5;
+  private static final int PARTITIONS_PER_ENTRY = 10;
 
-  public ConsumerGroupApis(GroupRouter router) {
+  private final GroupRouter router;
+  private final BatchRunner batches;
+
+  public ConsumerGroupApis(GroupRouter router, BatchRunner batches) {
     this.router = router;
+    this.batches = batches;
   }
 
   public void handleHeartbeat(ConsumerGroupHeartbeatRequestData request, RequestContext context) {
@@ -38,35 +46,57 @@ public final class ConsumerGroupApis {
               "no ACL allows describing one of the subscribed topics"));
       return;
     }
-    CoordinatorShard shard = router.findShard(request.groupId());
-    if (shard != null && router.exceedsGroupLimit(shard, request.groupId())) {
+    ConsumerGroup group;
+    try {
+      group = openGroup(request);
+    } catch (ApiException e) {
       context.sendResponse(
-          ConsumerMessages.createError(
-              Errors.POLICY_VIOLATION, "the coordinator has reached max.groups.per.broker"));
+          ConsumerMessages.createError(Errors.forException(e), String.valueOf(e.getMessage())));
       return;
     }
-    ConsumerGroup group = shard == null ? null : shard.openConsumerGroup(request.groupId());
-    if (group != null) {
-      group.handleHeartbeat(request, context);
-    } else if (shard == null) {
-      Errors error = router.getRoutingError(request.groupId());
-      context.sendResponse(ConsumerMessages.createError(error, error.message()));
-    } else {
-      context.sendResponse(
-          ConsumerMessages.createError(
-              Errors.GROUP_ID_NOT_FOUND,
-              "the group has members with group.protocol=classic; stop them before changing the protocol"));
+    group.handleHeartbeat(request, context);
+  }
+
+  /** Throws the {@link ApiException} that refuses the request. */
+  private ConsumerGroup openGroup(ConsumerGroupHeartbeatRequestData request) {
+    String groupId = request.groupId();
+    CoordinatorShard shard = router.findShard(groupId);
+    if (shard == null) {
+      throw router.getRoutingError(groupId).exception();
     }
+    if (request.memberEpoch() != ConsumerMessages.JOIN_EPOCH) {
+      if (shard.getGroup(groupId) instanceof ConsumerGroup group) {
+        return group;
+      }
+      throw Errors.UNKNOWN_MEMBER_ID.exception();
+    }
+    if (router.exceedsGroupLimit(shard, groupId)) {
+      throw Errors.POLICY_VIOLATION.exception("the coordinator has reached max.groups.per.broker");
+    }
+    if (!router.admitMember(groupId, request.memberId(), request.instanceId())) {
+      throw GroupMemory.EXHAUSTED.exception("the coordinator has no memory for further members");
+    }
+    return shard.openConsumerGroup(groupId);
   }
 
   public void describeGroups(ConsumerGroupDescribeRequestData request, RequestContext context) {
-    context.sendResponse(
-        new ConsumerGroupDescribeResponseData()
-            .setGroups(
-                request.groupIds().stream()
-                    .distinct()
-                    .map(groupId -> describeGroupIfAllowed(groupId, request, context.getAccess()))
-                    .toList()));
+    batches.<DescribedGroup>runForGroups(
+        context,
+        request.groupIds(),
+        (groupId, callback) -> {
+          DescribedGroup group = describeGroupIfAllowed(groupId, request, context.getAccess());
+          callback.accept(group);
+          return group.members().stream().mapToInt(ConsumerGroupApis::countEntries).sum();
+        },
+        groups -> new ConsumerGroupDescribeResponseData().setGroups(groups));
+  }
+
+  private static int countEntries(ConsumerGroupDescribeResponseData.Member member) {
+    return MEMBER_ENTRY_COUNT
+        + member.subscribedTopicNames().size()
+        + member.targetAssignment().topicPartitions().stream()
+            .mapToInt(topic -> 1 + topic.partitions().size() / PARTITIONS_PER_ENTRY)
+            .sum();
   }
 
   private DescribedGroup describeGroupIfAllowed(
@@ -118,7 +148,7 @@ public final class ConsumerGroupApis {
           .setErrorCode(Errors.GROUP_ID_NOT_FOUND.code())
           .setErrorMessage("no consumer group has this id");
     }
-    int groupEpoch = shard.getStoredGeneration(groupId);
+    int groupEpoch = shard.getGeneration(groupId);
     return description
         .setGroupState(summary.stateName())
         .setGroupEpoch(groupEpoch)

@@ -21,8 +21,10 @@ public final class FindCoordinatorApi {
 
   private final MetadataView metadata;
   private final Replicas replicas;
+  private final BatchRunner batches;
 
-  public FindCoordinatorApi(MetadataView metadata, Replicas replicas) {
+  public FindCoordinatorApi(MetadataView metadata, Replicas replicas, BatchRunner batches) {
+    this.batches = batches;
     this.metadata = metadata;
     this.replicas = replicas;
   }
@@ -34,24 +36,25 @@ public final class FindCoordinatorApi {
           "this broker is isolated, so its view of the coordinators may be stale");
       return;
     }
-    short version = context.getApiVersion();
-    var response = new FindCoordinatorResponseData();
-    if (version >= FIRST_BATCHED_VERSION) {
-      request
-          .coordinatorKeys()
-          .forEach(
-              key ->
-                  response.coordinators().add(locateCoordinator(request.keyType(), key, context)));
-    } else {
-      Coordinator found = locateCoordinator(request.keyType(), request.key(), context);
-      response
-          .setErrorCode(found.errorCode())
-          .setErrorMessage(found.errorMessage())
-          .setNodeId(found.nodeId())
-          .setHost(found.host())
-          .setPort(found.port());
+    if (context.getApiVersion() >= FIRST_BATCHED_VERSION) {
+      batches.<String, Coordinator>runBatch(
+          context,
+          request.coordinatorKeys(),
+          (key, callback) -> {
+            callback.accept(locateCoordinator(request.keyType(), key, context));
+            return 1;
+          },
+          found -> new FindCoordinatorResponseData().setCoordinators(found));
+      return;
     }
-    context.sendResponse(response);
+    Coordinator found = locateCoordinator(request.keyType(), request.key(), context);
+    context.sendResponse(
+        new FindCoordinatorResponseData()
+            .setErrorCode(found.errorCode())
+            .setErrorMessage(found.errorMessage())
+            .setNodeId(found.nodeId())
+            .setHost(found.host())
+            .setPort(found.port()));
   }
 
   private Coordinator locateCoordinator(byte keyType, String key, RequestContext context) {

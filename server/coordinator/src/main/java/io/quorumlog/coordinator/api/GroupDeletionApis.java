@@ -1,10 +1,11 @@
 package io.quorumlog.coordinator.api;
 
-import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.coordinator.state.GroupRecord;
+import io.quorumlog.coordinator.state.PartitionSet;
+import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
@@ -28,24 +29,32 @@ import org.jspecify.annotations.Nullable;
 
 /** DeleteGroups and OffsetDelete. Neither removes an offset that a member may be using. */
 public final class GroupDeletionApis {
+  /** What writing a record costs in units of {@link SliceScheduler}. */
+  private static final int DELETION_UNITS = 10;
+
   private final GroupRouter router;
+  private final BatchRunner batches;
   private final MetadataView metadata;
 
-  public GroupDeletionApis(GroupRouter router, MetadataView metadata) {
+  public GroupDeletionApis(GroupRouter router, BatchRunner batches, MetadataView metadata) {
     this.router = router;
+    this.batches = batches;
     this.metadata = metadata;
   }
 
   public void deleteGroups(DeleteGroupsRequestData request, RequestContext context) {
-    ResultCollector.<String, DeletableGroupResult>collectResults(
-        request.groupsNames().stream().distinct().toList(),
-        (groupId, callback) ->
-            deleteGroup(
-                groupId,
-                context.getAccess(),
-                error ->
-                    callback.accept(
-                        new DeletableGroupResult().setGroupId(groupId).setErrorCode(error.code()))),
+    batches.<DeletableGroupResult>runForGroups(
+        context,
+        request.groupsNames(),
+        (groupId, callback) -> {
+          deleteGroup(
+              groupId,
+              context.getAccess(),
+              error ->
+                  callback.accept(
+                      new DeletableGroupResult().setGroupId(groupId).setErrorCode(error.code())));
+          return DELETION_UNITS;
+        },
         results -> {
           var response = new DeleteGroupsResponseData();
           ResponseTables.fillByName(
@@ -53,8 +62,7 @@ public final class GroupDeletionApis {
               results,
               DeletableGroupResult::groupId,
               DeletableGroupResult::setGroupId);
-
-          context.sendResponse(response);
+          return response;
         });
   }
 
@@ -72,10 +80,71 @@ public final class GroupDeletionApis {
       sendError.accept(Errors.NON_EMPTY_GROUP);
       return;
     }
-    List<PartitionId> partitions = new ArrayList<>();
+    // The record must be written in the task that saw the subscriptions.
+    ClusterImage image = metadata.getImage();
+    var partitions = new PartitionSet.Builder();
+    List<Errors> topicErrors = new ArrayList<>();
+    long entryCount = 0;
+    for (OffsetDeleteRequestTopic requested : request.topics()) {
+      TopicImage topic = image.getTopic(requested.name());
+      Errors error =
+          !context.getAccess().isAllowedOnTopic(AclOperation.READ, requested.name())
+              ? Errors.TOPIC_AUTHORIZATION_FAILED
+              : subscribedTopics.contains(requested.name())
+                  ? Errors.GROUP_SUBSCRIBED_TO_TOPIC
+                  : Errors.NONE;
+      for (var partition : requested.partitions()) {
+        if (topic != null && findError(topic, partition.partitionIndex(), error) == Errors.NONE) {
+          partitions.addPartition(topic.getId(), partition.partitionIndex());
+        }
+      }
+      topicErrors.add(error);
+      entryCount += 1 + requested.partitions().size();
+    }
+    long responseEntryCount = entryCount;
+    shard.writeRecord(
+        new GroupRecord.DeleteOffsets(groupId, partitions.build().stream().toList()),
+        error -> {
+          if (error == Errors.NONE) {
+            batches
+                .worker()
+                .sendSizedResponse(
+                    context, responseEntryCount, () -> createResponse(request, image, topicErrors));
+          } else {
+            sendError.accept(error);
+          }
+        });
+  }
+
+  private static Errors findError(
+      @Nullable TopicImage topic, int partitionIndex, Errors topicError) {
+    boolean exists =
+        topic != null && partitionIndex >= 0 && partitionIndex < topic.getPartitionCount();
+    return exists || topicError == Errors.TOPIC_AUTHORIZATION_FAILED
+        ? topicError
+        : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+  }
+
+  private static OffsetDeleteResponseData createResponse(
+      OffsetDeleteRequestData request, ClusterImage image, List<Errors> topicErrors) {
     List<OffsetDeleteResponseTopic> topicResults = new ArrayList<>();
-    for (OffsetDeleteRequestTopic topic : request.topics()) {
-      topicResults.add(collectPartitions(topic, context.getAccess(), subscribedTopics, partitions));
+    for (OffsetDeleteRequestTopic requested : request.topics()) {
+      TopicImage topic = image.getTopic(requested.name());
+      Errors topicError = topicErrors.get(topicResults.size());
+      var result = new OffsetDeleteResponseTopic().setName(requested.name());
+      ResponseTables.fillByIndex(
+          result.partitions(),
+          requested.partitions().stream()
+              .map(
+                  partition ->
+                      new OffsetDeleteResponsePartition()
+                          .setPartitionIndex(partition.partitionIndex())
+                          .setErrorCode(
+                              findError(topic, partition.partitionIndex(), topicError).code()))
+              .toList(),
+          OffsetDeleteResponsePartition::partitionIndex,
+          OffsetDeleteResponsePartition::setPartitionIndex);
+      topicResults.add(result);
     }
     var response = new OffsetDeleteResponseData();
     ResponseTables.fillByName(
@@ -83,55 +152,7 @@ public final class GroupDeletionApis {
         topicResults,
         OffsetDeleteResponseTopic::name,
         OffsetDeleteResponseTopic::setName);
-
-    shard.writeRecord(
-        new GroupRecord.DeleteOffsets(groupId, partitions),
-        error -> {
-          if (error == Errors.NONE) {
-            context.sendResponse(response);
-          } else {
-            sendError.accept(error);
-          }
-        });
-  }
-
-  /**
-   * Adds the deletable partitions of {@code requested} to {@code output}, and returns the result of
-   * each partition.
-   */
-  private OffsetDeleteResponseTopic collectPartitions(
-      OffsetDeleteRequestTopic requested,
-      Access access,
-      Set<String> subscribedTopics,
-      List<PartitionId> output) {
-    TopicImage topic = metadata.getImage().getTopic(requested.name());
-    var result = new OffsetDeleteResponseTopic().setName(requested.name());
-    List<OffsetDeleteResponsePartition> partitionResults = new ArrayList<>();
-    for (var partition : requested.partitions()) {
-      int partitionIndex = partition.partitionIndex();
-      Errors error = Errors.NONE;
-      if (!access.isAllowedOnTopic(AclOperation.READ, requested.name())) {
-        error = Errors.TOPIC_AUTHORIZATION_FAILED;
-      } else if (topic == null
-          || partitionIndex < 0
-          || partitionIndex >= topic.getPartitionCount()) {
-        error = Errors.UNKNOWN_TOPIC_OR_PARTITION;
-      } else if (subscribedTopics.contains(requested.name())) {
-        error = Errors.GROUP_SUBSCRIBED_TO_TOPIC;
-      } else {
-        output.add(new PartitionId(topic.getId(), partitionIndex));
-      }
-      partitionResults.add(
-          new OffsetDeleteResponsePartition()
-              .setPartitionIndex(partitionIndex)
-              .setErrorCode(error.code()));
-    }
-    ResponseTables.fillByIndex(
-        result.partitions(),
-        partitionResults,
-        OffsetDeleteResponsePartition::partitionIndex,
-        OffsetDeleteResponsePartition::setPartitionIndex);
-    return result;
+    return response;
   }
 
   private void deleteGroup(String groupId, Access access, Consumer<Errors> callback) {

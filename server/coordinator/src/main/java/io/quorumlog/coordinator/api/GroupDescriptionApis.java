@@ -6,7 +6,13 @@ import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.runtime.SliceScheduler;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
@@ -25,48 +31,95 @@ public final class GroupDescriptionApis {
   /** Earlier versions describe a missing group as dead, without an error (KIP-1043). */
   private static final int FIRST_VERSION_WITH_NOT_FOUND_ERROR = 6;
 
-  private final GroupRouter router;
+  /** Copying this many bytes is one unit of {@link SliceScheduler}. */
+  private static final int BYTES_PER_ENTRY = 500;
 
-  public GroupDescriptionApis(GroupRouter router) {
+  private final GroupRouter router;
+  private final BatchRunner batches;
+
+  public GroupDescriptionApis(GroupRouter router, BatchRunner batches) {
     this.router = router;
+    this.batches = batches;
   }
 
   public void describeGroups(DescribeGroupsRequestData request, RequestContext context) {
-    context.sendResponse(
-        new DescribeGroupsResponseData()
-            .setGroups(
-                request.groups().stream()
-                    .distinct()
-                    .map(groupId -> describeGroupIfAllowed(groupId, request, context))
-                    .toList()));
+    batches.<DescribedGroup>runForGroups(
+        context,
+        request.groups(),
+        (groupId, callback) -> {
+          DescribedGroup group = describeGroupIfAllowed(groupId, request, context);
+          callback.accept(group);
+          return group.members().stream().mapToInt(GroupDescriptionApis::countEntries).sum();
+        },
+        groups -> new DescribeGroupsResponseData().setGroups(groups));
   }
 
   public void listGroups(ListGroupsRequestData request, RequestContext context) {
-    var response = new ListGroupsResponseData();
     List<CoordinatorShard> shards = router.listShards();
     if (shards == null) {
-      context.sendResponse(response.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code()));
+      context.sendResponse(createLoadingResponse());
       return;
     }
+    List<GroupSummary> groups = new ArrayList<>();
+    Iterator<CoordinatorShard> remainingShards = shards.iterator();
     Access access = context.getAccess();
+    batches
+        .slices()
+        .runSlices(
+            () -> {
+              int endCount = groups.size() + SliceScheduler.UNITS_PER_SLICE;
+              while (remainingShards.hasNext() && groups.size() < endCount) {
+                CoordinatorShard shard = remainingShards.next();
+                if (shard.isClosed()) {
+                  context.sendResponse(createLoadingResponse());
+                  return true;
+                }
+                groups.addAll(shard.listGroups());
+              }
+              if (remainingShards.hasNext()) {
+                context.suspendReading();
+                return false;
+              }
+              batches
+                  .worker()
+                  .sendSizedResponse(
+                      context,
+                      groups.size() + request.statesFilter().size() + request.typesFilter().size(),
+                      () -> createListResponse(request, groups, access));
+              return true;
+            });
+  }
+
+  private static ListGroupsResponseData createLoadingResponse() {
+    return new ListGroupsResponseData().setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+  }
+
+  private static ListGroupsResponseData createListResponse(
+      ListGroupsRequestData request, List<GroupSummary> groups, Access access) {
     boolean listsAllGroups = access.hasClusterRight(AclOperation.DESCRIBE);
-    for (CoordinatorShard shard : shards) {
-      for (GroupSummary group : shard.listGroups()) {
-        if ((listsAllGroups || access.isVisible(ResourceType.GROUP, group.groupId()))
-            && matchesFilter(request.statesFilter(), group.stateName())
-            && matchesFilter(request.typesFilter(), group.groupType().getWireName())) {
-          response
-              .groups()
-              .add(
-                  new ListedGroup()
-                      .setGroupId(group.groupId())
-                      .setProtocolType(group.protocolType())
-                      .setGroupState(group.stateName())
-                      .setGroupType(group.groupType().getWireName()));
-        }
-      }
-    }
-    context.sendResponse(response);
+    Predicate<String> stateFilter = createFilter(request.statesFilter());
+    Predicate<String> typeFilter = createFilter(request.typesFilter());
+    return new ListGroupsResponseData()
+        .setGroups(
+            groups.stream()
+                .filter(
+                    group ->
+                        (listsAllGroups || access.isVisible(ResourceType.GROUP, group.groupId()))
+                            && stateFilter.test(group.stateName())
+                            && typeFilter.test(group.groupType().getWireName()))
+                .map(
+                    group ->
+                        new ListedGroup()
+                            .setGroupId(group.groupId())
+                            .setProtocolType(group.protocolType())
+                            .setGroupState(group.stateName())
+                            .setGroupType(group.groupType().getWireName()))
+                .toList());
+  }
+
+  private static int countEntries(DescribeGroupsResponseData.DescribedGroupMember member) {
+    return 1
+        + (member.memberMetadata().length + member.memberAssignment().length) / BYTES_PER_ENTRY;
   }
 
   private DescribedGroup describeGroupIfAllowed(
@@ -105,7 +158,10 @@ public final class GroupDescriptionApis {
     return description.setGroupState("Dead");
   }
 
-  private static boolean matchesFilter(List<String> filter, String value) {
-    return filter.isEmpty() || filter.stream().anyMatch(value::equalsIgnoreCase);
+  /** An empty list matches everything. */
+  private static Predicate<String> createFilter(List<String> values) {
+    Set<String> matches = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    matches.addAll(values);
+    return value -> matches.isEmpty() || matches.contains(value);
   }
 }

@@ -9,6 +9,7 @@ import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.TopicOffsets;
+import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -37,6 +39,7 @@ public final class OffsetCommitApi {
   private static final long CLOSE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private final GroupRouter router;
+  private final BatchRunner batches;
   private final CoordinatorEnvironment environment;
   private final MetadataView metadata;
   private final int maxMetadataBytes;
@@ -52,24 +55,41 @@ public final class OffsetCommitApi {
       OffsetCommitResponseData response) {}
 
   public OffsetCommitApi(
-      GroupRouter router, CoordinatorEnvironment environment, int maxMetadataBytes) {
+      GroupRouter router,
+      BatchRunner batches,
+      CoordinatorEnvironment environment,
+      int maxMetadataBytes) {
     this.router = router;
+    this.batches = batches;
     this.environment = environment;
     this.maxMetadataBytes = maxMetadataBytes;
     metadata = environment.metadata();
   }
 
   public void commitOffsets(OffsetCommitRequestData request, RequestContext context) {
-    var response = new OffsetCommitResponseData();
-    List<TopicOffsets> topics = new ArrayList<>(request.topics().size());
+    short version = context.getApiVersion();
+    Access access = context.getAccess();
+    ClusterImage image = metadata.getImage();
+    Supplier<Commit> validation =
+        () -> {
+          var response = new OffsetCommitResponseData();
+          List<TopicOffsets> topics = new ArrayList<>(request.topics().size());
+          for (OffsetCommitRequestTopic requested : request.topics()) {
+            response.topics().add(collectOffsets(requested, version, access, image, topics));
+          }
+          return new Commit(
+              request, context, new GroupRecord.CommitOffsets(request.groupId(), topics), response);
+        };
+    long entryCount = request.topics().size();
     for (OffsetCommitRequestTopic requested : request.topics()) {
-      response
-          .topics()
-          .add(collectOffsets(requested, context.getApiVersion(), context.getAccess(), topics));
+      entryCount += requested.partitions().size();
     }
-    var commit =
-        new Commit(
-            request, context, new GroupRecord.CommitOffsets(request.groupId(), topics), response);
+    batches.worker().runSizedTask(context, entryCount, validation, this::submitCommit);
+  }
+
+  private void submitCommit(Commit commit) {
+    OffsetCommitRequestData request = commit.request();
+    RequestContext context = commit.context();
     List<Runnable> predecessors = delayedCommits.get(context.getConnectionOpenNanos());
     if (predecessors == null) {
       writeCommit(commit, false);
@@ -165,10 +185,13 @@ public final class OffsetCommitApi {
    * the errors of the others.
    */
   private OffsetCommitResponseTopic collectOffsets(
-      OffsetCommitRequestTopic requested, short version, Access access, List<TopicOffsets> output) {
+      OffsetCommitRequestTopic requested,
+      short version,
+      Access access,
+      ClusterImage image,
+      List<TopicOffsets> output) {
     TopicImage topic =
-        TopicReferences.findTopic(
-            metadata.getImage(), version, requested.name(), requested.topicId());
+        TopicReferences.findTopic(image, version, requested.name(), requested.topicId());
     boolean isDenied =
         TopicReferences.isDenied(access, AclOperation.READ, topic, version, requested.name());
     var offsets =
@@ -220,17 +243,15 @@ public final class OffsetCommitApi {
    * Sends {@code response}. A {@code groupError} other than NONE replaces the result of every
    * partition.
    */
-  private static void sendResponse(
+  private void sendResponse(
       RequestContext context, OffsetCommitResponseData response, Errors groupError) {
-    if (groupError != Errors.NONE) {
-      response
-          .topics()
-          .forEach(
-              topic ->
-                  topic
-                      .partitions()
-                      .forEach(partition -> partition.setErrorCode(groupError.code())));
+    long entryCount = response.topics().size();
+    for (OffsetCommitResponseTopic topic : response.topics()) {
+      entryCount += topic.partitions().size();
+      if (groupError != Errors.NONE) {
+        topic.partitions().forEach(partition -> partition.setErrorCode(groupError.code()));
+      }
     }
-    context.sendResponse(response);
+    batches.worker().sendSizedResponse(context, entryCount, () -> response);
   }
 }

@@ -2,22 +2,15 @@ package io.quorumlog.coordinator.api;
 
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
-import io.quorumlog.coordinator.state.CommittedOffset;
 import io.quorumlog.coordinator.state.StoredGroup;
+import io.quorumlog.coordinator.state.TopicOffsets;
 import io.quorumlog.metadata.MetadataView;
-import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
-import io.quorumlog.protocol.KafkaUuids;
 import io.quorumlog.protocol.RequestContext;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
@@ -29,8 +22,6 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.resource.ResourceType;
-import org.jspecify.annotations.Nullable;
 
 /**
  * OffsetFetch. The followers confirm each read, so a deposed leader never returns an offset that
@@ -41,173 +32,92 @@ public final class OffsetFetchApi {
   private static final int FIRST_VERSION_WITH_GROUP_ERROR = 2;
   private static final int FIRST_BATCHED_VERSION = 8;
 
+  /** What confirming a read costs in units of {@link SliceScheduler}. */
+  private static final int QUERY_UNITS = 5;
+
   private final GroupRouter router;
+  private final BatchRunner batches;
   private final MetadataView metadata;
 
-  public OffsetFetchApi(GroupRouter router, MetadataView metadata) {
+  public OffsetFetchApi(GroupRouter router, BatchRunner batches, MetadataView metadata) {
     this.router = router;
+    this.batches = batches;
     this.metadata = metadata;
   }
 
   public void fetchOffsets(OffsetFetchRequestData request, RequestContext context) {
     short version = context.getApiVersion();
-    Access access = context.getAccess();
-    if (version >= FIRST_BATCHED_VERSION) {
-      ResultCollector.<List<OffsetFetchRequestGroup>, OffsetFetchResponseGroup>collectResults(
-          groupByKey(request.groups(), OffsetFetchRequestGroup::groupId),
-          (entries, callback) ->
-              fetchGroup(
-                  entries, version, access, result -> callback.accept(adaptError(result, context))),
-          groups -> context.sendResponse(new OffsetFetchResponseData().setGroups(groups)));
-    } else {
-      OffsetFetchRequestGroup group = convertToBatchedRequest(request);
-      fetchGroup(
-          List.of(group),
-          version,
-          access,
-          result ->
-              context.sendResponse(
-                  convertFromBatchedResponse(group, adaptError(result, context), version)));
-    }
+    long entryCount =
+        request.groups().size() + (request.topics() == null ? 0 : request.topics().size());
+    batches
+        .worker()
+        .runSizedTask(
+            context,
+            entryCount,
+            () ->
+                OffsetQuery.groupByKey(
+                    version >= FIRST_BATCHED_VERSION
+                        ? request.groups()
+                        : List.of(convertToBatchedRequest(request)),
+                    OffsetFetchRequestGroup::groupId),
+            groups ->
+                batches.<List<OffsetFetchRequestGroup>, OffsetQuery>runBatch(
+                    context,
+                    groups,
+                    (entries, callback) -> startQuery(entries, context, callback),
+                    queries ->
+                        version >= FIRST_BATCHED_VERSION
+                            ? new OffsetFetchResponseData()
+                                .setGroups(
+                                    queries.stream().map(OffsetQuery::createResponse).toList())
+                            : convertFromBatchedResponse(queries.getFirst())));
   }
 
   /**
    * librdkafka does not repeat an OffsetFetch after a coordinator error, and then never reads its
    * partitions. KAFKA_STORAGE_ERROR makes it both find the coordinator again and retry.
    */
-  private static OffsetFetchResponseGroup adaptError(
-      OffsetFetchResponseGroup group, RequestContext context) {
-    Errors error = Errors.forCode(group.errorCode());
+  private static Errors adaptError(Errors error, RequestContext context) {
     return (error == Errors.NOT_COORDINATOR || error == Errors.COORDINATOR_NOT_AVAILABLE)
             && ClientLibraries.isLibrdkafka(context)
-        ? group.setErrorCode(Errors.KAFKA_STORAGE_ERROR.code())
-        : group;
+        ? Errors.KAFKA_STORAGE_ERROR
+        : error;
   }
 
-  /** All {@code entries} have the same group id. */
-  private void fetchGroup(
+  /** All {@code entries} have the same group id. Returns the expected size of its response. */
+  private int startQuery(
       List<OffsetFetchRequestGroup> entries,
-      short version,
-      Access access,
-      Consumer<OffsetFetchResponseGroup> callback) {
+      RequestContext context,
+      Consumer<OffsetQuery> callback) {
     String groupId = entries.getFirst().groupId();
-    var response = new OffsetFetchResponseGroup().setGroupId(groupId);
-    if (!access.isAllowedOnGroup(AclOperation.DESCRIBE, groupId)) {
-      callback.accept(response.setErrorCode(Errors.GROUP_AUTHORIZATION_FAILED.code()));
-      return;
-    }
+    Access access = context.getAccess();
+    BiConsumer<Errors, List<TopicOffsets>> completion =
+        (error, offsets) ->
+            callback.accept(
+                new OffsetQuery(
+                    entries,
+                    context.getApiVersion(),
+                    access,
+                    metadata.getImage(),
+                    adaptError(error, context),
+                    offsets));
+    int entryCount = QUERY_UNITS + OffsetQuery.countRequestedEntries(entries);
     CoordinatorShard shard = router.findShard(groupId);
-    if (shard == null) {
-      callback.accept(response.setErrorCode(router.getRoutingError(groupId).code()));
-      return;
-    }
-    shard.confirmLeadership(
-        error -> {
-          if (error == Errors.NONE) {
+    if (!access.isAllowedOnGroup(AclOperation.DESCRIBE, groupId)) {
+      completion.accept(Errors.GROUP_AUTHORIZATION_FAILED, List.of());
+    } else if (shard == null) {
+      completion.accept(router.getRoutingError(groupId), List.of());
+    } else {
+      StoredGroup known = shard.getStore().getGroup(groupId);
+      entryCount +=
+          known == null || !OffsetQuery.asksForAllTopics(entries) ? 0 : known.countOffsets();
+      shard.confirmLeadership(
+          error -> {
             StoredGroup group = shard.getStore().getGroup(groupId);
-            response.setTopics(
-                readTopics(group, listRequestedTopics(group, entries, access), version, access));
-          }
-          callback.accept(response.setErrorCode(error.code()));
-        });
-  }
-
-  private List<OffsetFetchRequestTopics> listRequestedTopics(
-      @Nullable StoredGroup group, List<OffsetFetchRequestGroup> entries, Access access) {
-    List<OffsetFetchRequestTopics> topics = new ArrayList<>();
-    if (entries.stream().anyMatch(entry -> entry.topics() == null)) {
-      topics.addAll(listCommittedTopics(group, access));
+            completion.accept(error, group == null ? List.of() : group.takeSnapshots());
+          });
     }
-    entries.stream()
-        .filter(entry -> entry.topics() != null)
-        .forEach(entry -> topics.addAll(entry.topics()));
-    return topics;
-  }
-
-  private List<OffsetFetchResponseTopics> readTopics(
-      @Nullable StoredGroup group,
-      List<OffsetFetchRequestTopics> topics,
-      short version,
-      Access access) {
-    return groupByKey(
-            topics, topic -> TopicReferences.usesTopicIds(version) ? topic.topicId() : topic.name())
-        .stream()
-        .map(entries -> readTopic(group, mergeTopicEntries(entries), version, access))
-        .toList();
-  }
-
-  private static OffsetFetchRequestTopics mergeTopicEntries(
-      List<OffsetFetchRequestTopics> entries) {
-    return new OffsetFetchRequestTopics()
-        .setName(entries.getFirst().name())
-        .setTopicId(entries.getFirst().topicId())
-        .setPartitionIndexes(
-            entries.stream()
-                .flatMap(entry -> entry.partitionIndexes().stream())
-                .distinct()
-                .toList());
-  }
-
-  /** Returns one list per key, in order of first occurrence. */
-  private static <T> List<List<T>> groupByKey(List<T> entries, Function<T, Object> keyFunction) {
-    Map<Object, List<T>> entriesByKey =
-        entries.stream()
-            .collect(Collectors.groupingBy(keyFunction, LinkedHashMap::new, Collectors.toList()));
-    return List.copyOf(entriesByKey.values());
-  }
-
-  private List<OffsetFetchRequestTopics> listCommittedTopics(
-      @Nullable StoredGroup group, Access access) {
-    if (group == null) {
-      return List.of();
-    }
-    List<OffsetFetchRequestTopics> topics = new ArrayList<>();
-    for (UUID topicId : group.getTopicIds()) {
-      TopicImage topic = metadata.getImage().getTopic(topicId);
-      if (topic != null && access.isVisible(ResourceType.TOPIC, topic.getName())) {
-        topics.add(
-            new OffsetFetchRequestTopics()
-                .setName(topic.getName())
-                .setTopicId(KafkaUuids.convertToKafka(topicId))
-                .setPartitionIndexes(
-                    IntStream.of(group.listPartitionIndexes(topicId)).boxed().toList()));
-      }
-    }
-    return topics;
-  }
-
-  private OffsetFetchResponseTopics readTopic(
-      @Nullable StoredGroup group,
-      OffsetFetchRequestTopics requested,
-      short version,
-      Access access) {
-    TopicImage topic =
-        TopicReferences.findTopic(
-            metadata.getImage(), version, requested.name(), requested.topicId());
-    Errors error =
-        TopicReferences.isDenied(access, AclOperation.DESCRIBE, topic, version, requested.name())
-            ? Errors.TOPIC_AUTHORIZATION_FAILED
-            : topic == null && TopicReferences.usesTopicIds(version)
-                ? Errors.UNKNOWN_TOPIC_ID
-                : Errors.NONE;
-    var response =
-        new OffsetFetchResponseTopics().setName(requested.name()).setTopicId(requested.topicId());
-    for (int partitionIndex : requested.partitionIndexes()) {
-      CommittedOffset committed =
-          group == null || topic == null || error != Errors.NONE
-              ? CommittedOffset.NONE
-              : group.getOffset(topic.getId(), partitionIndex);
-      response
-          .partitions()
-          .add(
-              new OffsetFetchResponsePartitions()
-                  .setPartitionIndex(partitionIndex)
-                  .setCommittedOffset(committed.offset())
-                  .setCommittedLeaderEpoch(committed.leaderEpoch())
-                  .setMetadata(committed.metadata())
-                  .setErrorCode(error.code()));
-    }
-    return response;
+    return entryCount;
   }
 
   private static OffsetFetchRequestGroup convertToBatchedRequest(OffsetFetchRequestData request) {
@@ -225,11 +135,12 @@ public final class OffsetFetchApi {
                     .toList());
   }
 
-  private OffsetFetchResponseData convertFromBatchedResponse(
-      OffsetFetchRequestGroup request, OffsetFetchResponseGroup result, short version) {
+  private static OffsetFetchResponseData convertFromBatchedResponse(OffsetQuery query) {
+    OffsetFetchResponseGroup result = query.createResponse();
     List<OffsetFetchResponseTopics> topics = result.topics();
-    if (version < FIRST_VERSION_WITH_GROUP_ERROR && result.errorCode() != Errors.NONE.code()) {
-      topics = readTopics(null, request.topics(), version, Access.UNRESTRICTED);
+    if (query.version() < FIRST_VERSION_WITH_GROUP_ERROR
+        && result.errorCode() != Errors.NONE.code()) {
+      topics = query.readTopics(Map.of());
       topics.forEach(
           topic ->
               topic.partitions().forEach(partition -> partition.setErrorCode(result.errorCode())));

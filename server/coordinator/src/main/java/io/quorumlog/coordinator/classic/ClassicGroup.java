@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * A group that uses the classic protocol. It validates its members' requests, and {@link
  * ClassicRebalance} acts on them.
  */
-public final class ClassicGroup extends Group {
+public final class ClassicGroup extends Group implements ClassicProtocolHandler {
   private final MemberSessions sessions = new MemberSessions(this);
   private final ClassicRoster roster = new ClassicRoster(sessions);
   private final PendingMemberIds pendingMemberIds = new PendingMemberIds();
@@ -57,7 +57,7 @@ public final class ClassicGroup extends Group {
     return new ClassicGroup(groupId, host, membership);
   }
 
-  /** Handles a JoinGroup request. The response may wait for the other members. */
+  @Override
   public void joinGroup(
       String memberId, String requestedProtocolType, Profile profile, RequestContext context) {
     new ClassicJoin(rebalance, roster, pendingMemberIds, host, context)
@@ -66,7 +66,7 @@ public final class ClassicGroup extends Group {
     releaseIfUnused();
   }
 
-  /** Handles a SyncGroup request. The response may wait for the leader's assignment. */
+  @Override
   public void syncGroup(SyncGroupRequestData request, RequestContext context) {
     Errors error = validateSync(request);
     if (error != Errors.NONE) {
@@ -77,7 +77,7 @@ public final class ClassicGroup extends Group {
         Objects.requireNonNull(roster.getMember(request.memberId())), request, context);
   }
 
-  /** Renews a member's session, and returns the error for its Heartbeat response. */
+  @Override
   public Errors handleHeartbeat(String memberId, @Nullable String instanceId, int generationId) {
     Errors error = validateGeneration(memberId, instanceId, generationId);
     if (error != Errors.NONE) {
@@ -109,6 +109,12 @@ public final class ClassicGroup extends Group {
       rebalance.removeMembers(
           List.copyOf(leavingMembers), "left", error -> callback.accept(error, memberErrors));
     }
+  }
+
+  public ClassicMembership captureMembership() {
+    return rebalance
+        .getGeneration()
+        .createMembership(rebalance.getPhase(), rebalance.getProtocolType(), roster);
   }
 
   public DescribedGroup describeGroup() {
@@ -143,6 +149,11 @@ public final class ClassicGroup extends Group {
   @Override
   public boolean hasMembers() {
     return !roster.isEmpty();
+  }
+
+  @Override
+  public boolean hasMember(String memberId, @Nullable String instanceId) {
+    return roster.containsMember(memberId) || roster.findStaticMemberId(instanceId) != null;
   }
 
   @Override

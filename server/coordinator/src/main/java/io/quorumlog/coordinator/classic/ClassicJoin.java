@@ -1,6 +1,5 @@
 package io.quorumlog.coordinator.classic;
 
-import io.quorumlog.common.Uuids;
 import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.state.ClassicMembership.Phase;
 import io.quorumlog.coordinator.state.ClassicMembership.Profile;
@@ -20,9 +19,7 @@ record ClassicJoin(
     PendingMemberIds pendingMemberIds,
     GroupHost host,
     RequestContext context) {
-  private static final int FIRST_VERSION_WITH_REQUIRED_MEMBER_ID = 4;
   private static final int FIRST_VERSION_WITH_SKIP_ASSIGNMENT = 9;
-  private static final int MAX_MEMBER_ID_PREFIX_LENGTH = 64;
 
   void admitMember(String memberId, String protocolType, Profile profile) {
     boolean isPending = profile.instanceId() == null && pendingMemberIds.containsId(memberId);
@@ -63,9 +60,8 @@ record ClassicJoin(
   }
 
   private void admitNewMember(String protocolType, Profile profile) {
-    String memberId = createMemberId(profile);
-    if (profile.instanceId() != null
-        || context.getApiVersion() < FIRST_VERSION_WITH_REQUIRED_MEMBER_ID) {
+    String memberId = MemberIds.createMemberId(profile, host.getLoop().getRandom());
+    if (!MemberIds.requiresSecondJoin(profile, context)) {
       rebalance.addMember(memberId, protocolType, profile, context);
       return;
     }
@@ -97,7 +93,8 @@ record ClassicJoin(
   private void replaceStaticMember(ClassicMember oldMember, Profile profile) {
     roster.removeMember(oldMember);
     oldMember.failParkedRequests(Errors.FENCED_INSTANCE_ID);
-    ClassicMember member = roster.addMember(createMemberId(profile), profile);
+    ClassicMember member =
+        roster.addMember(MemberIds.createMemberId(profile, host.getLoop().getRandom()), profile);
     member.assignment = oldMember.assignment;
     member.parkJoin(context);
     if (rebalance.getPhase() == Phase.STABLE && isAssignmentValid(oldMember, member)) {
@@ -120,15 +117,5 @@ record ClassicJoin(
                 rebalance.getProtocolType(), oldMember.findMetadata(protocolName)),
             ConsumerSubscriptions.parseTopics(
                 rebalance.getProtocolType(), member.findMetadata(protocolName)));
-  }
-
-  private String createMemberId(Profile profile) {
-    String name = Objects.requireNonNullElse(profile.instanceId(), profile.clientId());
-    int prefixLength =
-        name.offsetByCodePoints(
-            0, Math.min(MAX_MEMBER_ID_PREFIX_LENGTH, name.codePointCount(0, name.length())));
-    return name.substring(0, prefixLength)
-        + "-"
-        + Uuids.createRandomUuid(host.getLoop().getRandom());
   }
 }

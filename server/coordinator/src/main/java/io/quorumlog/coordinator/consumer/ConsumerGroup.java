@@ -2,23 +2,26 @@ package io.quorumlog.coordinator.consumer;
 
 import static io.quorumlog.coordinator.consumer.ConsumerMessages.createError;
 
+import io.quorumlog.coordinator.classic.ClassicProtocolHandler;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.group.GroupSummary;
 import io.quorumlog.coordinator.group.MemberSessions;
+import io.quorumlog.coordinator.state.ClassicMembership;
 import io.quorumlog.coordinator.state.ConsumerMembership;
 import io.quorumlog.coordinator.state.ConsumerMembership.Member;
 import io.quorumlog.coordinator.state.ConsumerMembership.Progress;
 import io.quorumlog.coordinator.state.GroupRecord;
+import io.quorumlog.coordinator.state.MixedMembership;
 import io.quorumlog.coordinator.state.TopicOffsets;
-import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.protocol.RequestContext;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData.DescribedGroup;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -28,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A group that uses the consumer protocol. A heartbeat writes at most one record, and is answered
- * once the state that it saw is committed.
+ * once the state that it saw is committed. During a change of protocol, some members use the
+ * classic one.
  */
 public final class ConsumerGroup extends Group {
 
@@ -37,30 +41,46 @@ public final class ConsumerGroup extends Group {
   private final TargetAssignment target;
   private final MemberLifecycle lifecycle;
 
-  private ConsumerGroup(String groupId, GroupHost host, ConsumerMembership membership) {
+  private ConsumerGroup(
+      String groupId, GroupHost host, AssignmentService assignments, MixedMembership membership) {
     super(groupId, host);
-    roster = new ConsumerRoster(membership.members());
-    target = new TargetAssignment(groupId, host, roster, membership.generation());
+    roster = new ConsumerRoster(membership);
+    target = new TargetAssignment(this, host, assignments, roster, membership.generation());
     lifecycle = new MemberLifecycle(host, roster, target, sessions, this::scheduleDeadline);
   }
 
   /** Continues a group from its committed state. The time to give up partitions starts anew. */
   public static ConsumerGroup restoreGroup(
-      String groupId, GroupHost host, ConsumerMembership membership) {
-    ConsumerGroup group = new ConsumerGroup(groupId, host, membership);
-    membership.members().forEach(group.lifecycle::restoreMember);
+      String groupId, GroupHost host, AssignmentService assignments, MixedMembership membership) {
+    ConsumerGroup group = new ConsumerGroup(groupId, host, assignments, membership);
+    membership.consumers().members().forEach(group.lifecycle::restoreMember);
+    return group;
+  }
+
+  /**
+   * Continues a classic group, whose members keep their partitions.
+   *
+   * @throws ApiException if the group is rebalancing, or its members are not plain consumers
+   */
+  public static ConsumerGroup convertClassicGroup(
+      String groupId, GroupHost host, AssignmentService assignments, ClassicMembership classic) {
+    MixedMembership membership = ClassicFormats.convertToConsumerGroup(classic, host.getImage());
+    ConsumerGroup group = restoreGroup(groupId, host, assignments, membership);
+    group.writeRecord(new GroupRecord.SetMembership(groupId, membership), _ -> {});
     return group;
   }
 
   /** Handles a request that {@link ConsumerMessages#validateRequest} has accepted. */
   public void handleHeartbeat(ConsumerGroupHeartbeatRequestData request, RequestContext context) {
     ConsumerGroupHeartbeatResponseData response = lifecycle.applyHeartbeat(request, context);
-    writeChanges();
-    waitForWrites(
+    commitChanges(
         error ->
             context.sendResponse(
                 error == Errors.NONE ? response : createError(error, error.message())));
-    releaseIfUnused();
+  }
+
+  public ClassicProtocolHandler getClassicMembers() {
+    return new ClassicMembers(this, host, roster, target, lifecycle);
   }
 
   public DescribedGroup describeGroup() {
@@ -72,20 +92,20 @@ public final class ConsumerGroup extends Group {
         .setAssignorName(SubscribedTopics.selectAssignor(roster.getMembers()).getName())
         .setMembers(
             roster.getMembers().stream()
-                .map(member -> ConsumerMessages.describeMember(member, host.getImage()))
+                .map(
+                    member ->
+                        ConsumerMessages.describeMember(
+                            member, roster.isClassic(member.memberId()), host.getImage()))
                 .toList());
   }
 
   @Override
   public GroupSummary getSummary() {
-    boolean isStable =
-        roster.getMembers().stream()
-            .allMatch(member -> Reconciliation.isConverged(member, target.getGroupEpoch()));
     return new GroupSummary(
         groupId,
         GroupSummary.Type.CONSUMER,
         ConsumerMembership.PROTOCOL_TYPE,
-        isStable ? "Stable" : "Reconciling");
+        target.isPending() ? "Assigning" : isConverged() ? "Stable" : "Reconciling");
   }
 
   @Override
@@ -96,6 +116,11 @@ public final class ConsumerGroup extends Group {
   @Override
   public boolean hasMembers() {
     return !roster.getMembers().isEmpty();
+  }
+
+  @Override
+  public boolean hasMember(String memberId, @Nullable String instanceId) {
+    return roster.containsMember(memberId) || roster.findStaticMemberId(instanceId) != null;
   }
 
   @Override
@@ -113,7 +138,10 @@ public final class ConsumerGroup extends Group {
             || (memberEpoch < progress.memberEpoch()
                 && (memberEpoch >= progress.minCommitEpoch()
                     || roster.hasHeldSince(memberId, memberEpoch, offsets)));
-    return isValid ? Errors.NONE : Errors.STALE_MEMBER_EPOCH;
+    if (isValid) {
+      return Errors.NONE;
+    }
+    return roster.isClassic(memberId) ? Errors.ILLEGAL_GENERATION : Errors.STALE_MEMBER_EPOCH;
   }
 
   @Override
@@ -130,21 +158,28 @@ public final class ConsumerGroup extends Group {
       memberErrors.add(error);
     }
     if (roster.getMembers().size() < previousMemberCount) {
-      target.startEpoch("an administrator removed members");
-      writeChanges();
+      target.handleMemberChange("members were removed by a LeaveGroup request");
     }
-    waitForWrites(error -> callback.accept(error, memberErrors));
+    commitChanges(error -> callback.accept(error, memberErrors));
   }
 
+  /** The targets show what the regular expressions match, once they are up to date. */
   @Override
-  public Set<String> findSubscribedTopics() {
-    ClusterImage image = host.getImage();
-    return SubscribedTopics.resolveTopics(roster.getMembers(), image, host.getAuthorizer())
-        .partitionCounts()
-        .keySet()
-        .stream()
-        .map(topicId -> Objects.requireNonNull(image.getTopic(topicId)).getName())
-        .collect(Collectors.toSet());
+  public @Nullable Set<String> findSubscribedTopics() {
+    if (roster.hasRegexSubscriber() && !target.isVerified()) {
+      return null;
+    }
+    Set<String> topicNames = new HashSet<>();
+    for (Member member : roster.getMembers()) {
+      topicNames.addAll(member.profile().subscription().topicNames());
+      if (member.profile().subscription().regexOwner() != null) {
+        member.target().indexesByTopic().keySet().stream()
+            .map(host.getImage()::getTopic)
+            .filter(Objects::nonNull)
+            .forEach(topic -> topicNames.add(topic.getName()));
+      }
+    }
+    return topicNames;
   }
 
   @Override
@@ -155,19 +190,50 @@ public final class ConsumerGroup extends Group {
             .toList();
     if (!expiredMembers.isEmpty()) {
       expiredMembers.forEach(lifecycle::removeMember);
-      target.startEpoch(
+      target.handleMemberChange(
           "%d members reached their session or rebalance timeout, first %s"
               .formatted(expiredMembers.size(), expiredMembers.getFirst().memberId()));
-      writeChanges();
     }
-    scheduleDeadline(lifecycle.getFirstRevocationDeadlineNanos());
+    scheduleDeadline(
+        Math.min(lifecycle.getFirstRevocationDeadlineNanos(), target.expireDeadline(nowNanos)));
     sessions.recordSilences(nowNanos);
+    commitChanges(_ -> {});
   }
 
-  private void writeChanges() {
+  void requestTimer(long deadlineNanos) {
+    scheduleDeadline(deadlineNanos);
+  }
+
+  /** Makes and writes a change that no request waits for, unless this object has been replaced. */
+  void applyChange(Runnable change) {
+    if (!isClosed()) {
+      change.run();
+      commitChanges(_ -> {});
+    }
+  }
+
+  /** Writes the roster's changes, and reports once they and all earlier ones are committed. */
+  void commitChanges(Consumer<Errors> callback) {
     GroupRecord record = roster.takeChanges(groupId, target.getGroupEpoch());
     if (record != null) {
-      writeRecord(record, _ -> {});
+      Runnable memoryRelease = target.reserveMemory();
+      writeRecord(record, _ -> memoryRelease.run());
     }
+    // A classic group has one generation for all members, so they first have to reach it.
+    if (hasMembers()
+        && roster.getClassicProfiles().size() == roster.getMembers().size()
+        && !target.isPending()
+        && isConverged()) {
+      host.convertToClassicGroup(
+          this,
+          ClassicFormats.convertToClassicGroup(roster, target.getGroupEpoch(), host.getImage()));
+    }
+    waitForWrites(callback);
+    releaseIfUnused();
+  }
+
+  private boolean isConverged() {
+    return roster.getMembers().stream()
+        .allMatch(member -> Reconciliation.isConverged(member, target.getGroupEpoch()));
   }
 }

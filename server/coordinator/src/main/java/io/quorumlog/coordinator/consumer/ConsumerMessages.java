@@ -1,6 +1,5 @@
 package io.quorumlog.coordinator.consumer;
 
-import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.state.ConsumerMembership.Member;
 import io.quorumlog.coordinator.state.ConsumerMembership.Profile;
 import io.quorumlog.coordinator.state.ConsumerMembership.RegexOwner;
@@ -21,12 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates the protocol's messages, and converts between them and the stored types. */
 public final class ConsumerMessages {
-  static final int JOIN_EPOCH = 0;
+  public static final int JOIN_EPOCH = 0;
   static final int LEAVE_EPOCH = -1;
 
   /** A static member leaves with this epoch when it intends to return. */
   static final int STATIC_LEAVE_EPOCH = -2;
 
+  private static final byte CLASSIC_MEMBER_TYPE = 0;
   private static final byte CONSUMER_MEMBER_TYPE = 1;
 
   private ConsumerMessages() {}
@@ -118,17 +118,14 @@ public final class ConsumerMessages {
   }
 
   static @Nullable PartitionSet readOwnedPartitions(ConsumerGroupHeartbeatRequestData request) {
-    return request.topicPartitions() == null
-        ? null
-        : PartitionSet.collectPartitions(
-            request.topicPartitions().stream()
-                .flatMap(
-                    topic ->
-                        topic.partitions().stream()
-                            .map(
-                                index ->
-                                    new PartitionId(
-                                        KafkaUuids.convertFromKafka(topic.topicId()), index))));
+    if (request.topicPartitions() == null) {
+      return null;
+    }
+    var builder = new PartitionSet.Builder();
+    for (var topic : request.topicPartitions()) {
+      builder.addPartitions(KafkaUuids.convertFromKafka(topic.topicId()), topic.partitions());
+    }
+    return builder.build();
   }
 
   static ConsumerGroupHeartbeatResponseData.Assignment createAssignment(PartitionSet partitions) {
@@ -147,11 +144,11 @@ public final class ConsumerMessages {
   }
 
   static ConsumerGroupDescribeResponseData.Member describeMember(
-      Member member, ClusterImage image) {
+      Member member, boolean isClassic, ClusterImage image) {
     Profile profile = member.profile();
     return new ConsumerGroupDescribeResponseData.Member()
         .setMemberId(member.memberId())
-        .setMemberType(CONSUMER_MEMBER_TYPE)
+        .setMemberType(isClassic ? CLASSIC_MEMBER_TYPE : CONSUMER_MEMBER_TYPE)
         .setInstanceId(profile.instanceId())
         .setRackId(profile.rackId())
         .setMemberEpoch(member.progress().memberEpoch())
@@ -159,10 +156,7 @@ public final class ConsumerMessages {
         .setClientHost(ClientAddresses.formatMemberHost(profile.clientHost()))
         .setSubscribedTopicNames(profile.subscription().topicNames())
         .setSubscribedTopicRegex(profile.subscription().topicRegex())
-        .setAssignment(
-            describeAssignment(
-                PartitionSet.collectPartitions(member.progress().listHeldPartitions().stream()),
-                image))
+        .setAssignment(describeAssignment(member.progress().collectHeldPartitions(), image))
         .setTargetAssignment(describeAssignment(member.target(), image));
   }
 

@@ -2,15 +2,21 @@ package io.quorumlog.coordinator.consumer;
 
 import io.netty.buffer.ByteBufUtil;
 import io.quorumlog.common.InvariantViolationException;
-import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.group.GroupLimits;
 import io.quorumlog.coordinator.group.Roster;
+import io.quorumlog.coordinator.state.ClassicMembership;
 import io.quorumlog.coordinator.state.ConsumerMembership.Member;
 import io.quorumlog.coordinator.state.ConsumerMembership.Profile;
 import io.quorumlog.coordinator.state.ConsumerMembership.Progress;
 import io.quorumlog.coordinator.state.GroupRecord;
+import io.quorumlog.coordinator.state.MixedMembership;
+import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.coordinator.state.TopicOffsets;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +38,12 @@ final class ConsumerRoster implements Roster {
 
   private final Map<String, Member> membersById = new TreeMap<>();
   private final Map<String, String> memberIdsByInstanceId = new HashMap<>();
-  private final Map<PartitionId, Owner> owners = new HashMap<>();
+  private final Map<String, ClassicMembership.Profile> classicProfiles;
+  private final Map<UUID, Int2ObjectMap<Owner>> ownersByTopic = new HashMap<>();
   private final Set<String> changedMemberIds = new TreeSet<>();
+  private long metadataBytes;
+  private int subscriptionSize;
+  private int regexSubscriberCount;
 
   /**
    * The member that holds a partition.
@@ -41,8 +52,9 @@ final class ConsumerRoster implements Roster {
    */
   private record Owner(String memberId, int firstEpoch) {}
 
-  ConsumerRoster(List<Member> members) {
-    members.forEach(this::putMember);
+  ConsumerRoster(MixedMembership membership) {
+    classicProfiles = new TreeMap<>(membership.classicProfiles());
+    membership.consumers().members().forEach(this::putMember);
     changedMemberIds.clear();
   }
 
@@ -68,8 +80,26 @@ final class ConsumerRoster implements Roster {
     return memberIdsByInstanceId.get(instanceId);
   }
 
-  boolean isOwned(PartitionId partition) {
-    return owners.containsKey(partition);
+  /** Returns the last JoinGroup request of each member that uses the classic protocol. */
+  Map<String, ClassicMembership.Profile> getClassicProfiles() {
+    return Collections.unmodifiableMap(classicProfiles);
+  }
+
+  boolean isClassic(String memberId) {
+    return classicProfiles.containsKey(memberId);
+  }
+
+  /** Returns the number of members plus the number of topic names that they subscribe to. */
+  int getSubscriptionSize() {
+    return subscriptionSize;
+  }
+
+  boolean hasRegexSubscriber() {
+    return regexSubscriberCount > 0;
+  }
+
+  boolean isOwned(UUID topicId, int partitionIndex) {
+    return findOwner(topicId, partitionIndex) != null;
   }
 
   /**
@@ -79,7 +109,7 @@ final class ConsumerRoster implements Roster {
   boolean hasHeldSince(String memberId, int memberEpoch, List<TopicOffsets> offsets) {
     for (TopicOffsets topic : offsets) {
       for (int partitionIndex : topic.partitionIndexes()) {
-        Owner owner = owners.get(new PartitionId(topic.topicId(), partitionIndex));
+        Owner owner = findOwner(topic.topicId(), partitionIndex);
         if (owner == null
             || !owner.memberId().equals(memberId)
             || owner.firstEpoch() > memberEpoch) {
@@ -96,7 +126,7 @@ final class ConsumerRoster implements Roster {
    */
   boolean hasCapacity(Member candidate, @Nullable Member replaced, GroupLimits limits) {
     long sizeBytes =
-        getMembers().stream().mapToLong(ConsumerRoster::computeSizeBytes).sum()
+        metadataBytes
             + computeSizeBytes(candidate)
             - (replaced == null ? 0 : computeSizeBytes(replaced));
     return (replaced != null || membersById.size() < limits.maxMemberCount())
@@ -112,14 +142,29 @@ final class ConsumerRoster implements Roster {
     if (member.profile().instanceId() != null) {
       memberIdsByInstanceId.put(member.profile().instanceId(), member.memberId());
     }
-    updateOwners(previous == null ? Progress.INITIAL : previous.progress(), member);
+    if (previous == null || !previous.profile().equals(member.profile())) {
+      if (previous != null) {
+        countProfile(previous, -1);
+      }
+      countProfile(member, 1);
+    }
+    if (previous == null || !previous.progress().equals(member.progress())) {
+      updateOwners(previous == null ? Progress.INITIAL : previous.progress(), member);
+    }
+  }
+
+  void putClassicProfile(String memberId, ClassicMembership.Profile profile) {
+    classicProfiles.put(memberId, profile);
+    changedMemberIds.add(memberId);
   }
 
   void removeMember(Member member) {
     membersById.remove(member.memberId());
+    classicProfiles.remove(member.memberId());
     changedMemberIds.add(member.memberId());
     memberIdsByInstanceId.remove(member.profile().instanceId());
-    member.progress().listHeldPartitions().forEach(owners::remove);
+    countProfile(member, -1);
+    removeOwners(member.progress().collectHeldPartitions());
   }
 
   /** Returns one record with all changes since the last call, or null if there are none. */
@@ -135,27 +180,61 @@ final class ConsumerRoster implements Roster {
             changedMemberIds.stream()
                 .filter(memberId -> !membersById.containsKey(memberId))
                 .toList());
+    Map<String, ClassicMembership.Profile> changedProfiles = new TreeMap<>();
+    changedMemberIds.stream()
+        .filter(this::isClassic)
+        .forEach(memberId -> changedProfiles.put(memberId, classicProfiles.get(memberId)));
     changedMemberIds.clear();
-    return record;
+    return changedProfiles.isEmpty()
+        ? record
+        : new GroupRecord.ChangeMixedMembers(record, changedProfiles);
+  }
+
+  private void countProfile(Member member, int increment) {
+    var subscription = member.profile().subscription();
+    metadataBytes += increment * computeSizeBytes(member);
+    subscriptionSize += increment * (1 + subscription.topicNames().size());
+    regexSubscriberCount += subscription.regexOwner() == null ? 0 : increment;
+  }
+
+  private @Nullable Owner findOwner(UUID topicId, int partitionIndex) {
+    Int2ObjectMap<Owner> owners = ownersByTopic.get(topicId);
+    return owners == null ? null : owners.get(partitionIndex);
   }
 
   private void updateOwners(Progress previous, Member member) {
-    Map<PartitionId, Owner> previousOwners = new HashMap<>();
-    for (PartitionId partition : previous.listHeldPartitions()) {
-      previousOwners.put(partition, owners.remove(partition));
-    }
-    int memberEpoch = member.progress().memberEpoch();
+    PartitionSet previouslyHeld = previous.collectHeldPartitions();
+    PartitionSet held = member.progress().collectHeldPartitions();
     // Joining again fences the commits of the member's earlier epochs.
-    if (previous.memberEpoch() <= ConsumerMessages.JOIN_EPOCH) {
-      previousOwners.clear();
+    PartitionSet kept =
+        previous.memberEpoch() <= ConsumerMessages.JOIN_EPOCH
+            ? PartitionSet.EMPTY
+            : previouslyHeld.intersect(held);
+    removeOwners(previouslyHeld.subtract(kept));
+    var owner = new Owner(member.memberId(), member.progress().memberEpoch());
+    PartitionSet gained = held.subtract(kept);
+    for (UUID topicId : gained.indexesByTopic().keySet()) {
+      IntList indexes = gained.getIndexes(topicId);
+      Int2ObjectMap<Owner> owners =
+          ownersByTopic.computeIfAbsent(topicId, _ -> new Int2ObjectOpenHashMap<>(indexes.size()));
+      for (int rowIndex = 0; rowIndex < indexes.size(); rowIndex++) {
+        Owner other = owners.put(indexes.getInt(rowIndex), owner);
+        if (other != null) {
+          throw new InvariantViolationException(
+              "partition=%s-%d is held by both memberId=%s and memberId=%s"
+                  .formatted(
+                      topicId, indexes.getInt(rowIndex), other.memberId(), member.memberId()));
+        }
+      }
     }
-    var newOwner = new Owner(member.memberId(), memberEpoch);
-    for (PartitionId partition : member.progress().listHeldPartitions()) {
-      Owner other = owners.put(partition, previousOwners.getOrDefault(partition, newOwner));
-      if (other != null) {
-        throw new InvariantViolationException(
-            "partition=%s is held by both memberId=%s and memberId=%s"
-                .formatted(partition, other.memberId(), member.memberId()));
+  }
+
+  private void removeOwners(PartitionSet partitions) {
+    for (UUID topicId : partitions.indexesByTopic().keySet()) {
+      Int2ObjectMap<Owner> owners = Objects.requireNonNull(ownersByTopic.get(topicId));
+      partitions.getIndexes(topicId).intStream().forEach(owners::remove);
+      if (owners.isEmpty()) {
+        ownersByTopic.remove(topicId);
       }
     }
   }

@@ -9,6 +9,7 @@ import io.quorumlog.common.Uuids;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.group.MemberSessions;
+import io.quorumlog.coordinator.state.ClassicMembership;
 import io.quorumlog.coordinator.state.ConsumerMembership.Member;
 import io.quorumlog.coordinator.state.ConsumerMembership.Profile;
 import io.quorumlog.coordinator.state.ConsumerMembership.Progress;
@@ -25,11 +26,14 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the members of a consumer group from their first heartbeat to their departure or timeout.
- * It changes the roster, and {@link ConsumerGroup} writes the changes.
+ * Takes the members of a consumer group from their first heartbeat until they leave or time out. It
+ * changes the roster, and {@link ConsumerGroup} writes the changes.
  */
 final class MemberLifecycle {
-  /** The heartbeat interval of a member that waits for others to give up its partitions. */
+  /**
+   * The heartbeat interval of a member that waits for its target, or for others to give up its
+   * partitions.
+   */
   private static final int RECONCILING_INTERVAL_MILLIS = 200;
 
   private final GroupHost host;
@@ -39,6 +43,9 @@ final class MemberLifecycle {
   private final LongConsumer deadlineScheduler;
   private final AssignmentHolds holds;
   private final Map<String, Long> revocationDeadlinesNanos = new HashMap<>();
+
+  /** Whether a member may have been removed since the last join. */
+  private boolean wasRemoved = true;
 
   MemberLifecycle(
       GroupHost host,
@@ -55,7 +62,7 @@ final class MemberLifecycle {
   }
 
   void restoreMember(Member member) {
-    sessions.restoreSession(member.memberId(), getSessionTimeoutNanos());
+    sessions.restoreSession(member.memberId(), getSessionTimeoutNanos(member));
     updateRevocationDeadline(member);
   }
 
@@ -79,6 +86,8 @@ final class MemberLifecycle {
 
   void removeMember(Member member) {
     roster.removeMember(member);
+    target.handleRemoval(member);
+    wasRemoved = true;
     sessions.removeSession(member.memberId());
     holds.removeHold(member.memberId());
     revocationDeadlinesNanos.remove(member.memberId());
@@ -100,30 +109,90 @@ final class MemberLifecycle {
     String predecessorId = roster.findStaticMemberId(request.instanceId());
     if (previous == null && predecessorId != null) {
       previous = roster.getExistingMember(predecessorId);
-      if (previous.progress().memberEpoch() != STATIC_LEAVE_EPOCH) {
+      // A static member that uses the classic protocol stops without leaving.
+      if (previous.progress().memberEpoch() != STATIC_LEAVE_EPOCH
+          && !roster.isClassic(predecessorId)) {
         return createError(
             Errors.UNRELEASED_INSTANCE_ID, "another member uses this instance id and has not left");
       }
     }
-    Profile profile = ConsumerMessages.createProfile(request, context);
+    return addMember(memberId, ConsumerMessages.createProfile(request, context), previous)
+        ? reconcileMember(memberId, request, PartitionSet.EMPTY)
+        : createCapacityError();
+  }
+
+  /**
+   * Adds a member that consumes nothing yet, in the position of {@code previous} if there is one.
+   *
+   * @return false if that would exceed the group's limits
+   */
+  boolean addMember(String memberId, Profile profile, @Nullable Member previous) {
     Member member =
         previous == null
             ? new Member(memberId, profile, Progress.INITIAL, PartitionSet.EMPTY)
             : new Member(memberId, profile, previous.progress(), previous.target());
     if (!roster.hasCapacity(member, previous, host.getLimits())) {
-      return createCapacityError();
+      return false;
     }
     if (previous != null) {
       // A member that keeps its id also keeps its recorded silence, until this resets it.
       sessions.suspendSession(previous.memberId());
       removeMember(previous);
     }
+    int previousEpoch = target.getGroupEpoch();
     roster.putMember(member);
-    // Even a returning member gets a new epoch, which fences the commits of its former self.
-    target.startEpoch("member " + memberId + " joined");
+    target.handleMemberChange("member " + memberId + " joined");
+    // A new epoch fences the commits of an earlier member with this id.
+    if (target.getGroupEpoch() == previousEpoch && wasRemoved) {
+      target.raiseEpoch();
+    }
+    wasRemoved = false;
     member = roster.getExistingMember(memberId);
     roster.putMember(member.withProgress(Reconciliation.resetProgress(member, JOIN_EPOCH)));
-    return reconcileMember(memberId, request, PartitionSet.EMPTY);
+    return true;
+  }
+
+  /** Returns false if {@code profile} would exceed the group's limits. */
+  boolean updateProfile(Member member, Profile profile) {
+    if (!profile.equals(member.profile())) {
+      Member updated = new Member(member.memberId(), profile, member.progress(), member.target());
+      if (!roster.hasCapacity(updated, member, host.getLimits())) {
+        return false;
+      }
+      roster.putMember(updated);
+    }
+    if (profile.subscription().equals(member.profile().subscription())) {
+      target.followTopics();
+    } else {
+      target.handleMemberChange("member " + member.memberId() + " changed its subscription");
+    }
+    return true;
+  }
+
+  /** Stores a member's progress, and renews its session. */
+  Member setProgress(Member previous, Progress progress) {
+    Member member = previous.withProgress(progress);
+    roster.putMember(member);
+    if (!progress.revoking().equals(previous.progress().revoking())) {
+      revocationDeadlinesNanos.remove(member.memberId());
+    }
+    renewSession(member);
+    updateRevocationDeadline(member);
+    return member;
+  }
+
+  void renewSession(Member member) {
+    sessions.renewSession(member.memberId(), getSessionTimeoutNanos(member));
+  }
+
+  /**
+   * Removes the member after its rebalance timeout, unless it is revoking nothing at its next step.
+   */
+  void startRebalanceTimeout(Member member) {
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(member.profile().rebalanceTimeoutMillis());
+    deadlineScheduler.accept(
+        revocationDeadlinesNanos.computeIfAbsent(
+            member.memberId(), _ -> host.getLoop().getNanos() + timeoutNanos));
   }
 
   private ConsumerGroupHeartbeatResponseData continueMember(
@@ -131,6 +200,9 @@ final class MemberLifecycle {
     Errors error = roster.validateMember(request.memberId(), request.instanceId());
     if (error != Errors.NONE) {
       return createError(error, error.message());
+    }
+    if (roster.isClassic(request.memberId())) {
+      return createError(Errors.UNKNOWN_MEMBER_ID, "this member uses the classic protocol");
     }
     Member member = roster.getExistingMember(request.memberId());
     if (request.memberEpoch() < JOIN_EPOCH) {
@@ -143,31 +215,18 @@ final class MemberLifecycle {
           "memberEpoch=%d, expected %d"
               .formatted(request.memberEpoch(), member.progress().memberEpoch()));
     }
-    Profile profile = ConsumerMessages.updateProfile(member.profile(), request, context);
-    if (!profile.equals(member.profile())) {
-      Member updated = new Member(member.memberId(), profile, member.progress(), member.target());
-      if (!roster.hasCapacity(updated, member, host.getLimits())) {
-        return createCapacityError();
-      }
-      roster.putMember(updated);
-    }
-    if (profile.subscription().equals(member.profile().subscription())) {
-      target.followMetadata();
-    } else {
-      target.startEpoch("member " + member.memberId() + " changed its subscription");
-    }
-    return reconcileMember(member.memberId(), request, owned);
+    return updateProfile(member, ConsumerMessages.updateProfile(member.profile(), request, context))
+        ? reconcileMember(member.memberId(), request, owned)
+        : createCapacityError();
   }
 
   private ConsumerGroupHeartbeatResponseData leaveMember(Member member, int requestEpoch) {
     if (requestEpoch == LEAVE_EPOCH) {
       removeMember(member);
-      target.startEpoch("member " + member.memberId() + " left");
+      target.handleMemberChange("member " + member.memberId() + " left");
     } else {
-      Member absent = member.withProgress(Reconciliation.resetProgress(member, STATIC_LEAVE_EPOCH));
-      roster.putMember(absent);
+      setProgress(member, Reconciliation.resetProgress(member, STATIC_LEAVE_EPOCH));
       holds.removeHold(member.memberId());
-      renewDeadlines(absent);
     }
     return new ConsumerGroupHeartbeatResponseData()
         .setMemberId(member.memberId())
@@ -189,16 +248,11 @@ final class MemberLifecycle {
     if (gainsPartitionWithoutOffset(previous.progress(), progress, request)) {
       holds.startHold(memberId, host.getLoop().getNanos());
     }
-    Member member = previous.withProgress(progress);
-    roster.putMember(member);
-    if (!progress.revoking().equals(previous.progress().revoking())) {
-      revocationDeadlinesNanos.remove(memberId);
-    }
-    renewDeadlines(member);
+    Member member = setProgress(previous, progress);
     long intervalMillis =
         Math.min(
             host.getLimits().consumerHeartbeatInterval().toMillis(),
-            Reconciliation.isConverged(member, target.getGroupEpoch())
+            Reconciliation.isConverged(member, target.getGroupEpoch()) && !target.isPending()
                 ? Integer.MAX_VALUE
                 : RECONCILING_INTERVAL_MILLIS);
     var response =
@@ -221,16 +275,7 @@ final class MemberLifecycle {
     PartitionSet known =
         request.memberEpoch() == JOIN_EPOCH ? PartitionSet.EMPTY : previous.assigned();
     return !next.assigned().equals(known)
-        && next.assigned().stream()
-            .anyMatch(
-                partition ->
-                    !known.contains(partition)
-                        && !host.hasCommittedOffset(request.groupId(), partition));
-  }
-
-  private void renewDeadlines(Member member) {
-    sessions.renewSession(member.memberId(), getSessionTimeoutNanos());
-    updateRevocationDeadline(member);
+        && !host.hasCommittedOffsets(request.groupId(), next.assigned().subtract(known));
   }
 
   /** The time to give up partitions runs from the first heartbeat that asked for them. */
@@ -238,15 +283,15 @@ final class MemberLifecycle {
     if (member.progress().revoking().isEmpty()) {
       revocationDeadlinesNanos.remove(member.memberId());
     } else {
-      long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(member.profile().rebalanceTimeoutMillis());
-      deadlineScheduler.accept(
-          revocationDeadlinesNanos.computeIfAbsent(
-              member.memberId(), _ -> host.getLoop().getNanos() + timeoutNanos));
+      startRebalanceTimeout(member);
     }
   }
 
-  private long getSessionTimeoutNanos() {
-    return host.getLimits().consumerSessionTimeout().toNanos();
+  private long getSessionTimeoutNanos(Member member) {
+    ClassicMembership.Profile classic = roster.getClassicProfiles().get(member.memberId());
+    return classic == null
+        ? host.getLimits().consumerSessionTimeout().toNanos()
+        : TimeUnit.MILLISECONDS.toNanos(classic.sessionTimeoutMillis());
   }
 
   private ConsumerGroupHeartbeatResponseData createCapacityError() {

@@ -1,10 +1,8 @@
 package io.quorumlog.coordinator.consumer;
 
-import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.state.ConsumerMembership.Member;
 import io.quorumlog.coordinator.state.ConsumerMembership.Progress;
 import io.quorumlog.coordinator.state.PartitionSet;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +27,7 @@ final class Reconciliation {
     return requestEpoch == progress.memberEpoch()
         || (requestEpoch == progress.previousEpoch()
             && owned != null
-            && owned.stream()
-                .allMatch(
-                    partition ->
-                        progress.assigned().contains(partition)
-                            || progress.revoking().contains(partition)));
+            && owned.subtract(progress.assigned()).subtract(progress.revoking()).isEmpty());
   }
 
   /**
@@ -45,7 +39,7 @@ final class Reconciliation {
         memberEpoch,
         0,
         Integer.MAX_VALUE,
-        member.progress().assigned().selectPartitions(member.target()::contains),
+        member.progress().assigned().intersect(member.target()),
         PartitionSet.EMPTY);
   }
 
@@ -56,34 +50,30 @@ final class Reconciliation {
    * @param isOwned whether any member holds a partition
    */
   static Progress advanceProgress(
-      Member member, int groupEpoch, @Nullable PartitionSet owned, Predicate<PartitionId> isOwned) {
+      Member member,
+      int groupEpoch,
+      @Nullable PartitionSet owned,
+      PartitionSet.PartitionPredicate isOwned) {
     Progress progress = member.progress();
     boolean wasRevoking = !progress.revoking().isEmpty();
     if (isConverged(member, groupEpoch)
-        || (wasRevoking
-            && (owned == null || owned.stream().anyMatch(progress.revoking()::contains)))) {
+        || (wasRevoking && (owned == null || !progress.revoking().intersect(owned).isEmpty()))) {
       return progress;
     }
     int epoch = progress.memberEpoch();
     int minCommitEpoch = wasRevoking ? epoch + 1 : Math.min(progress.minCommitEpoch(), groupEpoch);
-    PartitionSet revoking =
-        progress.assigned().selectPartitions(partition -> !member.target().contains(partition));
+    PartitionSet revoking = progress.assigned().subtract(member.target());
     if (!revoking.isEmpty()) {
       return new Progress(
           epoch,
           progress.previousEpoch(),
           minCommitEpoch,
-          progress.assigned().selectPartitions(member.target()::contains),
+          progress.assigned().intersect(member.target()),
           revoking);
     }
-    PartitionSet assigned =
-        member
-            .target()
-            .selectPartitions(
-                partition ->
-                    progress.assigned().contains(partition)
-                        || progress.revoking().contains(partition)
-                        || !isOwned.test(partition));
+    PartitionSet heldByOthers =
+        member.target().subtract(progress.collectHeldPartitions()).selectPartitions(isOwned);
+    PartitionSet assigned = member.target().subtract(heldByOthers);
     return new Progress(
         groupEpoch,
         epoch == groupEpoch ? progress.previousEpoch() : epoch,

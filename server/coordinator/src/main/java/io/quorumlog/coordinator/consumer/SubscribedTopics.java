@@ -5,9 +5,7 @@ import io.quorumlog.coordinator.state.ConsumerMembership.Subscription;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.TopicImage;
-import io.quorumlog.protocol.Access;
-import io.quorumlog.protocol.Authorizer;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,9 +17,10 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.resource.ResourceType;
+import java.util.stream.Stream;
 
 /**
  * A group's subscriptions, resolved against one metadata image. While it stays equal, so does the
@@ -34,36 +33,50 @@ record SubscribedTopics(
       Comparator.comparing(
           member -> Objects.requireNonNullElse(member.profile().instanceId(), member.memberId()));
 
+  /** Resolves each distinct subscription once. {@code regexMatcher} returns topic names. */
   static SubscribedTopics resolveTopics(
-      Collection<Member> members, ClusterImage image, Authorizer authorizer) {
-    Map<String, List<TopicImage>> topicsByRegex = new HashMap<>();
+      Collection<Member> members,
+      ClusterImage image,
+      Function<Subscription, List<String>> regexMatcher) {
     var topics = new SubscribedTopics(new HashMap<>(), new TreeMap<>());
     for (Member member : members) {
       topics.topicIdsBySubscription.computeIfAbsent(
           member.profile().subscription(),
           subscription -> {
-            List<TopicImage> matches = new ArrayList<>();
-            if (subscription.regexOwner() != null) {
-              Access access =
-                  authorizer.getAccess(
-                      subscription.regexOwner().principal(), subscription.regexOwner().host());
-              topicsByRegex
-                  .computeIfAbsent(
-                      subscription.topicRegex(), regex -> TopicPatterns.findTopics(regex, image))
-                  .stream()
-                  .filter(topic -> access.isVisible(ResourceType.TOPIC, topic.getName()))
-                  .forEach(matches::add);
-            }
-            subscription.topicNames().stream()
-                .map(image::getTopic)
-                .filter(Objects::nonNull)
-                .forEach(matches::add);
+            List<String> matchedNames =
+                subscription.regexOwner() == null ? List.of() : regexMatcher.apply(subscription);
+            List<TopicImage> matches =
+                Stream.concat(matchedNames.stream(), subscription.topicNames().stream())
+                    .map(image::getTopic)
+                    .filter(Objects::nonNull)
+                    .toList();
             matches.forEach(
                 topic -> topics.partitionCounts.put(topic.getId(), topic.getPartitionCount()));
             return matches.stream().map(TopicImage::getId).collect(Collectors.toSet());
           });
     }
     return topics;
+  }
+
+  int countPartitions() {
+    return partitionCounts.values().stream().mapToInt(Integer::intValue).sum();
+  }
+
+  /** Returns a 64-bit hash of this value, which a group keeps in its place. */
+  long computeFingerprint() {
+    long fingerprint = 0;
+    for (Map.Entry<Subscription, Set<UUID>> entry : topicIdsBySubscription.entrySet()) {
+      long subscriptionHash = HashCommon.murmurHash3((long) entry.getKey().hashCode());
+      for (UUID topicId : entry.getValue()) {
+        long topicHash =
+            HashCommon.murmurHash3(subscriptionHash ^ topicId.getMostSignificantBits())
+                ^ topicId.getLeastSignificantBits();
+        fingerprint +=
+            HashCommon.murmurHash3(
+                HashCommon.murmurHash3(topicHash) + partitionCounts.getOrDefault(topicId, 0));
+      }
+    }
+    return fingerprint;
   }
 
   /** Returns the assignor that most members ask for. */

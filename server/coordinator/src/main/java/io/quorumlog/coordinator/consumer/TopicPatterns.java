@@ -3,14 +3,11 @@ package io.quorumlog.coordinator.consumer;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
-import io.quorumlog.metadata.ClusterImage;
-import io.quorumlog.metadata.TopicImage;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Subscriptions by regular expression. KIP-848 prescribes RE2, which matches in linear time and so
- * cannot stall the event loop.
+ * Validates subscriptions by regular expression. KIP-848 prescribes RE2, which matches in linear
+ * time.
  */
 final class TopicPatterns {
   private static final int MAX_LENGTH = 1000;
@@ -39,19 +36,5 @@ final class TopicPatterns {
     } catch (PatternSyntaxException e) {
       return "the topic regex is not valid RE2: " + e.getDescription();
     }
-  }
-
-  /** Returns the topics whose whole name matches a validated {@code regex}. */
-  static List<TopicImage> findTopics(String regex, ClusterImage image) {
-    if (regex.isEmpty()) {
-      return List.of();
-    }
-    Pattern pattern = Pattern.compile(regex);
-    return image.getTopics().stream()
-        .filter(
-            topic ->
-                !topic.getName().equals(TopicImage.OFFSETS_TOPIC_NAME)
-                    && pattern.matches(topic.getName()))
-        .toList();
   }
 }

@@ -3,8 +3,9 @@ package io.quorumlog.coordinator.consumer;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.state.PartitionSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,15 +34,20 @@ final class UniformAssignor implements Assignor {
   public List<PartitionSet> assignPartitions(
       List<Subscriber> subscribers, SortedMap<UUID, Integer> partitionCounts) {
     List<Share> shares = new ArrayList<>();
-    Set<PartitionId> keptPartitions = new HashSet<>();
+    Map<UUID, BitSet> keptIndexes = new HashMap<>();
+    partitionCounts.keySet().forEach(topicId -> keptIndexes.put(topicId, new BitSet()));
     for (Subscriber subscriber : subscribers) {
       Share share = new Share(shares.size(), subscriber.topicIds());
       subscriber.previousTarget().stream()
           .filter(partition -> share.topicIds.contains(partition.topicId()))
           .forEach(
               partition -> {
-                share.addPartition(partition);
-                keptPartitions.add(partition);
+                // Targets overlap if a static member was replaced during the last computation.
+                BitSet kept = Objects.requireNonNull(keptIndexes.get(partition.topicId()));
+                if (!kept.get(partition.partitionIndex())) {
+                  kept.set(partition.partitionIndex());
+                  share.addPartition(partition);
+                }
               });
       shares.add(share);
     }
@@ -51,7 +57,7 @@ final class UniformAssignor implements Assignor {
         (topicId, partitionCount) -> {
           for (int partitionIndex = 0; partitionIndex < partitionCount; partitionIndex++) {
             PartitionId partition = new PartitionId(topicId, partitionIndex);
-            if (!keptPartitions.contains(partition)) {
+            if (!Objects.requireNonNull(keptIndexes.get(topicId)).get(partitionIndex)) {
               Share receiver =
                   sharesByLoad.stream()
                       .filter(share -> share.topicIds.contains(topicId))

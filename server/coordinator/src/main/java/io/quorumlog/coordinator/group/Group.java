@@ -28,6 +28,7 @@ public abstract class Group {
 
   private @Nullable Timer timer;
   private long timerDeadlineNanos = NO_DEADLINE;
+  private boolean closed;
 
   /** The callbacks of each uncommitted write, in log order. */
   private final ArrayDeque<List<Consumer<Errors>>> callbacksByWrite = new ArrayDeque<>();
@@ -47,6 +48,9 @@ public abstract class Group {
   public abstract int getGeneration();
 
   public abstract boolean hasMembers();
+
+  /** Returns whether a member has {@code memberId} or {@code instanceId}. */
+  public abstract boolean hasMember(String memberId, @Nullable String instanceId);
 
   /** Returns the error for an OffsetCommit request with these fields, or NONE. */
   public abstract Errors validateCommit(
@@ -78,6 +82,7 @@ public abstract class Group {
 
   /** Stops the timer and completes parked requests with {@code error}. */
   public final void close(Errors error) {
+    closed = true;
     cancelTimer();
     failParkedRequests(error);
   }
@@ -85,9 +90,17 @@ public abstract class Group {
   /** Returns the group to its host if it has no members and no uncommitted change. */
   public final void releaseIfUnused() {
     if (callbacksByWrite.isEmpty() && !isInUse()) {
+      closed = true;
       cancelTimer();
       host.releaseGroup(this);
     }
+  }
+
+  /**
+   * Returns whether the host has dropped or replaced this object, which then must write nothing.
+   */
+  protected final boolean isClosed() {
+    return closed;
   }
 
   protected final long getNanos() {
@@ -96,7 +109,7 @@ public abstract class Group {
 
   /** Ensures that {@link #expireDeadlines} runs no later than {@code deadlineNanos}. */
   protected final void scheduleDeadline(long deadlineNanos) {
-    if (deadlineNanos < timerDeadlineNanos) {
+    if (deadlineNanos < timerDeadlineNanos && !closed) {
       cancelTimer();
       timerDeadlineNanos = deadlineNanos;
       timer = host.getLoop().schedule(Math.max(0, deadlineNanos - getNanos()), this::handleTimer);

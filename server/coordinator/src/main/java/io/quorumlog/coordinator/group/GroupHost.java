@@ -1,9 +1,9 @@
 package io.quorumlog.coordinator.group;
 
-import io.quorumlog.common.PartitionId;
+import io.quorumlog.coordinator.state.ClassicMembership;
 import io.quorumlog.coordinator.state.GroupRecord;
+import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.metadata.ClusterImage;
-import io.quorumlog.protocol.Authorizer;
 import io.quorumlog.runtime.EventLoop;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
@@ -15,8 +15,6 @@ public interface GroupHost {
   GroupLimits getLimits();
 
   ClusterImage getImage();
-
-  Authorizer getAuthorizer();
 
   /**
    * Writes a membership change, and calls {@code callback} in a later task. Before it reports an
@@ -31,7 +29,10 @@ public interface GroupHost {
   /** Returns the committed silence of a member, as {@link MemberSessions} describes it, or 0. */
   int getSilenceMillis(String groupId, String memberId);
 
-  boolean hasCommittedOffset(String groupId, PartitionId partition);
+  boolean hasCommittedOffsets(String groupId, PartitionSet partitions);
+
+  /** Continues a group whose remaining members all use the classic protocol as a classic group. */
+  void convertToClassicGroup(Group group, ClassicMembership membership);
 
   /** Forgets a group whose whole state is in its committed records. */
   void releaseGroup(Group group);

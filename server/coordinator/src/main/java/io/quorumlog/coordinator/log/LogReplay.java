@@ -19,10 +19,13 @@ import org.jspecify.annotations.Nullable;
  * overwrites a newer commit, and an incomplete one has no effect.
  */
 final class LogReplay {
+  private static final byte[] NO_BYTES = {};
+
   private final long startOffset;
   private final List<LogEntry> deferredEntries = new ArrayList<>();
   private final List<byte[]> checkpointChunks = new ArrayList<>();
   private @Nullable GroupStore store;
+  private long collectedBytes;
   private long lastCheckpointOffset;
   private long lastCheckpointBytes;
   private long bytesSinceCheckpoint;
@@ -76,14 +79,16 @@ final class LogReplay {
         return;
       }
     }
-    checkpointChunks.add(chunk.bytes());
+    // A replay that has its state needs only the checkpoint's size.
+    checkpointChunks.add(store == null ? chunk.bytes() : NO_BYTES);
+    collectedBytes = (chunk.chunkIndex() == 0 ? 0 : collectedBytes) + chunk.bytes().length;
     if (checkpointChunks.size() < chunk.chunkCount()) {
       return;
     }
     ByteBuf checkpoint = Unpooled.wrappedBuffer(checkpointChunks.toArray(byte[][]::new));
     checkpointChunks.clear();
     lastCheckpointOffset = chunk.checkpointOffset();
-    lastCheckpointBytes = checkpoint.readableBytes();
+    lastCheckpointBytes = collectedBytes;
     bytesSinceCheckpoint = 0;
     if (store == null && lastCheckpointOffset >= startOffset) {
       store = GroupStore.decodeCheckpoint(ByteBufUtil.getBytes(checkpoint));

@@ -1,10 +1,13 @@
 package io.quorumlog.coordinator.log;
 
+import io.quorumlog.coordinator.group.BackgroundWork;
 import io.quorumlog.coordinator.state.GroupStore;
 import io.quorumlog.coordinator.state.OffsetsLogRecord;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.SliceScheduler;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Keeps an offsets log bounded: the leader writes the committed state into the log, and deletes the
@@ -21,6 +24,7 @@ public final class OffsetsLogTrimmer {
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
   private final NodeRuntime runtime;
+  private final BackgroundWork background;
   private final Replica replica;
   private final OffsetsLogReader reader;
   private final OffsetsLogWriter writer;
@@ -30,11 +34,13 @@ public final class OffsetsLogTrimmer {
 
   public OffsetsLogTrimmer(
       NodeRuntime runtime,
+      BackgroundWork background,
       Replica replica,
       OffsetsLogReader reader,
       OffsetsLogWriter writer,
       LogLimits limits) {
     this.runtime = runtime;
+    this.background = background;
     this.replica = replica;
     this.reader = reader;
     this.writer = writer;
@@ -55,7 +61,11 @@ public final class OffsetsLogTrimmer {
     }
     GroupStore store = reader.getStore();
     if (store != null && isCheckpointDue()) {
-      writeCheckpoint(store.encodeCheckpoint(), reader.getAppliedOffset());
+      runtime.countEvent("coordinator.checkpoint_started");
+      writing = true;
+      long checkpointOffset = reader.getAppliedOffset();
+      background.runOnWorker(
+          store.captureCheckpoint(), checkpoint -> writeCheckpoint(checkpoint, checkpointOffset));
     }
   }
 
@@ -72,27 +82,31 @@ public final class OffsetsLogTrimmer {
   }
 
   private void writeCheckpoint(byte[] checkpoint, long checkpointOffset) {
-    runtime.countEvent("coordinator.checkpoint_started");
-    writing = true;
     // A small interval also gives small chunks, so that simulations cover incomplete checkpoints.
     int chunkBytes =
         Math.min(
             MAX_CHUNK_BYTES,
             Math.max(intervalBytes / GROWTH_FACTOR, Math.ceilDiv(checkpoint.length, 16)));
     int chunkCount = Math.ceilDiv(checkpoint.length, chunkBytes);
-    for (int chunkIndex = 0; chunkIndex < chunkCount; chunkIndex++) {
-      int startIndex = chunkIndex * chunkBytes;
-      byte[] bytes =
-          Arrays.copyOfRange(
-              checkpoint, startIndex, Math.min(checkpoint.length, startIndex + chunkBytes));
-      boolean isLastChunk = chunkIndex == chunkCount - 1;
-      writer.writeRecord(
-          new OffsetsLogRecord.CheckpointChunk(checkpointOffset, chunkIndex, chunkCount, bytes),
-          _ -> {
-            if (isLastChunk) {
-              writing = false;
-            }
-          });
-    }
+    background
+        .slices()
+        .<Integer>processItems(
+            IntStream.range(0, chunkCount).boxed().toList(),
+            chunkIndex -> {
+              int startIndex = chunkIndex * chunkBytes;
+              byte[] bytes =
+                  Arrays.copyOfRange(
+                      checkpoint, startIndex, Math.min(checkpoint.length, startIndex + chunkBytes));
+              writer.writeRecord(
+                  new OffsetsLogRecord.CheckpointChunk(
+                      checkpointOffset, chunkIndex, chunkCount, bytes),
+                  _ -> {
+                    if (chunkIndex == chunkCount - 1) {
+                      writing = false;
+                    }
+                  });
+              return SliceScheduler.UNITS_PER_SLICE * bytes.length / MAX_CHUNK_BYTES;
+            },
+            () -> {});
   }
 }

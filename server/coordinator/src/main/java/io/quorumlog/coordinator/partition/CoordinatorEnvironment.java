@@ -1,9 +1,11 @@
 package io.quorumlog.coordinator.partition;
 
+import io.quorumlog.coordinator.consumer.AssignmentService;
+import io.quorumlog.coordinator.group.BackgroundWork;
 import io.quorumlog.coordinator.group.GroupLimits;
+import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.log.LogLimits;
 import io.quorumlog.metadata.MetadataView;
-import io.quorumlog.protocol.Authorizer;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.SliceScheduler;
@@ -13,10 +15,16 @@ import java.time.Duration;
 public record CoordinatorEnvironment(
     NodeRuntime runtime,
     EventLoop loop,
-    SliceScheduler slices,
+    BackgroundWork background,
+    GroupMemory memory,
     MetadataView metadata,
-    Authorizer authorizer,
+    AssignmentService assignments,
     GroupLimits groupLimits,
     LogLimits logLimits,
     Duration offsetsRetention,
-    Duration retentionCheckInterval) {}
+    Duration retentionCheckInterval) {
+
+  public SliceScheduler slices() {
+    return background.slices();
+  }
+}

@@ -1,11 +1,11 @@
 package io.quorumlog.coordinator.partition;
 
-import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.classic.ClassicGroup;
 import io.quorumlog.coordinator.consumer.ConsumerGroup;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.group.GroupLimits;
+import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.group.GroupSummary;
 import io.quorumlog.coordinator.log.OffsetsLogReader;
 import io.quorumlog.coordinator.log.OffsetsLogTrimmer;
@@ -14,24 +14,29 @@ import io.quorumlog.coordinator.state.ClassicMembership;
 import io.quorumlog.coordinator.state.ConsumerMembership;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.GroupStore;
+import io.quorumlog.coordinator.state.Membership;
+import io.quorumlog.coordinator.state.MixedMembership;
+import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.metadata.ClusterImage;
-import io.quorumlog.protocol.Authorizer;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinator of one offsets partition's groups, within one leader epoch. */
 public final class CoordinatorShard implements GroupHost {
+  /** The units of {@link SliceScheduler} that restoring a small group costs. */
+  private static final int RESTORE_UNITS = 50;
+
   private final CoordinatorEnvironment environment;
   private final Replica replica;
   private final int leaderEpoch;
@@ -45,6 +50,9 @@ public final class CoordinatorShard implements GroupHost {
 
   /** The groups that have members or uncommitted changes. All others are only in {@link #store}. */
   private final Map<String, Group> groupsById = new LinkedHashMap<>();
+
+  /** The stored groups with members that are not in {@link #groupsById} yet. */
+  private final Set<String> unrestoredGroupIds = new LinkedHashSet<>();
 
   private boolean closed;
 
@@ -65,7 +73,12 @@ public final class CoordinatorShard implements GroupHost {
     writer = new OffsetsLogWriter(environment.loop(), replica, reader, environment.logLimits());
     trimmer =
         new OffsetsLogTrimmer(
-            environment.runtime(), replica, reader, writer, environment.logLimits());
+            environment.runtime(),
+            environment.background(),
+            replica,
+            reader,
+            writer,
+            environment.logLimits());
   }
 
   /**
@@ -83,16 +96,20 @@ public final class CoordinatorShard implements GroupHost {
         new CoordinatorShard(environment, replica, reader, store, failureHandler);
     for (StoredGroup stored : store.getGroups()) {
       if (stored.getMembership().hasMembers()) {
-        shard.groupsById.put(
-            stored.getGroupId(),
-            switch (stored.getMembership()) {
-              case ClassicMembership classic ->
-                  ClassicGroup.restoreGroup(stored.getGroupId(), shard, classic);
-              case ConsumerMembership consumer ->
-                  ConsumerGroup.restoreGroup(stored.getGroupId(), shard, consumer);
-            });
+        shard.unrestoredGroupIds.add(stored.getGroupId());
       }
     }
+    // A request restores its group at once. This starts the sessions of those that send none.
+    environment
+        .loop()
+        .execute(
+            () ->
+                environment
+                    .slices()
+                    .<String>processItems(
+                        List.copyOf(shard.unrestoredGroupIds),
+                        groupId -> shard.getGroup(groupId) == null ? 0 : RESTORE_UNITS,
+                        () -> {}));
     return shard;
   }
 
@@ -103,6 +120,9 @@ public final class CoordinatorShard implements GroupHost {
 
   /** Returns null if the group has neither members nor uncommitted changes. */
   public @Nullable Group getGroup(String groupId) {
+    if (!unrestoredGroupIds.isEmpty() && unrestoredGroupIds.remove(groupId)) {
+      restoreGroup(groupId, Objects.requireNonNull(store.getGroup(groupId)).getMembership());
+    }
     return groupsById.get(groupId);
   }
 
@@ -115,35 +135,55 @@ public final class CoordinatorShard implements GroupHost {
     return groupsById.size();
   }
 
-  /** Returns the group for a JoinGroup request, or null if its members use another protocol. */
-  public @Nullable ClassicGroup openClassicGroup(String groupId) {
-    return openGroup(
-        groupId,
-        ClassicGroup.class,
-        generation -> ClassicGroup.createEmpty(groupId, this, generation));
+  /**
+   * Returns the group for a JoinGroup request. A group without members takes the protocol of its
+   * next member, and keeps its offsets.
+   */
+  public Group openGroupForClassicMember(String groupId) {
+    Group existing = getGroup(groupId);
+    return existing instanceof ClassicGroup || (existing != null && existing.hasMembers())
+        ? existing
+        : replaceGroup(ClassicGroup.createEmpty(groupId, this, getGeneration(groupId)));
   }
 
   /**
-   * Returns the group for a ConsumerGroupHeartbeat request, or null if its members use another
-   * protocol.
+   * Returns the group for a ConsumerGroupHeartbeat request, and converts a classic one.
+   *
+   * @throws ApiException if the group has classic members and cannot be converted now
    */
-  public @Nullable ConsumerGroup openConsumerGroup(String groupId) {
-    return openGroup(
-        groupId,
-        ConsumerGroup.class,
-        epoch ->
-            ConsumerGroup.restoreGroup(groupId, this, new ConsumerMembership(epoch, List.of())));
+  public ConsumerGroup openConsumerGroup(String groupId) {
+    Group existing = getGroup(groupId);
+    if (existing instanceof ConsumerGroup group) {
+      return group;
+    }
+    if (existing instanceof ClassicGroup classic && classic.hasMembers()) {
+      return replaceGroup(
+          ConsumerGroup.convertClassicGroup(
+              groupId, this, environment.assignments(), classic.captureMembership()));
+    }
+    var membership = new ConsumerMembership(getGeneration(groupId), List.of());
+    return replaceGroup(restoreConsumerGroup(groupId, new MixedMembership(membership, Map.of())));
   }
 
-  /** Returns the committed generation or group epoch, or 0. */
-  public int getStoredGeneration(String groupId) {
+  @Override
+  public void convertToClassicGroup(Group group, ClassicMembership membership) {
+    replaceGroup(ClassicGroup.restoreGroup(group.getGroupId(), this, membership));
+    writeMembership(new GroupRecord.SetMembership(group.getGroupId(), membership), _ -> {});
+  }
+
+  /** Returns the generation or group epoch, or 0. */
+  public int getGeneration(String groupId) {
+    Group group = getGroup(groupId);
+    if (group != null) {
+      return group.getGeneration();
+    }
     StoredGroup stored = store.getGroup(groupId);
     return stored == null ? 0 : stored.getMembership().generation();
   }
 
   /** Returns null if the group does not exist. */
   public @Nullable GroupSummary summarizeGroup(String groupId) {
-    Group group = groupsById.get(groupId);
+    Group group = getGroup(groupId);
     StoredGroup stored = store.getGroup(groupId);
     if (group != null && group.hasMembers()) {
       return group.getSummary();
@@ -152,18 +192,32 @@ public final class CoordinatorShard implements GroupHost {
   }
 
   public List<GroupSummary> listGroups() {
-    Set<String> groupIds = new TreeSet<>(groupsById.keySet());
-    store.getGroups().forEach(stored -> groupIds.add(stored.getGroupId()));
-    return groupIds.stream().map(this::summarizeGroup).filter(Objects::nonNull).toList();
+    return Stream.concat(
+            store.getGroups().stream().map(StoredGroup::getGroupId),
+            List.copyOf(groupsById.keySet()).stream()
+                .filter(groupId -> store.getGroup(groupId) == null))
+        .map(this::summarizeGroup)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
-  /** Writes {@code commit} as {@link OffsetsLogWriter#writeRecord} describes. */
+  /**
+   * Writes {@code commit} as {@link OffsetsLogWriter#writeRecord} describes, or reports {@link
+   * GroupMemory#EXHAUSTED}.
+   */
   public void writeCommit(
       GroupRecord.CommitOffsets commit, CommitOrder.Source source, Consumer<Errors> callback) {
+    long growthBytes = store.estimateGrowthBytes(commit);
+    if (!environment.memory().admitGrowth(commit.groupId(), growthBytes)) {
+      environment.loop().execute(() -> callback.accept(GroupMemory.EXHAUSTED));
+      return;
+    }
+    environment.memory().addUsage(growthBytes);
     commitOrder.startCommit(commit, source);
     writer.writeRecord(
         commit,
         error -> {
+          environment.memory().addUsage(-growthBytes);
           commitOrder.finishCommit(commit.groupId());
           callback.accept(error);
         });
@@ -194,11 +248,6 @@ public final class CoordinatorShard implements GroupHost {
   }
 
   @Override
-  public Authorizer getAuthorizer() {
-    return environment.authorizer();
-  }
-
-  @Override
   public ClusterImage getImage() {
     return environment.metadata().getImage();
   }
@@ -222,10 +271,12 @@ public final class CoordinatorShard implements GroupHost {
   }
 
   @Override
-  public boolean hasCommittedOffset(String groupId, PartitionId partition) {
+  public boolean hasCommittedOffsets(String groupId, PartitionSet partitions) {
     StoredGroup stored = store.getGroup(groupId);
-    return stored != null
-        && stored.getOffset(partition.topicId(), partition.partitionIndex()).offset() >= 0;
+    return partitions
+        .selectPartitions(
+            (topicId, index) -> stored == null || stored.getOffset(topicId, index).offset() < 0)
+        .isEmpty();
   }
 
   @Override
@@ -243,7 +294,7 @@ public final class CoordinatorShard implements GroupHost {
         && store.equals(reader.getStore());
   }
 
-  boolean isClosed() {
+  public boolean isClosed() {
     return closed;
   }
 
@@ -273,26 +324,30 @@ public final class CoordinatorShard implements GroupHost {
   /** Completes every parked request and pending write. */
   void close(Errors error) {
     closed = true;
+    unrestoredGroupIds.clear();
     groupsById.values().forEach(group -> group.close(error));
     writer.close();
   }
 
-  /** A group without members takes the protocol of the next member, and keeps its offsets. */
-  private <G extends Group> @Nullable G openGroup(
-      String groupId, Class<G> type, IntFunction<G> factory) {
-    Group existing = groupsById.get(groupId);
-    if (type.isInstance(existing)) {
-      return type.cast(existing);
+  private void restoreGroup(String groupId, Membership membership) {
+    replaceGroup(
+        switch (membership) {
+          case ClassicMembership classic -> ClassicGroup.restoreGroup(groupId, this, classic);
+          case ConsumerMembership consumers ->
+              restoreConsumerGroup(groupId, new MixedMembership(consumers, Map.of()));
+          case MixedMembership mixed -> restoreConsumerGroup(groupId, mixed);
+        });
+  }
+
+  private ConsumerGroup restoreConsumerGroup(String groupId, MixedMembership membership) {
+    return ConsumerGroup.restoreGroup(groupId, this, environment.assignments(), membership);
+  }
+
+  private <G extends Group> G replaceGroup(G group) {
+    Group previous = groupsById.put(group.getGroupId(), group);
+    if (previous != null) {
+      previous.close(Errors.REBALANCE_IN_PROGRESS);
     }
-    if (existing != null) {
-      if (existing.hasMembers()) {
-        return null;
-      }
-      existing.close(Errors.UNKNOWN_MEMBER_ID);
-    }
-    G group =
-        factory.apply(existing == null ? getStoredGeneration(groupId) : existing.getGeneration());
-    groupsById.put(groupId, group);
     return group;
   }
 }

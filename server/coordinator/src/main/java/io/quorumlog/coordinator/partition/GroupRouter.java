@@ -3,6 +3,7 @@ package io.quorumlog.coordinator.partition;
 import io.quorumlog.common.LogThrottle;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.group.Group;
+import io.quorumlog.coordinator.state.HeapSizes;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.replication.Replica;
@@ -79,6 +80,13 @@ public final class GroupRouter {
           maxGroupCount);
     }
     return true;
+  }
+
+  /** Returns whether a joining member replaces one, or the broker has the memory for another. */
+  public boolean admitMember(String groupId, String memberId, @Nullable String instanceId) {
+    Group group = findGroup(groupId);
+    return (group != null && group.hasMember(memberId, instanceId))
+        || environment.memory().admitGrowth(groupId, HeapSizes.MEMBER_BYTES);
   }
 
   /**

@@ -21,6 +21,7 @@ final class OffsetsPartition implements Replica.Listener {
   private final OffsetsLogReader reader;
   private Replica.@Nullable Subscription subscription;
   private @Nullable CoordinatorShard shard;
+  private long chargedBytes;
   private int lastReportedEpoch = ReadableLog.NO_EPOCH;
 
   private OffsetsPartition(CoordinatorEnvironment environment, Replica replica) {
@@ -78,6 +79,7 @@ final class OffsetsPartition implements Replica.Listener {
       subscription = null;
     }
     reader.stop();
+    updateMemoryUsage();
     closeShard(Errors.NOT_COORDINATOR);
   }
 
@@ -86,6 +88,7 @@ final class OffsetsPartition implements Replica.Listener {
       return;
     }
     reader.applyCommittedRecords();
+    updateMemoryUsage();
     if (shard != null && !shard.isCurrent()) {
       closeShard(Errors.NOT_COORDINATOR);
     }
@@ -99,6 +102,13 @@ final class OffsetsPartition implements Replica.Listener {
     if (shard != null) {
       shard.handleAppliedRecords();
     }
+  }
+
+  private void updateMemoryUsage() {
+    GroupStore store = reader.getStore();
+    long heapBytes = store == null ? 0 : store.getHeapBytes();
+    environment.memory().addUsage(heapBytes - chargedBytes);
+    chargedBytes = heapBytes;
   }
 
   private void openShard() {

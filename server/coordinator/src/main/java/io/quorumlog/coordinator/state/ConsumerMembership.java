@@ -1,23 +1,25 @@
 package io.quorumlog.coordinator.state;
 
-import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.WireTag;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The members of a consumer group (KIP-848).
  *
- * @param generation the group epoch. Every change of it comes with its target assignment.
+ * @param generation the group epoch. Every change of the target assignment raises it.
+ * @param members sorted by member id
  */
 @WireTag(2)
 public record ConsumerMembership(int generation, List<Member> members) implements Membership {
   public static final String PROTOCOL_TYPE = "consumer";
+  static final ConsumerMembership NONE = new ConsumerMembership(0, List.of());
 
   /**
    * What a member consumes.
@@ -65,8 +67,8 @@ public record ConsumerMembership(int generation, List<Member> members) implement
         new Progress(0, 0, 0, PartitionSet.EMPTY, PartitionSet.EMPTY);
 
     /** Returns the partitions that no other member may get. */
-    public List<PartitionId> listHeldPartitions() {
-      return Stream.concat(assigned.stream(), revoking.stream()).toList();
+    public PartitionSet collectHeldPartitions() {
+      return assigned.union(revoking);
     }
   }
 
@@ -81,15 +83,44 @@ public record ConsumerMembership(int generation, List<Member> members) implement
     }
   }
 
-  static ConsumerMembership applyChange(
-      Membership previous, GroupRecord.ChangeConsumerMembers change) {
-    Map<String, Member> membersById = new TreeMap<>();
-    if (previous instanceof ConsumerMembership consumer) {
-      consumer.members().forEach(member -> membersById.put(member.memberId(), member));
+  ConsumerMembership applyChange(GroupRecord.ChangeConsumerMembers change) {
+    List<Member> changedMembers = new ArrayList<>(members);
+    if (!change.removedMemberIds().isEmpty()) {
+      Set<String> removedIds = new HashSet<>(change.removedMemberIds());
+      changedMembers.removeIf(member -> removedIds.contains(member.memberId()));
     }
-    change.removedMemberIds().forEach(membersById::remove);
-    change.changedMembers().forEach(member -> membersById.put(member.memberId(), member));
-    return new ConsumerMembership(change.groupEpoch(), List.copyOf(membersById.values()));
+    for (Member member : change.changedMembers()) {
+      int index = findIndex(changedMembers, member.memberId());
+      if (index >= 0) {
+        changedMembers.set(index, member);
+      } else {
+        changedMembers.add(-index - 1, member);
+      }
+    }
+    return new ConsumerMembership(
+        change.groupEpoch(), Collections.unmodifiableList(changedMembers));
+  }
+
+  @Nullable Member findMember(String memberId) {
+    int index = findIndex(members, memberId);
+    return index < 0 ? null : members.get(index);
+  }
+
+  /** Returns what {@link Collections#binarySearch} does. */
+  private static int findIndex(List<Member> members, String memberId) {
+    return Collections.binarySearch(
+        new AbstractList<String>() {
+          @Override
+          public String get(int index) {
+            return members.get(index).memberId();
+          }
+
+          @Override
+          public int size() {
+            return members.size();
+          }
+        },
+        memberId);
   }
 
   @Override

@@ -54,6 +54,21 @@ public sealed interface GroupRecord extends OffsetsLogRecord {
       implements GroupRecord {}
 
   /**
+   * Like {@code change} alone, except that some of its changed members use the classic protocol.
+   *
+   * @param classicProfiles the profiles of those members, by member id
+   */
+  @WireTag(12)
+  record ChangeMixedMembers(
+      ChangeConsumerMembers change, Map<String, ClassicMembership.Profile> classicProfiles)
+      implements GroupRecord {
+    @Override
+    public String groupId() {
+      return change.groupId();
+    }
+  }
+
+  /**
    * Adds {@code elapsedMillis} to the age of each of {@code unusedTopicIds} that has one, starts
    * the age of the others at 0, and removes the age of all remaining topics. It then removes the
    * offsets that have reached {@code retentionMillis}, and the group if it has neither offsets nor

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The committed groups of one offsets partition. */
@@ -14,6 +15,7 @@ public final class GroupStore {
   private static final WireCodec<Checkpoint> CHECKPOINT_CODEC = WireCodec.forType(Checkpoint.class);
 
   private final Map<String, StoredGroup> groupsById = new LinkedHashMap<>();
+  private long heapBytes;
 
   /** The versions of the checkpoint format. */
   sealed interface Checkpoint {
@@ -26,7 +28,7 @@ public final class GroupStore {
     record Version2(List<StoredGroup.SnapshotV2> groups) implements Checkpoint {}
   }
 
-  /** Restores a store from the result of {@link #encodeCheckpoint}. */
+  /** Restores a store from the result of {@link #captureCheckpoint}. */
   public static GroupStore decodeCheckpoint(byte[] bytes) {
     GroupStore store = new GroupStore();
     switch (CHECKPOINT_CODEC.decodeFromBytes(bytes)) {
@@ -37,13 +39,31 @@ public final class GroupStore {
           groups.forEach(
               snapshot -> store.groupsById.put(snapshot.groupId(), new StoredGroup(snapshot)));
     }
+    store.heapBytes = store.getGroups().stream().mapToLong(StoredGroup::estimateHeapBytes).sum();
     return store;
   }
 
-  public byte[] encodeCheckpoint() {
-    return CHECKPOINT_CODEC.encodeToBytes(
+  /** Captures the state without copying any offset. The result encodes it later, on any thread. */
+  public Supplier<byte[]> captureCheckpoint() {
+    var checkpoint =
         new Checkpoint.Version2(
-            groupsById.values().stream().map(StoredGroup::createSnapshot).toList()));
+            groupsById.values().stream().map(StoredGroup::createSnapshot).toList());
+    return () -> CHECKPOINT_CODEC.encodeToBytes(checkpoint);
+  }
+
+  /** Returns the size of all groups, as {@link HeapSizes} estimates it. */
+  public long getHeapBytes() {
+    return heapBytes;
+  }
+
+  /** Returns an upper bound on what {@code commit} adds to {@link #getHeapBytes}. */
+  public long estimateGrowthBytes(GroupRecord.CommitOffsets commit) {
+    StoredGroup group = groupsById.get(commit.groupId());
+    if (group != null) {
+      return group.estimateGrowthBytes(commit.topics());
+    }
+    StoredGroup newGroup = new StoredGroup(commit.groupId());
+    return newGroup.estimateHeapBytes() + newGroup.estimateGrowthBytes(commit.topics());
   }
 
   public @Nullable StoredGroup getGroup(String groupId) {
@@ -59,6 +79,17 @@ public final class GroupStore {
    * has no effect.
    */
   public void applyRecord(GroupRecord record, long logOffset) {
+    heapBytes -= estimateHeapBytes(record.groupId());
+    changeGroup(record, logOffset);
+    heapBytes += estimateHeapBytes(record.groupId());
+  }
+
+  private long estimateHeapBytes(String groupId) {
+    StoredGroup group = groupsById.get(groupId);
+    return group == null ? 0 : group.estimateHeapBytes();
+  }
+
+  private void changeGroup(GroupRecord record, long logOffset) {
     StoredGroup group =
         groupsById.computeIfAbsent(
             record.groupId(), groupId -> createsGroup(record) ? new StoredGroup(groupId) : null);
@@ -81,11 +112,13 @@ public final class GroupStore {
         }
       }
       case GroupRecord.ChangeConsumerMembers change -> {
-        group.setMembership(ConsumerMembership.applyChange(group.getMembership(), change));
+        group.changeMembers(change, Map.of());
         group.recordActivity(logOffset);
       }
+      case GroupRecord.ChangeMixedMembers mixed ->
+          group.changeMembers(mixed.change(), mixed.classicProfiles());
       case GroupRecord.SetSilences change -> group.setSilences(change.millisByMemberId());
-      case GroupRecord.DeleteOffsets deletion -> deletion.partitions().forEach(group::removeOffset);
+      case GroupRecord.DeleteOffsets deletion -> group.removeOffsets(deletion.partitions());
       case GroupRecord.DeleteTopics deletion -> deletion.topicIds().forEach(group::removeTopic);
       case GroupRecord.DeleteGroup _ -> groupsById.remove(record.groupId());
       case GroupRecord.AgeOffsets aging -> {
@@ -105,6 +138,7 @@ public final class GroupStore {
   private static boolean createsGroup(GroupRecord record) {
     return record instanceof GroupRecord.CommitOffsets
         || record instanceof GroupRecord.SetMembership
-        || record instanceof GroupRecord.ChangeConsumerMembers;
+        || record instanceof GroupRecord.ChangeConsumerMembers
+        || record instanceof GroupRecord.ChangeMixedMembers;
   }
 }

@@ -1,10 +1,6 @@
 package io.quorumlog.coordinator.state;
 
 import io.quorumlog.common.PartitionId;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -12,17 +8,21 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The committed state of one group. Only {@link GroupStore} changes it. */
 public final class StoredGroup {
   private final String groupId;
-  private final Map<UUID, Int2ObjectMap<CommittedOffset>> offsetsByTopic = new TreeMap<>();
+  private final Map<UUID, OffsetTable> offsetsByTopic = new TreeMap<>();
   private final Map<String, Integer> silencesMillis = new TreeMap<>();
 
   /** For how long each topic has had no commit and no subscriber. A topic in use has no entry. */
   private final Map<UUID, Long> agesMillis = new TreeMap<>();
 
   private Membership membership = ClassicMembership.NONE;
+  private long membershipBytes;
+  private long offsetBytes;
 
   /**
    * The log offset of the last commit or membership change, for {@link GroupRecord.ExpireGroup}.
@@ -63,7 +63,7 @@ public final class StoredGroup {
 
   StoredGroup(SnapshotV2 snapshot) {
     this(snapshot.groupId());
-    membership = snapshot.membership();
+    setMembership(snapshot.membership());
     silencesMillis.putAll(snapshot.silencesMillis());
     putOffsets(snapshot.topics());
     agesMillis.putAll(snapshot.agesMillis());
@@ -92,28 +92,68 @@ public final class StoredGroup {
     return Collections.unmodifiableSet(offsetsByTopic.keySet());
   }
 
-  /** Returns the sorted partitions of {@code topicId} that have an offset. */
-  public int[] listPartitionIndexes(UUID topicId) {
-    Int2ObjectMap<CommittedOffset> offsets = offsetsByTopic.get(topicId);
-    int[] partitionIndexes = offsets == null ? new int[0] : offsets.keySet().toIntArray();
-    Arrays.sort(partitionIndexes);
-    return partitionIndexes;
+  /** Returns the sorted offsets of all topics in a form that never changes. */
+  public List<TopicOffsets> takeSnapshots() {
+    return offsetsByTopic.values().stream().map(OffsetTable::takeSnapshot).toList();
   }
 
   /** Returns {@link CommittedOffset#NONE} if the partition has no offset. */
   public CommittedOffset getOffset(UUID topicId, int partitionIndex) {
-    Int2ObjectMap<CommittedOffset> offsets = offsetsByTopic.get(topicId);
-    return offsets == null
-        ? CommittedOffset.NONE
-        : offsets.getOrDefault(partitionIndex, CommittedOffset.NONE);
+    OffsetTable offsets = offsetsByTopic.get(topicId);
+    return offsets == null ? CommittedOffset.NONE : offsets.getOffset(partitionIndex);
   }
 
-  void setMembership(Membership membership) {
-    if (this.membership.hasMembers() && !membership.hasMembers()) {
-      agesMillis.clear();
+  public int countOffsets() {
+    return offsetsByTopic.values().stream().mapToInt(OffsetTable::getRowCount).sum();
+  }
+
+  long estimateHeapBytes() {
+    return HeapSizes.GROUP_BYTES + groupId.length() + membershipBytes + offsetBytes;
+  }
+
+  long estimateGrowthBytes(List<TopicOffsets> topics) {
+    long growthBytes = 0;
+    for (TopicOffsets topic : topics) {
+      OffsetTable offsets = offsetsByTopic.get(topic.topicId());
+      growthBytes +=
+          offsets == null
+              ? HeapSizes.OFFSET_TOPIC_BYTES
+                  + new OffsetTable(topic.topicId()).estimateGrowthBytes(topic)
+              : offsets.estimateGrowthBytes(topic);
     }
-    this.membership = membership;
-    removeSilencesOfFormerMembers();
+    return growthBytes;
+  }
+
+  void setMembership(Membership newMembership) {
+    setMembership(newMembership, HeapSizes.estimateMembership(newMembership));
+  }
+
+  void changeMembers(
+      GroupRecord.ChangeConsumerMembers change,
+      Map<String, ClassicMembership.Profile> changedProfiles) {
+    if (membership instanceof ConsumerMembership previous && changedProfiles.isEmpty()) {
+      ConsumerMembership next = previous.applyChange(change);
+      long growthBytes =
+          streamChangedIds(change)
+              .mapToLong(
+                  memberId ->
+                      HeapSizes.estimateConsumerMember(next.findMember(memberId))
+                          - HeapSizes.estimateConsumerMember(previous.findMember(memberId)))
+              .sum();
+      setMembership(next, membershipBytes + growthBytes);
+      return;
+    }
+    MixedMembership previous =
+        switch (membership) {
+          case MixedMembership mixed -> mixed;
+          case ConsumerMembership consumers -> new MixedMembership(consumers, Map.of());
+          case ClassicMembership _ -> new MixedMembership(ConsumerMembership.NONE, Map.of());
+        };
+    Map<String, ClassicMembership.Profile> profiles = new TreeMap<>(previous.classicProfiles());
+    streamChangedIds(change).forEach(profiles::remove);
+    profiles.putAll(changedProfiles);
+    ConsumerMembership next = previous.consumers().applyChange(change);
+    setMembership(profiles.isEmpty() ? next : new MixedMembership(next, profiles));
   }
 
   void setSilences(Map<String, Integer> millisByMemberId) {
@@ -145,45 +185,61 @@ public final class StoredGroup {
   void putOffsets(List<TopicOffsets> topics) {
     for (TopicOffsets topic : topics) {
       agesMillis.remove(topic.topicId());
-      int[] partitionIndexes = topic.partitionIndexes();
-      Int2ObjectMap<CommittedOffset> offsets =
-          offsetsByTopic.computeIfAbsent(
-              topic.topicId(), _ -> new Int2ObjectOpenHashMap<>(partitionIndexes.length));
-      for (int rowIndex = 0; rowIndex < partitionIndexes.length; rowIndex++) {
-        offsets.put(partitionIndexes[rowIndex], topic.getOffset(rowIndex));
-      }
+      changeOffsets(topic.topicId(), offsets -> offsets.putOffsets(topic));
     }
   }
 
-  void removeOffset(PartitionId partitionId) {
-    Int2ObjectMap<CommittedOffset> offsets = offsetsByTopic.get(partitionId.topicId());
-    if (offsets != null) {
-      offsets.remove(partitionId.partitionIndex());
-      if (offsets.isEmpty()) {
-        removeTopic(partitionId.topicId());
-      }
+  void removeOffsets(List<PartitionId> partitions) {
+    PartitionSet removed = PartitionSet.collectPartitions(partitions.stream());
+    for (UUID topicId : removed.indexesByTopic().keySet()) {
+      changeOffsets(
+          topicId, offsets -> offsets.removeOffsets(removed.getIndexes(topicId).toIntArray()));
     }
   }
 
   void removeTopic(UUID topicId) {
-    offsetsByTopic.remove(topicId);
+    OffsetTable offsets = offsetsByTopic.remove(topicId);
+    offsetBytes -= offsets == null ? 0 : offsets.estimateHeapBytes();
     agesMillis.remove(topicId);
   }
 
   SnapshotV2 createSnapshot() {
-    List<TopicOffsets> topics = new ArrayList<>();
-    for (UUID topicId : offsetsByTopic.keySet()) {
-      int[] partitionIndexes = listPartitionIndexes(topicId);
-      var builder = new TopicOffsets.Builder(topicId, partitionIndexes.length);
-      for (int partitionIndex : partitionIndexes) {
-        CommittedOffset committed = getOffset(topicId, partitionIndex);
-        builder.addOffset(
-            partitionIndex, committed.offset(), committed.leaderEpoch(), committed.metadata());
-      }
-      topics.add(builder.build());
-    }
     return new SnapshotV2(
-        groupId, membership, new TreeMap<>(silencesMillis), topics, new TreeMap<>(agesMillis));
+        groupId,
+        membership,
+        new TreeMap<>(silencesMillis),
+        takeSnapshots(),
+        new TreeMap<>(agesMillis));
+  }
+
+  private void changeOffsets(UUID topicId, Consumer<OffsetTable> change) {
+    OffsetTable offsets = offsetsByTopic.get(topicId);
+    if (offsets == null) {
+      offsets = new OffsetTable(topicId);
+      offsetsByTopic.put(topicId, offsets);
+    } else {
+      offsetBytes -= offsets.estimateHeapBytes();
+    }
+    change.accept(offsets);
+    offsetBytes += offsets.estimateHeapBytes();
+    if (offsets.getRowCount() == 0) {
+      removeTopic(topicId);
+    }
+  }
+
+  private void setMembership(Membership newMembership, long sizeBytes) {
+    if (membership.hasMembers() && !newMembership.hasMembers()) {
+      agesMillis.clear();
+    }
+    membership = newMembership;
+    membershipBytes = sizeBytes;
+    removeSilencesOfFormerMembers();
+  }
+
+  private static Stream<String> streamChangedIds(GroupRecord.ChangeConsumerMembers change) {
+    return Stream.concat(
+        change.removedMemberIds().stream(),
+        change.changedMembers().stream().map(ConsumerMembership.Member::memberId));
   }
 
   private void removeSilencesOfFormerMembers() {

@@ -25,7 +25,24 @@ public record TopicOffsets(
     }
   }
 
-  public CommittedOffset getOffset(int rowIndex) {
+  /**
+   * Returns {@link CommittedOffset#NONE} for a partition without a row. The rows must be sorted.
+   */
+  public CommittedOffset findOffset(int partitionIndex) {
+    int rowIndex = findRow(partitionIndex);
+    return rowIndex < 0 ? CommittedOffset.NONE : getOffset(rowIndex);
+  }
+
+  /** Returns a negative value for a partition without a row. The rows must be sorted. */
+  int findRow(int partitionIndex) {
+    boolean isAtOwnIndex =
+        partitionIndex >= 0
+            && partitionIndex < partitionIndexes.length
+            && partitionIndexes[partitionIndex] == partitionIndex;
+    return isAtOwnIndex ? partitionIndex : Arrays.binarySearch(partitionIndexes, partitionIndex);
+  }
+
+  private CommittedOffset getOffset(int rowIndex) {
     return new CommittedOffset(
         offsets[rowIndex],
         leaderEpochs[rowIndex],

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.state.StoredGroup;
+import io.quorumlog.coordinator.state.TopicOffsets;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.monitoring.lag.BrokerReport.GroupOffsets;
 import io.quorumlog.monitoring.lag.BrokerReport.LedPartition;
@@ -14,10 +15,8 @@ import io.quorumlog.runtime.Service;
 import io.quorumlog.storage.ReadableLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.UUID;
 
 /**
  * Reports a broker's high watermarks and committed offsets to a controller. Runs on the broker's
@@ -113,12 +112,11 @@ public final class BrokerReporter implements ConnectionHandler {
   /** Returns the number of rows that it added to {@code output}. */
   private static int collectOffsets(StoredGroup group, List<GroupOffsets> output) {
     int rowCount = 0;
-    for (UUID topicId : group.getTopicIds()) {
-      int[] indexes = group.listPartitionIndexes(topicId);
-      long[] offsets = new long[indexes.length];
-      Arrays.setAll(offsets, rowIndex -> group.getOffset(topicId, indexes[rowIndex]).offset());
-      output.add(new GroupOffsets(group.getGroupId(), topicId, indexes, offsets));
-      rowCount += ENTRY_ROW_COUNT + indexes.length;
+    for (TopicOffsets topic : group.takeSnapshots()) {
+      output.add(
+          new GroupOffsets(
+              group.getGroupId(), topic.topicId(), topic.partitionIndexes(), topic.offsets()));
+      rowCount += ENTRY_ROW_COUNT + topic.offsets().length;
     }
     return rowCount;
   }

@@ -6,13 +6,18 @@ import io.quorumlog.systemtests.Clients;
 import io.quorumlog.systemtests.SharedClusterTest;
 import io.quorumlog.systemtests.clients.ClientProcess.Rebalance;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.GroupType;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -77,6 +82,52 @@ class GroupProtocolTest extends SharedClusterTest {
     assertThat(deliveries).containsExactlyInAnyOrderElementsOf(Topics.readLog(cluster, topic));
   }
 
+  /** Three members restart in turn with the consumer protocol, and then with the classic one. */
+  @ParameterizedTest(name = "{0}: {1}")
+  @CsvSource({
+    "JAVA_4,heartbeat.interval.ms=200",
+    "JAVA_4," + JAVA_COOPERATIVE,
+    "CONFLUENT_KAFKA," + LIBRDKAFKA_COOPERATIVE
+  })
+  void changesProtocolMemberByMemberAndBack(Driver driver, String classicSettings)
+      throws Exception {
+    driver.skipTestUnlessAvailable();
+    String topic = "migration-" + UUID.randomUUID();
+    Clients.createTopic(cluster, topic, Topics.PARTITION_COUNT);
+    List<Delivery> deliveries = new ArrayList<>();
+    ArrayDeque<ClientProcess> members = new ArrayDeque<>();
+    try (Admin admin = Clients.createAdmin(cluster)) {
+      for (String settings : List.of(classicSettings, KIP_848, classicSettings)) {
+        for (int restartCount = 0; restartCount < 3; restartCount++) {
+          if (members.size() == 3) {
+            try (ClientProcess oldest = members.remove()) {
+              oldest.stop();
+              deliveries.addAll(oldest.getDeliveries());
+            }
+          }
+          members.add(startMember(driver, topic, settings));
+          members.getLast().waitUntil("the members share the topic", () -> isShared(members));
+          sendAndWaitForRecords(topic, members.toArray(ClientProcess[]::new));
+        }
+        GroupType expectedType = settings.equals(KIP_848) ? GroupType.CONSUMER : GroupType.CLASSIC;
+        Clients.waitUntil(
+            "the group has the type " + expectedType,
+            () ->
+                admin.listGroups().all().get().stream()
+                    .anyMatch(
+                        group ->
+                            group.groupId().contains(topic)
+                                && group.type().equals(Optional.of(expectedType))));
+      }
+      members.forEach(member -> deliveries.addAll(member.getDeliveries()));
+    } finally {
+      for (ClientProcess member : members) {
+        member.close();
+      }
+    }
+    assertThat(deliveries).containsExactlyInAnyOrderElementsOf(Topics.readLog(cluster, topic));
+  }
+
   @ParameterizedTest
   @CsvSource({"JAVA_4", "JAVA_3", "JAVA_2", "CONFLUENT_KAFKA"})
   void transactionalProducerFailsAtOnceWithTheReason(Driver driver) throws Exception {
@@ -89,6 +140,12 @@ class GroupProtocolTest extends SharedClusterTest {
           .contains("does not support transactions")
           .doesNotContainIgnoringCase("timeout");
     }
+  }
+
+  private static boolean isShared(Collection<ClientProcess> members) {
+    return members.stream().noneMatch(member -> member.getOwnedPartitions().isEmpty())
+        && members.stream().mapToInt(member -> member.getOwnedPartitions().size()).sum()
+            == Topics.PARTITION_COUNT;
   }
 
   private static ClientProcess startMember(Driver driver, String topic, String settings)

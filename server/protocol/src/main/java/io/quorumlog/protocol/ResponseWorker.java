@@ -1,12 +1,12 @@
-package io.quorumlog.broker.admin;
+package io.quorumlog.protocol;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.quorumlog.protocol.ByteBufWriter;
-import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Worker;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -18,12 +18,13 @@ import org.apache.kafka.common.protocol.ApiMessage;
  * Runs the slow part of requests off the event loop, one at a time. A connection is not read while
  * its task waits, so the queue is bounded by the number of connections.
  */
-final class ResponseWorker {
+public final class ResponseWorker {
 
-  /**
-   * A topic's configuration has about 30 entries, so this many take a few milliseconds to encode.
-   */
-  private static final int MAX_INLINE_TOPIC_COUNT = 100;
+  /** A topic's configuration has about 30 entries. */
+  private static final int ENTRIES_PER_CONFIG = 30;
+
+  /** This many entries take about a millisecond to build and encode. */
+  private static final int MAX_INLINE_ENTRY_COUNT = 3000;
 
   private final Worker worker;
 
@@ -32,8 +33,8 @@ final class ResponseWorker {
 
   private boolean running;
 
-  ResponseWorker(EventLoop loop) {
-    this.worker = loop.createWorker("admin-response");
+  public ResponseWorker(EventLoop loop, String name) {
+    this.worker = loop.createWorker(name);
   }
 
   /**
@@ -41,30 +42,50 @@ final class ResponseWorker {
    *
    * @param responseBuilder may run on the worker, so it must read only immutable state
    */
-  void sendConfigResponse(
+  public void sendConfigResponse(
       RequestContext context, int topicCount, Supplier<ApiMessage> responseBuilder) {
-    if (topicCount <= MAX_INLINE_TOPIC_COUNT) {
+    sendSizedResponse(context, (long) ENTRIES_PER_CONFIG * topicCount, responseBuilder);
+  }
+
+  /**
+   * Sends a response that has about {@code entryCount} partitions, groups or other entries.
+   *
+   * @param responseBuilder may run on the worker, so it must read only immutable state
+   */
+  public void sendSizedResponse(
+      RequestContext context, long entryCount, Supplier<ApiMessage> responseBuilder) {
+    if (entryCount <= MAX_INLINE_ENTRY_COUNT) {
       context.sendResponse(responseBuilder.get());
     } else {
       sendResponse(context, responseBuilder::get);
     }
   }
 
+  /** Runs {@code task}, which reads only immutable state, at once or on the worker. */
+  public <T> void runSizedTask(
+      RequestContext context, long entryCount, Supplier<T> task, Consumer<T> onSuccess) {
+    if (entryCount <= MAX_INLINE_ENTRY_COUNT) {
+      onSuccess.accept(task.get());
+    } else {
+      submitTask(context, task::get, onSuccess);
+    }
+  }
+
   /** Builds and encodes a response on the worker, and sends it. */
-  void sendResponse(RequestContext context, Worker.Task<ApiMessage> responseBuilder) {
+  public void sendResponse(RequestContext context, Worker.Task<ApiMessage> responseBuilder) {
     short version = context.getApiVersion();
     submitTask(
         context,
         () -> {
           ByteBuf body = Unpooled.buffer();
           ByteBufWriter.writeMessage(body, responseBuilder.run(), version);
-          return ByteBufUtil.getBytes(body);
+          return ByteBufUtil.getBytes(body, 0, body.readableBytes(), /* copy= */ false);
         },
         body -> context.sendSharedResponse(List.of(body), body.length));
   }
 
   /** Calls {@code onSuccess} on the loop, unless it closes the connection of {@code context}. */
-  <T> void submitTask(RequestContext context, Worker.Task<T> task, Consumer<T> onSuccess) {
+  public <T> void submitTask(RequestContext context, Worker.Task<T> task, Consumer<T> onSuccess) {
     context.suspendReading();
     waitingTasks.add(
         () -> {
@@ -72,19 +93,30 @@ final class ResponseWorker {
             return false;
           }
           worker.submit(
-              task,
+              () -> runContained(task),
               result -> {
                 onSuccess.accept(result);
                 startNextTask();
               },
               failure -> {
-                context.closeConnection("cannot build the response: " + failure);
+                context.closeConnection("the request failed: " + failure.getMessage());
                 startNextTask();
               });
           return true;
         });
     if (!running) {
       startNextTask();
+    }
+  }
+
+  /** Makes a failure cost one connection and not the node, as it does on the event loop. */
+  private static <T> T runContained(Worker.Task<T> task) throws IOException {
+    try {
+      return task.run();
+    } catch (InvariantViolationException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw new IOException(e);
     }
   }
 

@@ -1,0 +1,110 @@
+package io.quorumlog.coordinator.api;
+
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseWorker;
+import io.quorumlog.runtime.SliceScheduler;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/**
+ * Serves requests that name many groups: in slices of the event loop, with the response on a
+ * worker.
+ */
+public record BatchRunner(SliceScheduler slices, ResponseWorker worker) {
+
+  /** Starts the work for one input, and returns its units of {@link SliceScheduler}. */
+  @FunctionalInterface
+  interface Operation<T, R> {
+    int startOperation(T input, Consumer<R> callback);
+  }
+
+  /**
+   * Starts {@code operation} for each input, and responds once all have a result.
+   *
+   * @param responseBuilder gets the results in input order. It may run on the worker.
+   */
+  <T, R> void runBatch(
+      RequestContext context,
+      List<T> inputs,
+      Operation<T, R> operation,
+      Function<List<R>, ApiMessage> responseBuilder) {
+    new Batch<>(context, operation, responseBuilder).start(inputs);
+  }
+
+  /** Like {@link #runBatch}, but a repeated group is answered once. */
+  <R> void runForGroups(
+      RequestContext context,
+      List<String> groupIds,
+      Operation<String, R> operation,
+      Function<List<R>, ApiMessage> responseBuilder) {
+    Set<String> seenIds = new HashSet<>();
+    this.<String, Optional<R>>runBatch(
+        context,
+        groupIds,
+        (groupId, callback) -> {
+          if (seenIds.add(groupId)) {
+            return operation.startOperation(
+                groupId, result -> callback.accept(Optional.of(result)));
+          }
+          callback.accept(Optional.empty());
+          return 0;
+        },
+        results -> responseBuilder.apply(results.stream().flatMap(Optional::stream).toList()));
+  }
+
+  private final class Batch<T, R> {
+    private final RequestContext context;
+    private final Operation<T, R> operation;
+    private final Function<List<R>, ApiMessage> responseBuilder;
+    private final List<R> results = new ArrayList<>();
+
+    /** The results that are missing, plus one until all operations have started. */
+    private int pendingCount = 1;
+
+    private long unitCount;
+
+    Batch(
+        RequestContext context,
+        Operation<T, R> operation,
+        Function<List<R>, ApiMessage> responseBuilder) {
+      this.context = context;
+      this.operation = operation;
+      this.responseBuilder = responseBuilder;
+    }
+
+    void start(List<T> inputs) {
+      slices.<T>processItems(inputs, this::startOperation, this::completeOne);
+      if (results.size() < inputs.size()) {
+        context.suspendReading();
+      }
+    }
+
+    @SuppressWarnings("NullAway") // Each null is replaced before the list is read.
+    private int startOperation(T input) {
+      int resultIndex = results.size();
+      results.add(null);
+      pendingCount++;
+      int units =
+          operation.startOperation(
+              input,
+              result -> {
+                results.set(resultIndex, result);
+                completeOne();
+              });
+      unitCount += Math.max(1, units);
+      return units;
+    }
+
+    private void completeOne() {
+      if (--pendingCount == 0) {
+        worker.sendSizedResponse(context, unitCount, () -> responseBuilder.apply(results));
+      }
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package io.quorumlog.coordinator.classic;
+
+import io.quorumlog.common.Uuids;
+import io.quorumlog.coordinator.state.ClassicMembership.Profile;
+import io.quorumlog.protocol.RequestContext;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+
+/** Issues the ids of members that use the classic protocol. */
+public final class MemberIds {
+  private static final int FIRST_VERSION_WITH_REQUIRED_MEMBER_ID = 4;
+  private static final int MAX_MEMBER_ID_PREFIX_LENGTH = 64;
+
+  private MemberIds() {}
+
+  /** Returns whether a new member must repeat its JoinGroup request with its id (KIP-394). */
+  public static boolean requiresSecondJoin(Profile profile, RequestContext context) {
+    return profile.instanceId() == null
+        && context.getApiVersion() >= FIRST_VERSION_WITH_REQUIRED_MEMBER_ID;
+  }
+
+  public static String createMemberId(Profile profile, RandomGenerator random) {
+    String name = Objects.requireNonNullElse(profile.instanceId(), profile.clientId());
+    int prefixLength =
+        name.offsetByCodePoints(
+            0, Math.min(MAX_MEMBER_ID_PREFIX_LENGTH, name.codePointCount(0, name.length())));
+    return name.substring(0, prefixLength) + "-" + Uuids.createRandomUuid(random);
+  }
+}

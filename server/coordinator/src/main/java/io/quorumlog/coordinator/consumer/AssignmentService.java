@@ -1,0 +1,149 @@
+package io.quorumlog.coordinator.consumer;
+
+import io.quorumlog.coordinator.group.BackgroundWork;
+import io.quorumlog.coordinator.group.GroupMemory;
+import io.quorumlog.coordinator.state.ConsumerMembership;
+import io.quorumlog.coordinator.state.ConsumerMembership.Member;
+import io.quorumlog.coordinator.state.ConsumerMembership.RegexOwner;
+import io.quorumlog.coordinator.state.HeapSizes;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.protocol.Access;
+import io.quorumlog.protocol.Authorizer;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the target assignments of a broker's consumer groups: small ones on the event loop, and
+ * large ones and those with regular expressions on a worker.
+ */
+public final class AssignmentService {
+  /** The most members, subscribed names and partitions of an assignment on the event loop. */
+  private static final int MAX_INLINE_SIZE = 500;
+
+  private final MetadataView metadata;
+  private final Authorizer authorizer;
+  private final BackgroundWork background;
+  private final GroupMemory memory;
+  private final PatternMatches patternMatches = new PatternMatches();
+  private long topicsVersion;
+
+  /**
+   * A computed assignment.
+   *
+   * @param changedMembers the members whose target changes, with the new one
+   * @param growthBytes how much more heap the new targets need than the old ones
+   */
+  record Result(long fingerprint, List<Member> changedMembers, long growthBytes) {}
+
+  public AssignmentService(
+      MetadataView metadata, Authorizer authorizer, BackgroundWork background, GroupMemory memory) {
+    this.metadata = metadata;
+    this.authorizer = authorizer;
+    this.background = background;
+    this.memory = memory;
+    metadata.addListener(this::handleMetadataDelta);
+  }
+
+  /** Returns a number that changes when topics are created, extended or deleted, or ACLs change. */
+  long getTopicsVersion() {
+    return topicsVersion;
+  }
+
+  GroupMemory getMemory() {
+    return memory;
+  }
+
+  /**
+   * Returns null if the group is too large for the event loop.
+   *
+   * @param assignedFingerprint that of the current targets, or null if they may be outdated
+   */
+  @Nullable Result computeInline(ConsumerRoster roster, @Nullable Long assignedFingerprint) {
+    if (roster.hasRegexSubscriber() || roster.getSubscriptionSize() > MAX_INLINE_SIZE) {
+      return null;
+    }
+    var topics =
+        SubscribedTopics.resolveTopics(roster.getMembers(), metadata.getImage(), _ -> List.of());
+    return roster.getSubscriptionSize() + topics.countPartitions() > MAX_INLINE_SIZE
+        ? null
+        : computeResult(topics, roster.getMembers(), assignedFingerprint);
+  }
+
+  /** Computes from the members and the metadata as they are now, and calls back in a later task. */
+  void computeOnWorker(
+      ConsumerRoster roster, @Nullable Long assignedFingerprint, Consumer<Result> callback) {
+    List<Member> members = List.copyOf(roster.getMembers());
+    ClusterImage image = metadata.getImage();
+    long version = topicsVersion;
+    Map<RegexOwner, Access> rights = new HashMap<>();
+    members.stream()
+        .map(member -> member.profile().subscription().regexOwner())
+        .filter(Objects::nonNull)
+        .forEach(
+            owner ->
+                rights.computeIfAbsent(
+                    owner, _ -> authorizer.getAccess(owner.principal(), owner.host())));
+    Function<ConsumerMembership.Subscription, List<String>> regexMatcher =
+        subscription -> {
+          Access access = Objects.requireNonNull(rights.get(subscription.regexOwner()));
+          return patternMatches.findTopicNames(subscription.topicRegex(), image, version).stream()
+              .filter(name -> access.isVisible(ResourceType.TOPIC, name))
+              .toList();
+        };
+    background.runOnWorker(
+        () ->
+            computeResult(
+                SubscribedTopics.resolveTopics(members, image, regexMatcher),
+                members,
+                assignedFingerprint),
+        callback);
+  }
+
+  private static Result computeResult(
+      SubscribedTopics topics, Collection<Member> members, @Nullable Long assignedFingerprint) {
+    long fingerprint = topics.computeFingerprint();
+    if (assignedFingerprint != null && assignedFingerprint == fingerprint) {
+      return new Result(fingerprint, List.of(), 0);
+    }
+    List<Member> changedMembers = topics.computeChangedTargets(members);
+    Set<String> changedIds =
+        changedMembers.stream().map(Member::memberId).collect(Collectors.toSet());
+    return new Result(
+        fingerprint,
+        changedMembers,
+        sumTargetBytes(changedMembers.stream())
+            - sumTargetBytes(
+                members.stream().filter(member -> changedIds.contains(member.memberId()))));
+  }
+
+  private static long sumTargetBytes(Stream<Member> members) {
+    return members.mapToLong(member -> HeapSizes.estimateAssignment(member.target())).sum();
+  }
+
+  private void handleMetadataDelta(MetadataDelta delta) {
+    ClusterImage previous = delta.previousImage();
+    ClusterImage image = delta.image();
+    if (!delta.deletedTopicIds().isEmpty()
+        || image.getPartitionCount() != previous.getPartitionCount()
+        || !isSameObject(image.getSecurity(), previous.getSecurity())) {
+      topicsVersion++;
+    }
+  }
+
+  /** Images share the parts that a delta leaves unchanged. */
+  private static boolean isSameObject(Object first, Object second) {
+    return first == second;
+  }
+}

@@ -1,0 +1,54 @@
+package io.quorumlog.coordinator.group;
+
+import io.quorumlog.common.LogThrottle;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import org.apache.kafka.common.protocol.Errors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the groups of all of a broker's offsets partitions within their share of the heap. At the
+ * limit, existing members and offsets are served as before, and whatever would add to them is
+ * refused with a retriable error.
+ */
+public final class GroupMemory {
+  /** Clients retry this error after a backoff, in every request that can add to a group. */
+  public static final Errors EXHAUSTED = Errors.COORDINATOR_LOAD_IN_PROGRESS;
+
+  private static final Logger LOG = LoggerFactory.getLogger(GroupMemory.class);
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final long limitBytes;
+  private final LogThrottle logThrottle = new LogThrottle();
+  private long usedBytes;
+
+  public GroupMemory(NodeRuntime runtime, EventLoop loop, long limitBytes) {
+    this.runtime = runtime;
+    this.loop = loop;
+    this.limitBytes = limitBytes;
+  }
+
+  /** Charges committed or pending state, or releases it if {@code sizeBytes} is negative. */
+  public void addUsage(long sizeBytes) {
+    usedBytes += sizeBytes;
+  }
+
+  /** Returns whether {@code groupId} may grow by {@code growthBytes}, and reports a refusal. */
+  public boolean admitGrowth(String groupId, long growthBytes) {
+    if (growthBytes <= 0 || usedBytes + growthBytes <= limitBytes) {
+      return true;
+    }
+    runtime.countEvent("coordinator.memory_exhausted");
+    if (logThrottle.tryAcquire(loop.getNanos())) {
+      LOG.warn(
+          "Group {} cannot grow by {} bytes, because groups use {} of the {} bytes that the heap allows them: delete unused groups, or give the broker more memory",
+          groupId,
+          growthBytes,
+          usedBytes,
+          limitBytes);
+    }
+    return false;
+  }
+}

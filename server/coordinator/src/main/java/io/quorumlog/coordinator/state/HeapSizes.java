@@ -1,0 +1,78 @@
+package io.quorumlog.coordinator.state;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Estimates the heap that group state takes on a coordinator, where members exist twice and each
+ * offset has the source of its last commit. A follower needs less, but must be able to take over.
+ */
+public final class HeapSizes {
+  public static final long MEMBER_BYTES = 1536;
+  static final long GROUP_BYTES = 512;
+  static final long OFFSET_TOPIC_BYTES = 480;
+  static final long OFFSET_BYTES = 28;
+  private static final long STRING_BYTES = 48;
+  private static final long MAP_ENTRY_BYTES = 56;
+
+  /** A partition is in its member's target and progress, twice each, and in the owners' index. */
+  private static final long ASSIGNED_PARTITION_BYTES = 28;
+
+  private static final long ASSIGNED_TOPIC_BYTES = 480;
+
+  private HeapSizes() {}
+
+  public static long estimateAssignment(PartitionSet partitions) {
+    return ASSIGNED_TOPIC_BYTES * partitions.indexesByTopic().size()
+        + ASSIGNED_PARTITION_BYTES * partitions.countPartitions();
+  }
+
+  static long estimateString(String text) {
+    return STRING_BYTES + text.length();
+  }
+
+  static long estimateMetadata(@Nullable String metadata) {
+    return metadata == null ? 0 : MAP_ENTRY_BYTES + estimateString(metadata);
+  }
+
+  static long estimateMembership(Membership membership) {
+    return switch (membership) {
+      case ClassicMembership classic ->
+          classic.members().stream()
+              .mapToLong(
+                  member ->
+                      estimateClassicProfile(member.profile()) + 2L * member.assignment().length)
+              .sum();
+      case ConsumerMembership consumer ->
+          consumer.members().stream().mapToLong(HeapSizes::estimateConsumerMember).sum();
+      case MixedMembership mixed ->
+          estimateMembership(mixed.consumers())
+              + mixed.classicProfiles().values().stream()
+                  .mapToLong(HeapSizes::estimateClassicProfile)
+                  .sum();
+    };
+  }
+
+  static long estimateConsumerMember(ConsumerMembership.@Nullable Member member) {
+    if (member == null) {
+      return 0;
+    }
+    ConsumerMembership.Subscription subscription = member.profile().subscription();
+    long stringBytes =
+        member.memberId().length()
+            + member.profile().clientId().length()
+            + subscription.topicRegex().length()
+            + subscription.topicNames().stream().mapToLong(HeapSizes::estimateString).sum();
+    return MEMBER_BYTES
+        + 2 * stringBytes
+        + Math.max(
+            estimateAssignment(member.target()), estimateAssignment(member.progress().assigned()));
+  }
+
+  private static long estimateClassicProfile(ClassicMembership.Profile profile) {
+    long protocolBytes =
+        profile.protocols().stream()
+            .mapToLong(protocol -> estimateString(protocol.name()) + protocol.metadata().length)
+            .sum();
+    return MEMBER_BYTES + 2 * (profile.clientId().length() + protocolBytes);
+  }
+}

@@ -1,0 +1,61 @@
+package io.quorumlog.protocol;
+
+import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/**
+ * Decodes request bodies within limits on its work. A server has one with low limits for its event
+ * loop, and one for a worker, which gets the bodies that exceed those. Confined to one thread.
+ */
+final class BodyDecoder {
+  /** Each of these takes about a millisecond. */
+  private static final int MAX_INLINE_FIELD_COUNT = 16_000;
+
+  private static final long MAX_INLINE_PROBE_COUNT = 200_000;
+  static final long MAX_PROBE_COUNT = 300_000_000;
+
+  /** An estimate of the heap that a decoded field takes. */
+  private static final long FIELD_BYTES = 32;
+
+  private final int maxFieldCount;
+  private final long maxProbeCount;
+  private final Map<Integer, KeyCollisionGuard> collisionGuards = new HashMap<>();
+
+  /** A decoded body, which refers to the record batches in its input. */
+  record Body(ApiMessage message, long heapBytes) {}
+
+  private BodyDecoder(int maxFieldCount, long maxProbeCount) {
+    this.maxFieldCount = maxFieldCount;
+    this.maxProbeCount = maxProbeCount;
+  }
+
+  static BodyDecoder createForLoop(int maxFieldCount) {
+    return new BodyDecoder(Math.min(maxFieldCount, MAX_INLINE_FIELD_COUNT), MAX_INLINE_PROBE_COUNT);
+  }
+
+  static BodyDecoder createForWorker(int maxFieldCount) {
+    return new BodyDecoder(maxFieldCount, MAX_PROBE_COUNT);
+  }
+
+  /** Throws a {@link RuntimeException} of any type if {@code input} is invalid or too large. */
+  Body decodeBody(RequestHeader header, ByteBuf input) {
+    int bodyIndex = input.readerIndex();
+    ByteBufReader reader = new ByteBufReader(input, maxFieldCount);
+    reader.setLargeInputCheck(
+        () ->
+            getCollisionGuard(header.apiKey(), header.version())
+                .checkBody(input.duplicate().readerIndex(bodyIndex), maxFieldCount));
+    ApiMessage message = header.apiKey().messageType.newRequest();
+    message.read(reader, header.version());
+    return new Body(message, FIELD_BYTES * reader.getFieldCount() + reader.getCopiedBytes());
+  }
+
+  private KeyCollisionGuard getCollisionGuard(ApiKeys apiKey, short version) {
+    return collisionGuards.computeIfAbsent(
+        apiKey.id << Short.SIZE | version,
+        _ -> new KeyCollisionGuard(apiKey, version, maxProbeCount));
+  }
+}
