@@ -100,6 +100,11 @@ class OffsetRequestsTest {
   }
 
   @Test
+  void deletesRecordsWithTimeoutOfZero() {
+    assertThat(deleteRecords(TOPIC, 1, 2, 0).lowWatermark()).isEqualTo(1);
+  }
+
+  @Test
   void refusesDeletionFromProtectedTopicsAndTimesOut() {
     broker.applyRecords(createTopicRecords("table", 1, Map.of("cleanup.policy", "compact")));
     broker.applyRecords(createTopicRecords(TopicImage.OFFSETS_TOPIC_NAME, 1, Map.of()));
@@ -174,9 +179,14 @@ class OffsetRequestsTest {
   }
 
   private DeleteRecordsPartitionResult deleteRecords(String topicName, long offset, int version) {
+    return deleteRecords(topicName, offset, version, 1000);
+  }
+
+  private DeleteRecordsPartitionResult deleteRecords(
+      String topicName, long offset, int version, int timeoutMillis) {
     var request =
         new DeleteRecordsRequestData()
-            .setTimeoutMs(1000)
+            .setTimeoutMs(timeoutMillis)
             .setTopics(
                 List.of(
                     new DeleteRecordsTopic()

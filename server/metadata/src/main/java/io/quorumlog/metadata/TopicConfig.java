@@ -1,12 +1,14 @@
 package io.quorumlog.metadata;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A topic's effective configuration: its overrides on top of the built-in defaults. It depends on
  * the metadata log alone, so all nodes agree on it.
  *
  * @param overrides the explicitly set keys, sorted
+ * @param compression null to store batches as the producer compressed them
  * @param retentionMillis -1 for no limit
  * @param retentionBytes -1 for no limit
  */
@@ -14,6 +16,7 @@ public record TopicConfig(
     Map<String, String> overrides,
     int minInSyncReplicas,
     int maxMessageBytes,
+    @Nullable TopicCompression compression,
     boolean usesLogAppendTime,
     long maxTimestampAgeMillis,
     long maxTimestampLeadMillis,

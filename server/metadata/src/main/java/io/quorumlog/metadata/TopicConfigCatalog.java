@@ -25,8 +25,6 @@ public final class TopicConfigCatalog {
   private static final int MAX_INT = Integer.MAX_VALUE;
   private static final String SHARED_SEGMENTS = "segments are shared by all partitions of a broker";
   private static final String ALWAYS_SYNCED = "every write is synced before it is acknowledged";
-  private static final String NO_RECOMPRESSION =
-      "batches are stored as the producer compressed them";
   private static final String NO_TIERED_STORAGE = "there is no tiered storage";
 
   public static final TopicConfigKey<Integer> MIN_IN_SYNC_REPLICAS =
@@ -44,6 +42,18 @@ public final class TopicConfigCatalog {
           0,
           MAX_INT,
           "The largest record batch, after compression.");
+
+  private static final TopicConfigKey<String> COMPRESSION_TYPE =
+      defineChoice(
+          "compression.type",
+          List.of("producer", "uncompressed", "gzip", "snappy", "lz4", "zstd"),
+          "The codec in which new batches are stored. With any value but producer, the leader converts batches that arrive in another codec.");
+  private static final TopicConfigKey<Integer> GZIP_LEVEL =
+      defineInt("compression.gzip.level", -1, -1, 9, "The level for compression.type=gzip.");
+  private static final TopicConfigKey<Integer> LZ4_LEVEL =
+      defineInt("compression.lz4.level", 9, 1, 17, "The level for compression.type=lz4.");
+  private static final TopicConfigKey<Integer> ZSTD_LEVEL =
+      defineInt("compression.zstd.level", 3, -131_072, 22, "The level for compression.type=zstd.");
 
   public static final TopicConfigKey<String> TIMESTAMP_TYPE =
       defineChoice(
@@ -148,13 +158,10 @@ public final class TopicConfigCatalog {
           defineBoolean("preallocate", describeIgnored(SHARED_SEGMENTS)),
           defineLong("flush.messages", MAX_LONG, 1, describeIgnored(ALWAYS_SYNCED)),
           defineLong("flush.ms", MAX_LONG, 0, describeIgnored(ALWAYS_SYNCED)),
-          defineChoice(
-              "compression.type",
-              List.of("producer", "uncompressed", "gzip", "snappy", "lz4", "zstd"),
-              describeIgnored(NO_RECOMPRESSION)),
-          defineInt("compression.gzip.level", -1, -1, 9, describeIgnored(NO_RECOMPRESSION)),
-          defineInt("compression.lz4.level", 9, 1, 17, describeIgnored(NO_RECOMPRESSION)),
-          defineInt("compression.zstd.level", 3, -131_072, 22, describeIgnored(NO_RECOMPRESSION)),
+          COMPRESSION_TYPE,
+          GZIP_LEVEL,
+          LZ4_LEVEL,
+          ZSTD_LEVEL,
           TOMBSTONE_RETENTION_MILLIS,
           MIN_COMPACTION_LAG_MILLIS,
           MIN_DIRTY_RATIO,
@@ -207,6 +214,7 @@ public final class TopicConfigCatalog {
         overrides,
         MIN_IN_SYNC_REPLICAS.parseValue(overrides),
         MAX_MESSAGE_BYTES.parseValue(overrides),
+        parseCompression(overrides),
         TIMESTAMP_TYPE.parseValue(overrides).equals("LogAppendTime"),
         MAX_TIMESTAMP_AGE_MILLIS.parseValue(overrides),
         MAX_TIMESTAMP_LEAD_MILLIS.parseValue(overrides),
@@ -220,6 +228,17 @@ public final class TopicConfigCatalog {
         MIN_DIRTY_RATIO.parseValue(overrides),
         new ThrottledReplicas(new HashSet<>(THROTTLED_LEADERS.parseValue(overrides))),
         new ThrottledReplicas(new HashSet<>(THROTTLED_FOLLOWERS.parseValue(overrides))));
+  }
+
+  private static @Nullable TopicCompression parseCompression(Map<String, String> values) {
+    return switch (COMPRESSION_TYPE.parseValue(values)) {
+      case "uncompressed" -> new TopicCompression("none", 0);
+      case "gzip" -> new TopicCompression("gzip", GZIP_LEVEL.parseValue(values));
+      case "snappy" -> new TopicCompression("snappy", 0);
+      case "lz4" -> new TopicCompression("lz4", LZ4_LEVEL.parseValue(values));
+      case "zstd" -> new TopicCompression("zstd", ZSTD_LEVEL.parseValue(values));
+      default -> null;
+    };
   }
 
   private static SortedMap<String, TopicConfigKey<?>> indexKeys(TopicConfigKey<?>... keys) {

@@ -76,7 +76,11 @@ public final class DeleteRecordsHandler {
         topicResults,
         DeleteRecordsTopicResult::name,
         DeleteRecordsTopicResult::setName);
-    tasks.start(deadlines, request.timeoutMs());
+    // To Kafka, 0 means not to wait for the followers. They take milliseconds, and a deletion that
+    // they lack could be undone.
+    tasks.start(
+        deadlines,
+        request.timeoutMs() > 0 ? request.timeoutMs() : PartitionTasks.DEFAULT_TIMEOUT_MILLIS);
   }
 
   private void deleteRecords(

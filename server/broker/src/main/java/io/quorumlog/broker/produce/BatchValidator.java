@@ -15,8 +15,7 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that a produced batch is one that every consumer can read. Batches are stored as they were
- * sent, so nothing is recompressed.
+ * Checks that a produced batch is one that every consumer can read.
  *
  * <p>A batch occupies its buffer from index 0 to the limit. Each thread needs its own instance.
  */

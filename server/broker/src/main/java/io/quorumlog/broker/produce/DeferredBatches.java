@@ -3,6 +3,8 @@ package io.quorumlog.broker.produce;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.broker.request.RequestSettings;
+import io.quorumlog.metadata.TopicConfig;
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.storage.LogStore;
@@ -15,8 +17,9 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies of the batches that cannot be appended on arrival: a worker is validating them, this
- * broker may be about to learn that it leads their partition, or the log store is overloaded.
+ * Copies of the batches that cannot be appended on arrival: a worker is validating or converting
+ * them, this broker may be about to learn that it leads their partition, or the log store is
+ * overloaded.
  *
  * <p>Each partition has one queue, and a batch that finds a queue joins it, so batches are appended
  * in arrival order. Other partitions are not delayed.
@@ -41,7 +44,7 @@ final class DeferredBatches {
 
   private static final class Entry {
     final PartitionAppend append;
-    final ByteBuffer batch;
+    ByteBuffer batch;
 
     /** Null while the worker owns {@link #batch}. */
     @Nullable Validation validation;
@@ -112,25 +115,15 @@ final class DeferredBatches {
       return;
     }
     QueueKey key = new QueueKey(append);
-    Entry entry =
-        new Entry(
-            append,
-            ByteBuffer.allocate(batch.limit()).put(0, batch, 0, batch.limit()),
-            validation,
-            !isLeader);
+    Entry entry = new Entry(append, copyBatch(batch), validation, !isLeader);
     queuedBytes += batch.limit() + OVERHEAD_BYTES;
     if (queuedBytes > maxQueuedBytes / 4) {
       // An error would cost an acks=0 producer its records, and any other a backoff.
       append.request.suspendReading();
     }
     queues.computeIfAbsent(key, _ -> new ArrayDeque<>()).addLast(entry);
-    if (validation == null) {
-      validators.validateRecords(
-          entry.batch,
-          result -> {
-            entry.validation = result;
-            drainQueue(key);
-          });
+    if (validation == null || needsConversion(key, entry)) {
+      prepareOnWorker(key, entry);
     }
     if (!isLeader) {
       runtime.countEvent("broker.produce_parked");
@@ -141,6 +134,62 @@ final class DeferredBatches {
             drainQueue(key);
           });
     }
+  }
+
+  /** Refuses a batch for its topic's {@code rules}, once a worker has found the invalid records. */
+  void refuseRecords(
+      PartitionAppend append, ByteBuffer batch, Validation.Invalid refusal, RecordRules rules) {
+    if (queuedBytes >= maxQueuedBytes / 4) {
+      append.refuseBatch(refusal.error(), refusal.message());
+      return;
+    }
+    int chargedBytes = batch.limit() + OVERHEAD_BYTES;
+    queuedBytes += chargedBytes;
+    validators.listRecordErrors(
+        copyBatch(batch),
+        rules,
+        errors -> {
+          queuedBytes -= chargedBytes;
+          append.recordErrors = errors;
+          append.refuseBatch(refusal.error(), refusal.message());
+        });
+  }
+
+  private static ByteBuffer copyBatch(ByteBuffer batch) {
+    return ByteBuffer.allocate(batch.limit()).put(0, batch, 0, batch.limit());
+  }
+
+  private @Nullable TopicConfig findConfig(QueueKey key) {
+    TopicImage topic = leaders.getImage().getTopic(key.topicName());
+    return topic == null ? null : topic.getConfig();
+  }
+
+  private boolean needsConversion(QueueKey key, Entry entry) {
+    TopicConfig config = findConfig(key);
+    return entry.validation instanceof Validation.Valid
+        && config != null
+        && Recompressor.isNeeded(entry.batch, config.compression());
+  }
+
+  private void prepareOnWorker(QueueKey key, Entry entry) {
+    entry.validation = null;
+    validators.prepareBatch(
+        entry.batch,
+        findConfig(key),
+        result -> {
+          int growthBytes = result.batch().limit() - entry.batch.limit();
+          if (growthBytes > 0 && queuedBytes > maxQueuedBytes) {
+            entry.validation =
+                new Validation.Invalid(
+                    Errors.REQUEST_TIMED_OUT,
+                    "produce.max.deferred.bytes=%d is reached".formatted(maxQueuedBytes));
+          } else {
+            queuedBytes += growthBytes;
+            entry.batch = result.batch();
+            entry.validation = result.validation();
+          }
+          drainQueue(key);
+        });
   }
 
   private void drainAllQueues() {
@@ -161,6 +210,11 @@ final class DeferredBatches {
       if (validation == null
           || (!timedOut
               && (isLeader(key) ? !store.isAcceptingAppends() : oldest.waitingForMetadata))) {
+        return;
+      }
+      if (!timedOut && needsConversion(key, oldest)) {
+        // The topic was unknown, or had another codec, when the batch arrived.
+        prepareOnWorker(key, oldest);
         return;
       }
       queue.removeFirst();

@@ -5,6 +5,7 @@ import io.quorumlog.broker.request.LeaderHint;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.BatchHeader;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ final class PartitionAppend implements Replica.AppendCallback {
   // The response fields. They describe a timeout until the append completes.
   Errors error = Errors.REQUEST_TIMED_OUT;
   @Nullable String errorMessage;
+  List<RecordRules.RecordError> recordErrors = List.of();
   long baseOffset = -1;
   long logAppendTimeMillis = -1;
   long logStartOffset = -1;

@@ -193,7 +193,12 @@ final class PendingProduce extends Deadlines.Entry {
       output.writeLong(append.logStartOffset);
     }
     if (version >= FIRST_ERROR_MESSAGE_VERSION) {
-      writer.writeLength(0); // record errors
+      writer.writeLength(append.recordErrors.size());
+      for (int index = 0; index < append.recordErrors.size(); index++) {
+        output.writeInt(append.recordErrors.get(index).recordIndex());
+        writer.writeString(append.recordErrors.get(index).message());
+        writer.writeNoTaggedFields();
+      }
       writer.writeString(append.errorMessage);
     }
     if (append.leaderHint == null) {

@@ -150,7 +150,8 @@ public final class ProduceHandler {
     if (validation == null) {
       validation = validator.checkHeader(batch, version);
     }
-    if (validation == null) {
+    if (validation == null
+        && (topic == null || !Recompressor.isNeeded(batch, topic.getConfig().compression()))) {
       validation = checkRecordsInline(batch);
     }
     if (validation instanceof Invalid(Errors error, String message)) {
@@ -223,7 +224,9 @@ public final class ProduceHandler {
         validation instanceof Valid records
             ? topicRules.checkRecords(topic, records)
             : (Invalid) validation;
-    if (refusal != null) {
+    if (refusal != null && validation instanceof Valid) {
+      deferredBatches.refuseRecords(append, batch, refusal, topicRules.createRecordRules(config));
+    } else if (refusal != null) {
       append.refuseBatch(refusal.error(), refusal.message());
     } else if (store.isDiskNearlyFull()) {
       append.refuseBatch(

@@ -4,6 +4,7 @@ import io.quorumlog.broker.produce.Validation.Invalid;
 import io.quorumlog.broker.produce.Validation.Valid;
 import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.replication.ClockRange;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;
 import java.nio.ByteBuffer;
@@ -38,6 +39,15 @@ record TopicRules(EventLoop loop, Replicas replicas) {
     return config.usesLogAppendTime() ? null : checkTimestamps(config, records);
   }
 
+  RecordRules createRecordRules(TopicConfig config) {
+    long nowMillis = loop.getWallClockMillis();
+    ClockRange range = replicas.getClockRange();
+    return new RecordRules(
+        config,
+        Math.min(nowMillis, range.earliestMillis()),
+        Math.max(nowMillis, range.latestMillis()));
+  }
+
   /**
    * A record far in the future would keep all later ones from expiring. The error is final, so this
    * broker's clock alone never causes it.
@@ -69,7 +79,7 @@ record TopicRules(EventLoop loop, Replicas replicas) {
    * {@link Long#MAX_VALUE} is no limit. The difference can exceed it, so it is compared as
    * unsigned.
    */
-  private static boolean exceedsInterval(long startMillis, long endMillis, long limitMillis) {
+  static boolean exceedsInterval(long startMillis, long endMillis, long limitMillis) {
     return limitMillis != Long.MAX_VALUE
         && endMillis > startMillis
         && Long.compareUnsigned(endMillis - startMillis, limitMillis) > 0;

@@ -3,19 +3,30 @@ package io.quorumlog.broker.produce;
 import io.quorumlog.broker.produce.Validation.Invalid;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.RequestSettings;
+import io.quorumlog.metadata.TopicCompression;
+import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.runtime.Worker;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The workers that decompress and check large batches. A further one starts only when all are busy.
+ * The workers that check large batches and convert batches to another codec. A further one starts
+ * only when all are busy.
  */
 final class ValidatorPool {
+  /** A checked batch, in the form in which it is stored if it is valid. */
+  record Result(Validation validation, ByteBuffer batch) {}
+
   private static final class Member {
+    final Recompressor recompressor = new Recompressor();
     final BatchValidator validator = new BatchValidator();
     final Worker worker;
     long queuedBytes;
@@ -37,20 +48,75 @@ final class ValidatorPool {
   }
 
   /**
-   * Checks the records of {@code batch}, which a worker owns until {@code callback} runs. Callbacks
-   * may run out of order.
+   * Checks the records of {@code batch}, which a worker owns until {@code callback} runs, and
+   * converts it to the codec of {@code config}, if any. Callbacks may run out of order.
    */
-  void validateRecords(ByteBuffer batch, Consumer<Validation> callback) {
+  void prepareBatch(ByteBuffer batch, @Nullable TopicConfig config, Consumer<Result> callback) {
+    submitTask(
+        batch,
+        member -> {
+          Validation validation = checkRecords(member.validator, batch);
+          return validation instanceof Validation.Valid && config != null
+              ? convertBatch(member.recompressor, new Result(validation, batch), config)
+              : new Result(validation, batch);
+        },
+        callback);
+  }
+
+  /** Lists the records of the well-formed {@code batch} that break {@code rules}. */
+  void listRecordErrors(
+      ByteBuffer batch, RecordRules rules, Consumer<List<RecordRules.RecordError>> callback) {
+    submitTask(
+        batch,
+        _ -> {
+          try {
+            return rules.listErrors(batch);
+          } catch (KafkaException _) {
+            // Kafka's decoder is stricter than the scanner. The batch's own error still applies.
+            return List.of();
+          }
+        },
+        callback);
+  }
+
+  private <T> void submitTask(ByteBuffer batch, Function<Member, T> task, Consumer<T> callback) {
     Member member = selectMember();
     int sizeBytes = batch.limit();
     member.queuedBytes += sizeBytes;
     member.worker.submit(
-        () -> checkRecords(member.validator, batch),
-        validation -> {
+        () -> task.apply(member),
+        result -> {
           member.queuedBytes -= sizeBytes;
-          callback.accept(validation);
+          callback.accept(result);
         },
         services.runtime()::halt);
+  }
+
+  private static Result convertBatch(Recompressor recompressor, Result valid, TopicConfig config) {
+    TopicCompression target = config.compression();
+    if (target == null || !Recompressor.isNeeded(valid.batch(), target)) {
+      return valid;
+    }
+    Invalid refusal;
+    try {
+      ByteBuffer converted =
+          recompressor.convertBatch(valid.batch(), target, config.maxMessageBytes());
+      if (converted != null) {
+        return new Result(valid.validation(), converted);
+      }
+      refusal =
+          new Invalid(
+              Errors.MESSAGE_TOO_LARGE,
+              "with the topic's compression.type, the batch exceeds max.message.bytes=%d"
+                  .formatted(config.maxMessageBytes()));
+    } catch (IOException | KafkaException | LinkageError e) {
+      refusal =
+          new Invalid(
+              Errors.UNSUPPORTED_COMPRESSION_TYPE,
+              "the broker cannot convert the batch to compression.type=%s: %s"
+                  .formatted(target.codecName(), e));
+    }
+    return new Result(refusal, valid.batch());
   }
 
   private Member selectMember() {

@@ -44,7 +44,7 @@ public final class RequestSettings {
           4,
           1,
           64,
-          "The most threads that decompress and check large produced batches. One starts only when the others are busy.");
+          "The most threads that check large produced batches, and that convert batches to their topic's compression.type. One starts only when the others are busy.");
   public static final Setting<Integer> MAX_DEFERRED_BYTES =
       Setting.ofInt(
           "produce.max.deferred.bytes",
