@@ -30,9 +30,9 @@ import io.quorumlog.protocol.load.LoadReport;
 import io.quorumlog.raft.Observer;
 import io.quorumlog.raft.RaftObserver;
 import io.quorumlog.raft.RaftSettings;
-import io.quorumlog.replication.ReplicaManager;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.replication.ReplicationSettings;
+import io.quorumlog.replication.manager.ReplicaManager;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Node;
 import io.quorumlog.runtime.NodeIdentity;
@@ -125,7 +125,6 @@ public final class BrokerNode implements Node {
     Observer observer = RaftObserver.start(runtime, settings, identity, loop, metadata);
     ControllerSession session =
         new QuorumSession(runtime, loop, settings, identity, history, metadata, observer);
-    // Metadata listeners run in construction order, and all later ones rely on the replicas' roles.
     Replicas replicas = new ReplicaManager(runtime, loop, settings, store, metadata, session);
     services =
         new BrokerServices(

@@ -7,6 +7,7 @@ import io.quorumlog.common.config.ClientListener;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.protocol.ClientSession;
 import io.quorumlog.protocol.KafkaServer;
@@ -40,10 +41,6 @@ final class ClientGate {
   private final int brokerId;
   private State state = State.WAITING;
 
-  /**
-   * Must be created after the other metadata listeners, so that they are current when the port
-   * opens.
-   */
   ClientGate(
       BrokerServices services,
       KafkaServer server,
@@ -54,7 +51,7 @@ final class ClientGate {
     this.sessions = sessions;
     session = services.session();
     brokerId = services.settings().get(NodeSettings.NODE_ID);
-    services.metadata().addListener(this::openIfActive);
+    services.metadata().addListener(ListenerStage.CLIENT_GATE, this::openIfActive);
   }
 
   /**

@@ -11,6 +11,7 @@ import io.quorumlog.common.config.SecurityProtocol;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataBatches;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataLoader;
@@ -75,7 +76,7 @@ final class BrokerFixture {
     loop = runtime.createEventLoop("broker");
     clientLoop = simulator.addMachine("client").startProcess().createEventLoop("client");
     metadata = new MetadataLoader(loop);
-    metadata.addListener(this::updateReplicas);
+    metadata.addListener(ListenerStage.REPLICA_ROLES, this::updateReplicas);
     Settings settings = new Settings(settingValues).withValue("node.id", "1");
     BrokerServices services =
         new BrokerServices(

@@ -7,6 +7,7 @@ import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.controllerclient.message.ProbeRequest;
 import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.raft.Observer;
@@ -85,6 +86,7 @@ public final class QuorumSession implements ControllerSession {
     observer.watchControllers(
         controllers -> heartbeatLoop.execute(() -> sender.setControllers(controllers)));
     metadata.addListener(
+        ListenerStage.CONTROLLER_SESSION,
         delta -> {
           logFencings(delta);
           if (recordStateChange()) {

@@ -10,6 +10,7 @@ import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeIdentity;
@@ -95,7 +96,7 @@ final class Registrar {
 
   void startRegistration(LocalReplicas localReplicas) {
     lostSyncedData = localReplicas.hasLostSyncedData();
-    metadata.addListener(_ -> checkRegistration());
+    metadata.addListener(ListenerStage.CONTROLLER_SESSION, _ -> checkRegistration());
     sendRequest();
   }
 

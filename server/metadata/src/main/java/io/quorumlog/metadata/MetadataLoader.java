@@ -7,20 +7,22 @@ import io.quorumlog.common.StartupException;
 import io.quorumlog.raft.StateMachine;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Timer;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the committed log to a node's image and publishes each change. */
 public final class MetadataLoader implements StateMachine, MetadataView {
   private final EventLoop loop;
   private final FeatureRange supportedLevels;
-  private final List<Consumer<MetadataDelta>> listeners = new ArrayList<>();
+
+  /** Replaced on each addition, so a listener that is added during a delta skips that delta. */
+  private List<Listener> listeners = List.of();
 
   /** Bounded by the callers' own request limits, and by their timeouts. */
   private final TreeMap<WaiterKey, Waiter> waiters =
@@ -37,6 +39,8 @@ public final class MetadataLoader implements StateMachine, MetadataView {
   private long publishedEndOffset;
 
   private long nextWaiterSequence;
+
+  private record Listener(ListenerStage stage, Consumer<MetadataDelta> callback) {}
 
   private record WaiterKey(long endOffset, long sequence) {}
 
@@ -120,8 +124,11 @@ public final class MetadataLoader implements StateMachine, MetadataView {
   }
 
   @Override
-  public void addListener(Consumer<MetadataDelta> listener) {
-    listeners.add(listener);
+  public void addListener(ListenerStage stage, Consumer<MetadataDelta> listener) {
+    listeners =
+        Stream.concat(listeners.stream(), Stream.of(new Listener(stage, listener)))
+            .sorted(Comparator.comparing(Listener::stage))
+            .toList();
   }
 
   @Override
@@ -148,10 +155,8 @@ public final class MetadataLoader implements StateMachine, MetadataView {
     }
     image = delta.image();
     nextDelta = null;
-    // A listener that is added during this loop already sees the new image, so it skips this delta.
-    int listenerCount = listeners.size();
-    for (int index = 0; index < listenerCount; index++) {
-      listeners.get(index).accept(delta);
+    for (Listener listener : listeners) {
+      listener.callback.accept(delta);
     }
     publishedEndOffset = image.getEndOffset();
     while (!waiters.isEmpty() && waiters.firstKey().endOffset() <= publishedEndOffset) {

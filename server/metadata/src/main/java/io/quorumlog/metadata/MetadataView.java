@@ -12,10 +12,15 @@ public interface MetadataView {
   @Nullable UUID getClusterId();
 
   /**
-   * Calls {@code listener} for each later delta, in registration order, after {@link #getImage}
-   * reflects it.
+   * Calls {@code listener} for each later delta, after {@link #getImage} reflects it. Listeners run
+   * by stage, and within one in the order of their registration.
    */
-  void addListener(Consumer<MetadataDelta> listener);
+  void addListener(ListenerStage stage, Consumer<MetadataDelta> listener);
+
+  /** Adds a listener of the stage {@link ListenerStage#UNORDERED}. */
+  default void addListener(Consumer<MetadataDelta> listener) {
+    addListener(ListenerStage.UNORDERED, listener);
+  }
 
   /**
    * Reports, after the listeners ran, whether the image reached {@code endOffset} within {@code

@@ -3,7 +3,7 @@ package io.quorumlog.replication;
 import io.quorumlog.common.config.Settings;
 
 /** The parsed {@link ReplicationSettings}, and the intervals that derive from the stall timeout. */
-record ReplicationConfig(
+public record ReplicationConfig(
     long stallTimeoutNanos,
     long maxLagNanos,
     long maxTickNanos,
@@ -12,7 +12,7 @@ record ReplicationConfig(
     int chunkBytes,
     int maxWaitingAppends,
     int slicePartitionCount) {
-  static ReplicationConfig parseSettings(Settings settings) {
+  public static ReplicationConfig parseSettings(Settings settings) {
     return new ReplicationConfig(
         settings.get(ReplicationSettings.STALL_TIMEOUT).toNanos(),
         settings.get(ReplicationSettings.MAX_LAG_TIME).toNanos(),
@@ -25,12 +25,12 @@ record ReplicationConfig(
   }
 
   /** Returns the period of the monitor. */
-  long getMonitorIntervalNanos() {
+  public long getMonitorIntervalNanos() {
     return stallTimeoutNanos / 7;
   }
 
   /** Returns how long a link may carry no frame before an empty one is sent. */
-  long getKeepAliveIntervalNanos() {
+  public long getKeepAliveIntervalNanos() {
     return 2 * getMonitorIntervalNanos();
   }
 
@@ -38,14 +38,14 @@ record ReplicationConfig(
    * Returns the same for a link on which nothing has waited for a setup timeout. It is below the
    * controllers' session timeout, so that an idle peer can contradict a fencing.
    */
-  long getIdleKeepAliveIntervalNanos() {
+  public long getIdleKeepAliveIntervalNanos() {
     return 2 * getKeepAliveIntervalNanos();
   }
 
   /**
    * Returns the timeout for a step that also depends on a peer's metadata or on a new connection.
    */
-  long getSetupTimeoutNanos() {
+  public long getSetupTimeoutNanos() {
     return 3 * stallTimeoutNanos;
   }
 }

@@ -2,21 +2,18 @@
  * Leader and follower state of a broker's replicas: pushed replication, truncation by leader epoch,
  * high watermarks and ISR proposals.
  *
- * <p>Start at {@code Replicas} and {@code Replica}, which other modules use. {@code ReplicaManager}
- * and {@code PartitionReplica} implement them. The other classes form these groups:
+ * <p>Other modules use {@code Replicas} and {@code Replica}. Each package depends only on this one
+ * and on those listed before it:
  *
- * <ul>
- *   <li>A partition's leader: {@code LeaderState}, with {@code WaitingRequests}, {@code IsrState},
- *       and a {@code FollowerProgress} and {@code PushSession} per follower.
- *   <li>A partition's follower: {@code FollowerState}, which truncates by {@code Reconciliation}.
- *   <li>Another broker: {@code Peer}, whose {@code PeerLink} carries a {@code PushStream} and a
- *       {@code ReceiveStream} for all shared partitions. Frames hold {@code AppendEntry} and {@code
- *       ControlMessage}.
- *   <li>Work that all partitions batch: {@code FlushScheduler}, {@code LocalSyncQueue}, {@code
- *       IsrProposer} and {@code LeadershipConfirmations}.
- *   <li>Background work: {@code CatchUpSender} and {@code CatchUpReceiver} for backlogs, {@code
- *       RangeRepair} and {@code RetentionSweep}.
- * </ul>
+ * <ol>
+ *   <li>{@code tick}: when frames are sent and the WAL is synced.
+ *   <li>{@code link}: peers, their health, and the connection that carries all shared partitions.
+ *   <li>{@code catchup}: backlogs, on throttled connections of their own.
+ *   <li>{@code isr}: the rules for ISR changes, and confirmations of leadership.
+ *   <li>{@code partition}: one replica as leader or follower.
+ *   <li>{@code retention}: cleanup policies.
+ *   <li>{@code manager}: the wiring, and the application of metadata changes.
+ * </ol>
  *
  * <p>Thread: confined to the broker's main event loop.
  *

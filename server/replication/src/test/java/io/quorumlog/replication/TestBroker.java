@@ -2,6 +2,7 @@ package io.quorumlog.replication;
 
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.replication.manager.ReplicaManager;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.storage.LogStore;

@@ -3,6 +3,7 @@ package io.quorumlog.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.replication.tick.TickInterval;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -139,6 +139,19 @@ class ArchitectureTest {
   }
 
   @Test
+  void keepsReplicationLayeredAndInternal() {
+    slices().matching("io.quorumlog.replication.(*)").should().beFreeOfCycles().check(PRODUCT);
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.quorumlog.replication.*")
+        .and()
+        .doNotHaveSimpleName("BrokerNode")
+        .should()
+        .dependOnClassesThat(resideInAPackage("io.quorumlog.replication.*"))
+        .check(PRODUCT);
+  }
+
+  @Test
   void detectsViolations() {
     assertThat(createModuleRule("metadata", "common runtime").evaluate(PRODUCT).hasViolation())
         .isTrue();

@@ -1,6 +1,7 @@
 package io.quorumlog.broker.admin;
 
 import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.KafkaUuids;
@@ -33,6 +34,7 @@ final class BrokerDirectory {
     this.view = view;
     this.replicas = replicas;
     view.addListener(
+        ListenerStage.BROKER_DIRECTORY,
         delta -> {
           if (!delta.changedBrokerIds().isEmpty()) {
             descriptionsByListener.clear();

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.admin;
 
+import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.runtime.EventLoop;
@@ -29,7 +30,7 @@ final class RefreshBarrier {
   RefreshBarrier(EventLoop loop, MetadataView view, Consumer<Runnable> metadataBarrier) {
     this.loop = loop;
     this.metadataBarrier = metadataBarrier;
-    view.addListener(this::handleDelta);
+    view.addListener(ListenerStage.METADATA_REQUESTS, this::handleDelta);
   }
 
   void waitForLeaders(Runnable action) {

@@ -3,6 +3,7 @@ package io.quorumlog.broker.produce;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.broker.request.RequestSettings;
+import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.runtime.MemoryBudget;
@@ -86,7 +87,7 @@ final class DeferredBatches {
                 MemoryBudget.Pool.DEFERRED_BATCHES,
                 services.settings().get(RequestSettings.MAX_DEFERRED_BYTES));
     validators = new ValidatorPool(services);
-    services.metadata().addListener(_ -> drainAllQueues());
+    services.metadata().addListener(ListenerStage.DEFERRED_BATCHES, _ -> drainAllQueues());
     store.addSyncListener(this::drainAllQueues);
   }
 

@@ -4,6 +4,7 @@ import io.quorumlog.common.LogThrottle;
 import io.quorumlog.common.config.ClientListener;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.metadata.Acl;
+import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.SecurityImage;
 import io.quorumlog.protocol.Access;
@@ -65,7 +66,8 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
                   .applyListenerOverrides(listener.name())
                   .get(SecuritySettings.PRINCIPAL_RULES)));
     }
-    metadata.addListener(delta -> applyImage(delta.image().getSecurity()));
+    metadata.addListener(
+        ListenerStage.CLIENT_SECURITY, delta -> applyImage(delta.image().getSecurity()));
   }
 
   /** Returns {@code bindings} behind their authorization, together with the SASL APIs. */

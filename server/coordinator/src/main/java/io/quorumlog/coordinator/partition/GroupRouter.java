@@ -4,6 +4,7 @@ import io.quorumlog.common.LogThrottle;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.state.HeapSizes;
+import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.replication.Replica;
@@ -38,7 +39,7 @@ public final class GroupRouter {
     this.environment = environment;
     this.replicas = replicas;
     this.brokerId = brokerId;
-    environment.metadata().addListener(this::handleMetadataDelta);
+    environment.metadata().addListener(ListenerStage.GROUP_COORDINATOR, this::handleMetadataDelta);
     environment.loop().execute(this::attachReplicas);
     scheduleRetentionCheck();
   }

@@ -1,0 +1,219 @@
+package io.quorumlog.replication.catchup;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.Varints;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.replication.ReplicationEnvironment;
+import io.quorumlog.replication.link.AppendEntry;
+import io.quorumlog.replication.link.Hello;
+import io.quorumlog.replication.link.Peer;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.Service;
+import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.ReadableLog;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the backlogs of one peer's sessions over a connection of their own, in rotation and without
+ * waiting for each chunk's acknowledgement. Each frame after the {@link Hello} is one {@link
+ * AppendEntry}.
+ */
+final class CatchUpSender implements ConnectionHandler {
+  private static final int MAX_READ_COUNT = 4;
+  private static final int MAX_UNACKED_CHUNK_COUNT = 256;
+
+  private record SentChunk(CatchUpSession session, int sizeBytes, boolean reachedEnd) {}
+
+  private final ReplicationEnvironment environment;
+  private final Peer peer;
+  private final CatchUpThrottle throttle;
+  private final CatchUpWindow window;
+  private final ArrayDeque<CatchUpSession> readySessions = new ArrayDeque<>();
+  private final ArrayDeque<CatchUpSession> throttledSessions = new ArrayDeque<>();
+  private final ArrayDeque<SentChunk> unackedChunks = new ArrayDeque<>();
+  private @Nullable Connection connection;
+  private long ackedSequence;
+  private long unackedBytes;
+  private int readCount;
+  private long lastProgressNanos;
+
+  CatchUpSender(ReplicationEnvironment environment, Peer peer, CatchUpThrottle throttle) {
+    this.environment = environment;
+    this.peer = peer;
+    this.window = new CatchUpWindow(environment);
+    this.throttle = throttle;
+  }
+
+  boolean hasBacklog() {
+    return !readySessions.isEmpty()
+        || !throttledSessions.isEmpty()
+        || !unackedChunks.isEmpty()
+        || readCount > 0;
+  }
+
+  long getUnackedBytes() {
+    return unackedBytes;
+  }
+
+  void enqueueSession(CatchUpSession session) {
+    if (!hasBacklog()) {
+      window.handleCatchUpStart();
+    }
+    readySessions.add(session);
+    sendChunks();
+  }
+
+  @Override
+  public void handleFrame(ByteBuf frame) {
+    long sequence = Varints.readLong(frame);
+    if (sequence <= ackedSequence || sequence > ackedSequence + unackedChunks.size()) {
+      throw new MalformedMessageException(
+          "catch-up sequence=%d does not follow %d with %d chunks in flight"
+              .formatted(sequence, ackedSequence, unackedChunks.size()));
+    }
+    lastProgressNanos = environment.clock().getNanos();
+    while (ackedSequence < sequence) {
+      SentChunk chunk = unackedChunks.remove();
+      ackedSequence++;
+      unackedBytes -= chunk.sizeBytes;
+      if (chunk.reachedEnd && chunk.session.isCatchingUp()) {
+        chunk.session.finishCatchUp();
+      }
+    }
+    sendChunks();
+  }
+
+  @Override
+  public void handleClose(CloseReason reason) {
+    abortUnackedChunks();
+  }
+
+  void checkTimeout() {
+    if (!unackedChunks.isEmpty()
+        && environment.clock().hasElapsed(lastProgressNanos, environment.config().maxLagNanos())) {
+      abortUnackedChunks();
+    }
+    while (!throttledSessions.isEmpty()) {
+      readySessions.addFirst(throttledSessions.removeLast());
+    }
+    sendChunks();
+  }
+
+  void close() {
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+  }
+
+  private void abortUnackedChunks() {
+    close();
+    List<SentChunk> lostChunks = List.copyOf(unackedChunks);
+    unackedChunks.clear();
+    ackedSequence = 0;
+    unackedBytes = 0;
+    lostChunks.forEach(chunk -> chunk.session.abort());
+    sendChunks();
+  }
+
+  private void sendChunks() {
+    while (!readySessions.isEmpty()
+        && readCount < MAX_READ_COUNT
+        && unackedChunks.size() < MAX_UNACKED_CHUNK_COUNT
+        && unackedBytes < window.getSizeBytes()) {
+      CatchUpSession session = readySessions.remove();
+      if (session.isCatchingUp() && !restartIfOvertaken(session)) {
+        readChunk(session);
+      }
+    }
+  }
+
+  private boolean restartIfOvertaken(CatchUpSession session) {
+    if (!session.reopenIfBehindLogStart()) {
+      return false;
+    }
+    window.handleRetentionOvertake();
+    return true;
+  }
+
+  private void readChunk(CatchUpSession session) {
+    ReadableLog log = session.getLog();
+    long endOffset = log.getEndOffset();
+    if (session.getSentOffset() == endOffset) {
+      session.finishCatchUp();
+      return;
+    }
+    int chunkBytes = throttle.computeChunkBytes(session);
+    if (chunkBytes == 0) {
+      environment.runtime().countEvent("replication.catch_up_throttled");
+      throttledSessions.add(session);
+      return;
+    }
+    LogSlice slice = log.readFromMemory(session.getSentOffset(), endOffset, chunkBytes);
+    if (slice != null) {
+      sendChunk(session, slice, endOffset);
+      return;
+    }
+    readCount++;
+    long tombstoneHorizon = log.getTombstoneHorizon();
+    environment.runtime().countEvent("replication.catch_up_disk_read");
+    log.readFromDisk(
+        session.getSentOffset(),
+        endOffset,
+        chunkBytes,
+        diskSlice -> {
+          readCount--;
+          if (session.isCatchingUp() && !restartIfOvertaken(session)) {
+            if (log.getTombstoneHorizon() == tombstoneHorizon) {
+              sendChunk(session, diskSlice, endOffset);
+            } else {
+              // The slice may hold a record that the new horizon declares absent.
+              readySessions.add(session);
+            }
+          }
+          if (diskSlice != null) {
+            diskSlice.release();
+          }
+          sendChunks();
+        });
+  }
+
+  private void sendChunk(CatchUpSession session, @Nullable LogSlice slice, long endOffset) {
+    BrokerRegistration registration = peer.getRegistration();
+    if (slice == null || slice.getSizeBytes() == 0 || registration == null) {
+      session.abort();
+      return;
+    }
+    if (connection == null) {
+      connection =
+          environment
+              .loop()
+              .getNetwork()
+              .connect(registration.internalEndpoint(), Service.REPLICATION_CATCH_UP, this);
+      connection.sendMessage(Hello.CODEC, Hello.createFor(environment, peer.getBrokerId()));
+    }
+    if (unackedChunks.isEmpty()) {
+      lastProgressNanos = environment.clock().getNanos();
+    }
+    CatchUpRate rate = session.getCatchUpRate();
+    int sizeBytes = slice.getSizeBytes();
+    long startOffset = session.getSentOffset();
+    window.recordChunk(
+        sizeBytes, sizeBytes * rate.measureGrowth(startOffset, slice.getEndOffset(), endOffset));
+    throttle.chargeChunk(
+        session,
+        sizeBytes,
+        sizeBytes * rate.measureGain(startOffset, slice.getEndOffset(), endOffset));
+    boolean reachedEnd = slice.getEndOffset() >= endOffset;
+    if (!reachedEnd) {
+      readySessions.add(session);
+    }
+    unackedChunks.add(new SentChunk(session, sizeBytes, reachedEnd));
+    unackedBytes += sizeBytes;
+    connection.sendFrame(output -> session.writeCatchUpEntry(output, slice));
+  }
+}

@@ -1,0 +1,68 @@
+package io.quorumlog.replication.catchup;
+
+import io.quorumlog.replication.ReplicationEnvironment;
+import io.quorumlog.runtime.PauseAwareClock;
+
+/**
+ * The limit on the unacknowledged catch-up bytes to one peer. A small window keeps the follower's
+ * syncs, which live traffic shares, short. It doubles only while the backlogs together are sent at
+ * less than twice the rate at which they grow. One partition's rate is no evidence, because it
+ * shares the window with all others.
+ */
+final class CatchUpWindow {
+  private final ReplicationEnvironment environment;
+  private long sizeBytes;
+  private long overtakenNanos = PauseAwareClock.NEVER;
+  private long sampleStartNanos;
+  private long sampledSentBytes;
+  private double sampledGrowthBytes;
+
+  CatchUpWindow(ReplicationEnvironment environment) {
+    this.environment = environment;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Called when a backlog appears while there is no other. */
+  void handleCatchUpStart() {
+    if (overtakenNanos == PauseAwareClock.NEVER
+        || environment.clock().hasElapsed(overtakenNanos, environment.config().maxLagNanos())) {
+      sizeBytes = Math.max(1, environment.config().windowBytes() / 16);
+    }
+    startSample();
+  }
+
+  /** Retention can delete a follower's next batch again and again before any rate is known. */
+  void handleRetentionOvertake() {
+    overtakenNanos = environment.clock().getNanos();
+    doubleSize();
+  }
+
+  /** Records a chunk, and by how much its partition has grown since the previous one. */
+  void recordChunk(int chunkBytes, double growthBytes) {
+    sampledSentBytes += chunkBytes;
+    sampledGrowthBytes += growthBytes;
+    if (environment
+        .clock()
+        .hasElapsed(sampleStartNanos, environment.config().stallTimeoutNanos())) {
+      if (sampledSentBytes < 2 * sampledGrowthBytes) {
+        doubleSize();
+      }
+      startSample();
+    }
+  }
+
+  private void startSample() {
+    sampleStartNanos = environment.clock().getNanos();
+    sampledSentBytes = 0;
+    sampledGrowthBytes = 0;
+  }
+
+  private void doubleSize() {
+    environment.runtime().countEvent("replication.catch_up_window_doubled");
+    // Appends are limited by the live window, so twice that always gains on them.
+    sizeBytes = Math.min(2 * sizeBytes, 2L * environment.config().windowBytes());
+  }
+}

@@ -1,0 +1,157 @@
+package io.quorumlog.replication.isr;
+
+import io.quorumlog.controllerclient.IsrProposal;
+import io.quorumlog.replication.ReplicationEnvironment;
+import io.quorumlog.replication.link.Peers;
+import io.quorumlog.runtime.PauseAwareClock;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reviews the leaders whose circumstances changed, and sends their ISR changes in one request per
+ * slice of partitions.
+ */
+public final class IsrProposer {
+  private static final Logger LOG = LoggerFactory.getLogger(IsrProposer.class);
+
+  private final ReplicationEnvironment environment;
+  private final Peers peers;
+  private final Set<PartitionLeader> leadersToReview = new LinkedHashSet<>();
+
+  /** The leaders of the review in progress. */
+  private final SequencedSet<PartitionLeader> dueLeaders = new LinkedHashSet<>();
+
+  private boolean reviewScheduled;
+  private boolean sliceScheduled;
+  private long quorumReachableSinceNanos = PauseAwareClock.NEVER;
+
+  public IsrProposer(ReplicationEnvironment environment, Peers peers) {
+    this.peers = peers;
+    this.environment = environment;
+  }
+
+  /** Reviews {@code leader} when the monitor next runs, so that changes share a metadata batch. */
+  public void requestReview(PartitionLeader leader) {
+    leadersToReview.add(leader);
+  }
+
+  /** Reviews {@code leader} without delay, because its partition is not writable. */
+  public void requestUrgentReview(PartitionLeader leader) {
+    requestReview(leader);
+    if (!reviewScheduled) {
+      reviewScheduled = true;
+      environment.loop().execute(this::runUrgentReviews);
+    }
+  }
+
+  /** Runs the urgent reviews in this task, instead of after the loop's next input. */
+  public void runUrgentReviews() {
+    if (reviewScheduled) {
+      reviewLeaders();
+    }
+  }
+
+  /**
+   * Returns whether the quorum has been reachable for long enough to reconnect to peers as well.
+   */
+  boolean isQuorumStable() {
+    return environment
+        .clock()
+        .hasElapsed(quorumReachableSinceNanos, environment.config().getSetupTimeoutNanos());
+  }
+
+  public void reviewLeaders() {
+    reviewScheduled = false;
+    boolean quorumReachable = environment.session().isQuorumReachable();
+    if (quorumReachable != (quorumReachableSinceNanos != PauseAwareClock.NEVER)) {
+      quorumReachableSinceNanos =
+          quorumReachable ? environment.clock().getNanos() : PauseAwareClock.NEVER;
+      peers.reviewAllLeaders();
+    }
+    if (leadersToReview.isEmpty()) {
+      return;
+    }
+    dueLeaders.addAll(leadersToReview);
+    leadersToReview.clear();
+    if (!sliceScheduled) {
+      reviewSlice();
+    }
+  }
+
+  /** Bounds this task, and the metadata entry that every broker then applies in one task. */
+  private void reviewSlice() {
+    Batch batch = new Batch();
+    for (int count = 0;
+        count < environment.config().slicePartitionCount() && !dueLeaders.isEmpty();
+        count++) {
+      PartitionLeader leader = dueLeaders.removeFirst();
+      if (!leader.isDeposed() && !leader.getIsr().reviewIsr(batch)) {
+        leadersToReview.add(leader);
+      }
+    }
+    batch.sendProposals();
+    sliceScheduled = !dueLeaders.isEmpty();
+    if (sliceScheduled) {
+      environment.loop().execute(this::reviewSlice);
+    }
+  }
+
+  /** The proposals of one request. */
+  final class Batch {
+    private final List<IsrState> proposers = new ArrayList<>();
+    private final List<IsrProposal> proposals = new ArrayList<>();
+    private final Set<Integer> removedBrokerIds = new TreeSet<>();
+    private int shrinkCount;
+    private int handoverCount;
+    private int confirmationCount;
+
+    void addProposal(IsrState proposer, IsrProposal proposal, int removedMask, int leaderBit) {
+      proposers.add(proposer);
+      proposals.add(proposal);
+      for (int brokerId : proposer.getState().selectReplicas(removedMask)) {
+        removedBrokerIds.add(brokerId);
+      }
+      if ((removedMask & leaderBit) != 0) {
+        handoverCount++;
+        environment.runtime().countEvent("replication.handover_proposed");
+      } else if (removedMask != 0) {
+        shrinkCount++;
+        environment.runtime().countEvent("replication.shrink_proposed");
+      } else if (proposal.isr().size() == Integer.bitCount(proposer.getState().isrMask())) {
+        confirmationCount++;
+        environment.runtime().countEvent("replication.confirmation_proposed");
+      } else {
+        environment.runtime().countEvent("replication.expansion_proposed");
+      }
+    }
+
+    private void sendProposals() {
+      if (proposals.isEmpty()) {
+        return;
+      }
+      LOG.info(
+          "Proposing {} ISR expansions, {} confirmations, {} shrinks and {} handovers; brokers to remove: {}",
+          proposals.size() - shrinkCount - handoverCount - confirmationCount,
+          confirmationCount,
+          shrinkCount,
+          handoverCount,
+          removedBrokerIds);
+      environment.session().proposeIsrChanges(proposals, this::handleOutcomes);
+    }
+
+    private void handleOutcomes(List<IsrProposal.Outcome> outcomes) {
+      for (int index = 0; index < outcomes.size(); index++) {
+        if (outcomes.get(index) == IsrProposal.Outcome.REFUSED) {
+          environment.runtime().countEvent("replication.proposal_refused");
+          proposers.get(index).handleRefusal(proposals.get(index));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package io.quorumlog.replication.isr;
+
+import io.quorumlog.common.PartitionId;
+import java.util.List;
+
+/** One replica's leadership in one epoch, as the ISR rules and confirmations see it. */
+public interface PartitionLeader {
+  PartitionId getPartitionId();
+
+  IsrState getIsr();
+
+  List<? extends Follower> getFollowers();
+
+  boolean isServing();
+
+  /** Returns whether a later leader epoch is known. */
+  boolean isDeposed();
+
+  /** Returns whether the log may lack committed records, so that this leader must resign. */
+  boolean isIncomplete();
+
+  boolean isDamaged();
+
+  /** Returns whether it serves, and its high watermark covers all acknowledged records. */
+  boolean isHighWatermarkCurrent();
+
+  /** Stops or resumes serving, by whether a quorum or all electable followers confirm the epoch. */
+  void setConfirmed(boolean confirmed);
+
+  /** Commits what the electable replicas have synced, unless the ISR is too small (KIP-966). */
+  void advanceHighWatermark();
+}

@@ -1,0 +1,58 @@
+package io.quorumlog.replication.link;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.wire.Varints;
+import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.ReadableLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's share of a frame, as a reusable decoder. All numbers are varints.
+ *
+ * <pre>
+ * entry = session id, from offset, high watermark - from offset, start offset,
+ *         tombstone horizon, size, batches
+ * </pre>
+ *
+ * <p>The from offset is the end offset that the follower's log must have.
+ */
+public final class AppendEntry {
+  public long sessionId;
+  public long fromOffset;
+  public long highWatermark;
+  public long startOffset;
+  public long tombstoneHorizon;
+
+  /** Valid only as long as the frame is. */
+  public ByteBuf batches = Unpooled.EMPTY_BUFFER;
+
+  /** Copies {@code slice}, so that a later truncation cannot change the bytes in flight. */
+  public static void writeEntry(
+      ByteBuf output, long sessionId, long fromOffset, ReadableLog log, @Nullable LogSlice slice) {
+    Varints.writeLong(output, sessionId);
+    Varints.writeLong(output, fromOffset);
+    Varints.writeLong(output, log.getHighWatermark() - fromOffset);
+    Varints.writeLong(output, log.getStartOffset());
+    Varints.writeLong(output, log.getTombstoneHorizon());
+    Varints.writeLong(output, slice == null ? 0 : slice.getSizeBytes());
+    if (slice != null) {
+      slice.writeTo(output);
+    }
+  }
+
+  void readEntry(ByteBuf input) {
+    sessionId = Varints.readLong(input);
+    fromOffset = Varints.readLong(input);
+    highWatermark = fromOffset + Varints.readLong(input);
+    startOffset = Varints.readLong(input);
+    tombstoneHorizon = Varints.readLong(input);
+    int sizeBytes = Varints.readLength(input);
+    // A leader's batches have this class too, so the JIT inlines the log's many header reads.
+    batches =
+        sizeBytes == 0
+            ? Unpooled.EMPTY_BUFFER
+            : Unpooled.wrappedBuffer(input.nioBuffer(input.readerIndex(), sizeBytes));
+    input.skipBytes(sizeBytes);
+  }
+}

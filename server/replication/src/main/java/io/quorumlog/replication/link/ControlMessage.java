@@ -1,0 +1,108 @@
+package io.quorumlog.replication.link;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.common.wire.WireTag;
+
+/**
+ * The messages that set up and end a session: one partition's replication from a leader to a
+ * follower, in one leader epoch and over one connection. The leader chooses the session id.
+ */
+public sealed interface ControlMessage {
+  WireCodec<ControlMessage> CODEC = WireCodec.forType(ControlMessage.class);
+
+  /**
+   * From a leader: announces its epoch, possibly before the follower's metadata does.
+   *
+   * @param minPartitionEpoch the follower answers once its metadata has this partition epoch. A
+   *     replica that was removed and added again could otherwise join the ISR with a log that it
+   *     deletes when it learns of the removal. And one that has not learned of an unclean election
+   *     would discard the records that the leader lacks.
+   */
+  @WireTag(1)
+  record Open(long sessionId, PartitionId partitionId, int leaderEpoch, int minPartitionEpoch)
+      implements ControlMessage {}
+
+  /**
+   * From a follower: where its last epoch ends, or its last one at or below that of a {@link
+   * Probe}.
+   *
+   * @param unreadable whether its log must be copied again
+   * @param damaged whether its log is unreadable or has lost its tail, so that it cannot be elected
+   */
+  @WireTag(2)
+  record Position(
+      long sessionId, int leaderEpoch, long endOffset, boolean unreadable, boolean damaged)
+      implements ControlMessage {}
+
+  /**
+   * From a leader that has no batches of the reported epoch: asks about an earlier one (KIP-279).
+   */
+  @WireTag(3)
+  record Probe(long sessionId, int leaderEpoch) implements ControlMessage {}
+
+  /**
+   * From a leader: batches follow from {@code offset}.
+   *
+   * @param caughtUpOffset the leader's end offset, at which the follower records the caught-up
+   *     epoch
+   */
+  @WireTag(4)
+  record Start(long sessionId, long offset, Prefix prefix, long caughtUpOffset)
+      implements ControlMessage {}
+
+  /**
+   * From a follower: it ignores the session's entries in frames after {@code acceptedSequence}. It
+   * precedes the acknowledgement of any such frame.
+   *
+   * @param knownEpoch the latest leader epoch that the follower knows
+   * @param faulty whether the follower should leave the ISR
+   */
+  @WireTag(5)
+  record Close(long sessionId, int knownEpoch, long acceptedSequence, boolean faulty)
+      implements ControlMessage {}
+
+  /** From a leader: withdraws an {@link Open} that may be parked until the partition is known. */
+  @WireTag(6)
+  record Cancel(PartitionId partitionId) implements ControlMessage {}
+
+  /** From any peer, outside a session: its wall clock, for the {@code RetentionClock}. */
+  @WireTag(7)
+  record Clock(long wallClockMillis) implements ControlMessage {}
+
+  /**
+   * From a leader, after a {@link Start} of an empty log: the headers of the producers' recent
+   * batches below its offset.
+   */
+  @WireTag(11)
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record ProducerBatches(long sessionId, byte[] headers) implements ControlMessage {}
+
+  /** From any replica, outside a session: asks for batches that it cannot read. */
+  @WireTag(12)
+  record ReadRange(PartitionId partitionId, long offset) implements ControlMessage {}
+
+  /** The answer to a {@link ReadRange}. {@code batches} is empty if the sender cannot read them. */
+  @WireTag(13)
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record RangeData(
+      PartitionId partitionId, long offset, long startOffset, long tombstoneHorizon, byte[] batches)
+      implements ControlMessage {}
+
+  /**
+   * From a stopping broker, outside a session: asks to be removed from the ISRs that it only
+   * follows. It keeps replicating meanwhile.
+   */
+  @WireTag(14)
+  record Departure() implements ControlMessage {}
+
+  /** What is known about the follower's log below the offset of a {@link Start}. */
+  enum Prefix {
+    /** It equals the leader's. */
+    MATCHING,
+    /** The leader's log starts at the offset, so it cannot be compared. */
+    UNKNOWN,
+    /** It is damaged, and the leader has verified that it can replace all of it. */
+    UNREADABLE
+  }
+}

@@ -1,0 +1,16 @@
+package io.quorumlog.replication.link;
+
+/** Receives what arrives on any link outside a session. */
+public interface LinkListener {
+  /** Accepts or refuses a session. Returns false if {@code open} must wait for later metadata. */
+  boolean answerOpen(PeerLink link, ControlMessage.Open open);
+
+  void handleClock(Peer peer, ControlMessage.Clock clock);
+
+  void handleReadRange(PeerLink link, ControlMessage.ReadRange request);
+
+  void handleRangeData(Peer peer, ControlMessage.RangeData data);
+
+  /** Called after each frame, which may have raised {@link Peer#getConfirmedRequestNumber}. */
+  void handleFrame(Peer peer);
+}

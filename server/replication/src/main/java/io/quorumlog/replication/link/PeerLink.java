@@ -1,0 +1,294 @@
+package io.quorumlog.replication.link;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.Varints;
+import io.quorumlog.replication.ReplicationEnvironment;
+import io.quorumlog.replication.tick.FlushScheduler;
+import io.quorumlog.replication.tick.TickClock;
+import io.quorumlog.runtime.Connection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The live connection to one incarnation of a peer, which carries both brokers' batches and
+ * acknowledgements.
+ *
+ * <pre>
+ * frame = flags (int8), {@link TickClock} (varint), acknowledged sequence (varint),
+ *         control count (varint),
+ *         {@link ControlMessage}*, {@link AppendEntry}* up to the end of the frame
+ * </pre>
+ *
+ * <p>The frames with {@link #ACK_REQUESTED} are numbered from 1 in each direction, and one
+ * acknowledgement covers all of them up to its sequence.
+ */
+public final class PeerLink {
+  public static final int ACK_REQUESTED = 1;
+
+  /** The acknowledgement must wait until the receiver's WAL is synced up to this frame. */
+  public static final int SYNC_REQUESTED = 2;
+
+  /**
+   * The sender has no acknowledgement yet, but since its previous frame it has received part of a
+   * large frame, or completed a sync while frames wait for a later one.
+   */
+  private static final int PROGRESS_REPORTED = 4;
+
+  /** The sender reaches a controller quorum. */
+  private static final int QUORUM_REACHABLE = 8;
+
+  private static final int ALL_FLAGS =
+      ACK_REQUESTED | SYNC_REQUESTED | PROGRESS_REPORTED | QUORUM_REACHABLE;
+
+  private final ReplicationEnvironment environment;
+  private final FlushScheduler scheduler;
+  private final TickClock tickClock;
+  private final LinkListener listener;
+  private final Peer peer;
+  private final Connection connection;
+  private final long peerBrokerEpoch;
+  private final PushStream pushStream;
+  private final ReceiveStream receiveStream;
+
+  private final AckQueue acks;
+
+  /**
+   * Emptied by every frame, whatever the window, so it holds the messages of one loop iteration.
+   */
+  private final List<ControlMessage> unsentControls = new ArrayList<>();
+
+  private final Consumer<ByteBuf> frameWriter = this::writeFrame;
+  private final Consumer<ByteBuf> headerWriter = this::writeHeader;
+  private final Runnable tickTask = this::handleTick;
+  private @Nullable BacklogChannel backlogChannel;
+  private boolean tickRequested;
+  private boolean flushNeeded;
+  private boolean hasUnreportedProgress;
+  private long heardTickNanos;
+  private long lastSendNanos;
+
+  PeerLink(
+      ReplicationEnvironment environment,
+      FlushScheduler scheduler,
+      TickClock tickClock,
+      LinkListener listener,
+      Peer peer,
+      Connection connection,
+      long peerBrokerEpoch) {
+    this.environment = environment;
+    this.scheduler = scheduler;
+    this.tickClock = tickClock;
+    this.listener = listener;
+    this.peer = peer;
+    this.connection = connection;
+    this.peerBrokerEpoch = peerBrokerEpoch;
+    this.acks = new AckQueue(environment.store(), scheduler);
+    this.pushStream = new PushStream(environment, this);
+    this.receiveStream = new ReceiveStream(environment.runtime(), listener, this);
+
+    this.lastSendNanos = environment.clock().getNanos();
+  }
+
+  public Peer getPeer() {
+    return peer;
+  }
+
+  public long getPeerBrokerEpoch() {
+    return peerBrokerEpoch;
+  }
+
+  public PushStream getPushStream() {
+    return pushStream;
+  }
+
+  public ReceiveStream getReceiveStream() {
+    return receiveStream;
+  }
+
+  /** Returns the sequence of the last frame whose entries have all been handled. */
+  public long getReceivedSequence() {
+    return acks.getReceivedSequence();
+  }
+
+  boolean isWritable() {
+    return connection.isWritable();
+  }
+
+  /** Returns the live and catch-up bytes that the peer has not acknowledged. */
+  public long getUnackedBytes() {
+    return pushStream.getUnackedBytes()
+        + (backlogChannel == null ? 0 : backlogChannel.getUnackedBytes());
+  }
+
+  /** Attaches {@code channel} for the rest of the life of this link. */
+  public void attachBacklogChannel(BacklogChannel channel) {
+    backlogChannel = channel;
+  }
+
+  /**
+   * Sends {@code message} after the current task, without waiting for the tick: a failover depends
+   * on it.
+   */
+  public void sendControl(ControlMessage message) {
+    if (unsentControls.isEmpty()) {
+      environment.loop().execute(this::flushIfNeeded);
+    }
+    unsentControls.add(message);
+    flushNeeded = true;
+  }
+
+  public void sendClock() {
+    sendControl(new ControlMessage.Clock(environment.loop().getWallClockMillis()));
+  }
+
+  public void requestFlush() {
+    flushNeeded = true;
+    if (!tickRequested) {
+      tickRequested = true;
+      scheduler.enqueueFlush(tickTask);
+    }
+  }
+
+  /** Continues a flush that the window has interrupted, without waiting for another tick. */
+  void resumeFlush() {
+    flushNeeded = true;
+    environment.loop().execute(this::flushIfNeeded);
+  }
+
+  private void handleTick() {
+    tickRequested = false;
+    flushIfNeeded();
+  }
+
+  public void handleSync() {
+    hasUnreportedProgress |= !acks.isEmpty();
+    sendAckIfSynced();
+    if (backlogChannel != null) {
+      backlogChannel.handleSync();
+    }
+  }
+
+  public void handleFrame(ByteBuf frame) {
+    int flags = frame.isReadable() ? frame.readByte() : -1;
+    if ((flags & ~ALL_FLAGS) != 0) {
+      throw new MalformedMessageException("replication frame has flags=" + flags);
+    }
+    tickClock.advanceTo(Varints.readLong(frame));
+    long ackedSequence = Varints.readLong(frame);
+    for (int remaining = Varints.readLength(frame); remaining > 0; remaining--) {
+      dispatchControl(ControlMessage.CODEC.decode(frame));
+    }
+    while (frame.isReadable()) {
+      receiveStream.handleEntry(frame);
+    }
+    if ((flags & ACK_REQUESTED) != 0) {
+      peer.recordRequest();
+      boolean needsSync = (flags & SYNC_REQUESTED) != 0;
+      acks.addFrame(needsSync);
+      if (needsSync) {
+        heardTickNanos = scheduler.handlePeerFrame(heardTickNanos);
+      }
+      sendAckIfSynced();
+    }
+    // After the control messages, which may exclude sessions from this acknowledgement.
+    pushStream.handleAck(ackedSequence);
+    if ((flags & PROGRESS_REPORTED) != 0) {
+      pushStream.recordProgress();
+    }
+    peer.setReachesQuorum((flags & QUORUM_REACHABLE) != 0);
+    peer.recordFrame();
+    listener.handleFrame(peer);
+  }
+
+  /** A large frame is arriving, which holds back the peer's acknowledgements and keep-alives. */
+  void handleIncompleteFrame() {
+    hasUnreportedProgress = true;
+    peer.recordFrame();
+  }
+
+  /**
+   * Sends the high watermarks that found no frame to share, or else a keep-alive frame when it is
+   * due.
+   */
+  public void checkTimeouts() {
+    // The interval is rounded to the nearest run of the monitor.
+    long keepAliveNanos =
+        peer.getKeepAliveIntervalNanos() - environment.config().getMonitorIntervalNanos() / 2;
+    flushNeeded |=
+        pushStream.hasSendableEntries()
+            || environment.clock().hasElapsed(lastSendNanos, keepAliveNanos);
+    if (!tickRequested) {
+      flushIfNeeded();
+    }
+    if (backlogChannel != null) {
+      backlogChannel.checkTimeouts();
+    }
+  }
+
+  public void close() {
+    connection.close();
+    if (backlogChannel != null) {
+      backlogChannel.close();
+    }
+    receiveStream.close();
+  }
+
+  private void dispatchControl(ControlMessage message) {
+    switch (message) {
+      case ControlMessage.Open open -> receiveStream.handleOpen(open);
+      case ControlMessage.Probe probe -> receiveStream.handleProbe(probe);
+      case ControlMessage.Start start -> receiveStream.handleStart(start);
+      case ControlMessage.Clock clock -> listener.handleClock(peer, clock);
+      case ControlMessage.ProducerBatches batches -> receiveStream.handleProducerBatches(batches);
+      case ControlMessage.ReadRange request -> listener.handleReadRange(this, request);
+      case ControlMessage.RangeData data -> listener.handleRangeData(peer, data);
+      case ControlMessage.Departure _ -> peer.handleDeparture();
+      case ControlMessage.Cancel cancel -> receiveStream.handleCancel(cancel);
+      case ControlMessage.Position position -> pushStream.handlePosition(position);
+      case ControlMessage.Close close -> pushStream.handleClose(close);
+    }
+  }
+
+  private void flushIfNeeded() {
+    while (flushNeeded && connection.isOpen()) {
+      connection.sendFrame(frameWriter);
+      lastSendNanos = environment.clock().getNanos();
+      flushNeeded = !unsentControls.isEmpty() || pushStream.hasSendableEntries();
+    }
+  }
+
+  /** The frame has no entries, because they would make the peer sync again in this tick. */
+  private void sendAckIfSynced() {
+    if (acks.advanceSyncedSequence()) {
+      connection.sendFrame(headerWriter);
+      lastSendNanos = environment.clock().getNanos();
+    }
+  }
+
+  private void writeFrame(ByteBuf output) {
+    int flagsIndex = output.writerIndex();
+    writeHeader(output);
+    int flags = pushStream.writeEntries(output);
+    output.setByte(flagsIndex, output.getByte(flagsIndex) | flags);
+    if ((flags & ACK_REQUESTED) != 0) {
+      peer.recordRequest();
+    }
+  }
+
+  private void writeHeader(ByteBuf output) {
+    output.writeByte(
+        (hasUnreportedProgress ? PROGRESS_REPORTED : 0)
+            | (environment.session().isQuorumReachable() ? QUORUM_REACHABLE : 0));
+    hasUnreportedProgress = false;
+    Varints.writeLong(output, tickClock.getNanos());
+    Varints.writeLong(output, acks.getSyncedSequence());
+    Varints.writeLong(output, unsentControls.size());
+    for (int index = 0; index < unsentControls.size(); index++) {
+      ControlMessage.CODEC.encode(unsentControls.get(index), output);
+    }
+    unsentControls.clear();
+  }
+}

@@ -1,0 +1,20 @@
+package io.quorumlog.replication.link;
+
+import io.netty.buffer.ByteBuf;
+
+/** One partition's replication to the peer, as the {@link PushStream} of its link drives it. */
+public interface SendSession {
+  long getId();
+
+  ControlMessage.Open createOpen();
+
+  /** Appends at most one {@link AppendEntry} to a frame, with about {@code maxBytes} of batches. */
+  void writeLiveEntry(ByteBuf output, int maxBytes);
+
+  /** Reports that the peer has synced the offsets of an entry in the frame {@code sequence}. */
+  void handleAck(long sequence, long startOffset, long endOffset);
+
+  void handlePosition(ControlMessage.Position position);
+
+  void handleClose(ControlMessage.Close close);
+}

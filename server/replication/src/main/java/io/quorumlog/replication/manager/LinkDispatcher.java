@@ -1,0 +1,50 @@
+package io.quorumlog.replication.manager;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.replication.ReplicationConfig;
+import io.quorumlog.replication.isr.LeadershipConfirmations;
+import io.quorumlog.replication.link.ControlMessage;
+import io.quorumlog.replication.link.LinkListener;
+import io.quorumlog.replication.link.Peer;
+import io.quorumlog.replication.link.PeerLink;
+import io.quorumlog.replication.partition.PartitionReplica;
+import io.quorumlog.replication.partition.RangeRepair;
+import io.quorumlog.replication.retention.RetentionClock;
+import java.util.Map;
+
+/** Passes what arrives on a link outside a session to the component that it concerns. */
+record LinkDispatcher(
+    ReplicationConfig config,
+    Map<PartitionId, PartitionReplica> replicas,
+    RetentionClock retentionClock,
+    LeadershipConfirmations confirmations)
+    implements LinkListener {
+  @Override
+  public boolean answerOpen(PeerLink link, ControlMessage.Open open) {
+    PartitionReplica replica = replicas.get(open.partitionId());
+    return replica != null && replica.answerOpen(link, open);
+  }
+
+  @Override
+  public void handleClock(Peer peer, ControlMessage.Clock clock) {
+    retentionClock.recordPeerClock(peer.getBrokerId(), clock.wallClockMillis());
+  }
+
+  @Override
+  public void handleReadRange(PeerLink link, ControlMessage.ReadRange request) {
+    RangeRepair.serveRead(replicas.get(request.partitionId()), link, request, config.chunkBytes());
+  }
+
+  @Override
+  public void handleRangeData(Peer peer, ControlMessage.RangeData data) {
+    PartitionReplica replica = replicas.get(data.partitionId());
+    if (replica != null) {
+      replica.handleRangeData(peer.getBrokerId(), data);
+    }
+  }
+
+  @Override
+  public void handleFrame(Peer peer) {
+    confirmations.handleFrame(peer);
+  }
+}

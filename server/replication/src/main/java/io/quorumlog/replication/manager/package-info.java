@@ -1,0 +1,7 @@
+/**
+ * {@code ReplicaManager} builds the other packages, and applies metadata changes to the replicas.
+ */
+@NullMarked
+package io.quorumlog.replication.manager;
+
+import org.jspecify.annotations.NullMarked;

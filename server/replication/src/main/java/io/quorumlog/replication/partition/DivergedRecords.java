@@ -1,0 +1,180 @@
+package io.quorumlog.replication.partition;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.metadata.RecoveryState;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.replication.DivergedFile;
+import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.DiskFile;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.Worker;
+import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.PartitionLog;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the records that a replica would discard after an unclean election. They may have been
+ * acknowledged, and this replica may hold their last copy. Copies one log at a time to a {@link
+ * DivergedFile}, which only an operator deletes.
+ */
+public final class DivergedRecords {
+  private static final Logger LOG = LoggerFactory.getLogger(DivergedRecords.class);
+  private static final int READ_SIZE_BYTES = 1 << 20;
+  private static final String TEMPORARY_NAME = "incomplete.tmp";
+
+  private final NodeRuntime runtime;
+  private final MetadataView metadata;
+  private final Worker worker;
+
+  /** The first entry is being copied. */
+  private final SequencedMap<DivergedFile, PartitionLog> pendingCopies = new LinkedHashMap<>();
+
+  private final Set<DivergedFile> savedFiles = new HashSet<>();
+  private final Set<DivergedFile> failedFiles = new HashSet<>();
+
+  public DivergedRecords(NodeRuntime runtime, EventLoop loop, MetadataView metadata) {
+    this.runtime = runtime;
+    this.metadata = metadata;
+    this.worker = loop.createWorker("diverged-records");
+  }
+
+  boolean hasHadUncleanElection(PartitionId partitionId) {
+    return getUncleanLeaderEpoch(partitionId) != RecoveryState.NO_EPOCH;
+  }
+
+  /** Returns whether {@code log} has records, and last caught up before an unclean election. */
+  public boolean mayHoldLostRecords(PartitionId partitionId, PartitionLog log) {
+    return log.getStartOffset() < log.getEndOffset()
+        && log.getCaughtUpEpoch() != PartitionLog.NO_EPOCH
+        && log.getCaughtUpEpoch() < getUncleanLeaderEpoch(partitionId);
+  }
+
+  /**
+   * Returns whether the records of {@code log} from {@code offset} on are durable in a file.
+   * Otherwise starts to copy them, and the caller must leave them in the log and ask again later.
+   */
+  boolean saveRecords(PartitionId partitionId, PartitionLog log, long offset) {
+    var file =
+        new DivergedFile(
+            partitionId,
+            Math.max(offset, log.getStartOffset()),
+            log.getEndOffset(),
+            log.getLastEpoch());
+    if (savedFiles.remove(file)) {
+      return true;
+    }
+    if (pendingCopies.putIfAbsent(file, log) == null && pendingCopies.size() == 1) {
+      startNextCopy();
+    }
+    return false;
+  }
+
+  private int getUncleanLeaderEpoch(PartitionId partitionId) {
+    return metadata.getImage().getRecoveryStates().getState(partitionId).uncleanLeaderEpoch();
+  }
+
+  private void startNextCopy() {
+    Map.Entry<DivergedFile, PartitionLog> next = pendingCopies.firstEntry();
+    if (next != null) {
+      writeBytes(Unpooled.copyInt(DivergedFile.FORMAT_VERSION), 0, next.getKey().startOffset());
+    }
+  }
+
+  /** Writes {@code bytes} at {@code position}, and then goes on from {@code nextOffset}. */
+  private void writeBytes(ByteBuf bytes, long position, long nextOffset) {
+    DivergedFile file = pendingCopies.firstEntry().getKey();
+    long endPosition = position + bytes.readableBytes();
+    boolean isLast = nextOffset >= file.endOffset();
+    worker.submit(
+        () -> {
+          Disk directory = runtime.getDisk().openDirectory(DivergedFile.DIRECTORY);
+          try (DiskFile output = directory.openFile(TEMPORARY_NAME)) {
+            output.truncate(position);
+            output.write(position, bytes.nioBuffer());
+            output.sync();
+          }
+          if (isLast) {
+            directory.renameFile(TEMPORARY_NAME, file.formatName());
+            directory.syncDirectory();
+          }
+          return directory.getPath();
+        },
+        directoryPath -> {
+          if (isLast) {
+            completeCopy(directoryPath);
+          } else {
+            readBatches(nextOffset, endPosition);
+          }
+        },
+        this::failCopy);
+  }
+
+  private void readBatches(long offset, long position) {
+    DivergedFile file = pendingCopies.firstEntry().getKey();
+    PartitionLog log = pendingCopies.firstEntry().getValue();
+    if (offset < log.getStartOffset()
+        || log.getEndOffset() != file.endOffset()
+        || log.getLastEpoch() != file.lastLeaderEpoch()) {
+      failCopy(new IOException("the log has changed"));
+    } else {
+      log.readFromDisk(
+          offset, file.endOffset(), READ_SIZE_BYTES, slice -> handleSlice(slice, offset, position));
+    }
+  }
+
+  private void handleSlice(@Nullable LogSlice slice, long offset, long position) {
+    if (slice == null || slice.getSizeBytes() == 0) {
+      failCopy(new IOException("the log is unreadable at offset=" + offset));
+      return;
+    }
+    ByteBuf bytes = Unpooled.buffer(slice.getSizeBytes());
+    slice.writeTo(bytes);
+    writeBytes(bytes, position, slice.getEndOffset());
+  }
+
+  private void completeCopy(String directoryPath) {
+    DivergedFile file = pendingCopies.pollFirstEntry().getKey();
+    savedFiles.add(file);
+    runtime.countEvent("replication.diverged_records_saved");
+    LOG.warn(
+        "The leader of {} was elected without this replica, and lacks its records at offsets {} to {}, which may have been acknowledged. They are kept in {}/{}, and `quorumlog dump diverged` prints them",
+        describePartition(file.partitionId()),
+        file.startOffset(),
+        file.endOffset() - 1,
+        directoryPath,
+        file.formatName());
+    startNextCopy();
+  }
+
+  private void failCopy(IOException cause) {
+    DivergedFile file = pendingCopies.pollFirstEntry().getKey();
+    if (failedFiles.add(file)) {
+      LOG.error(
+          "The replica of {} stays out of the ISR until it has saved its records at offsets {} to {}, which the leader lacks: {}",
+          describePartition(file.partitionId()),
+          file.startOffset(),
+          file.endOffset() - 1,
+          cause.getMessage());
+    }
+    startNextCopy();
+  }
+
+  private String describePartition(PartitionId partitionId) {
+    TopicImage topic = metadata.getImage().getTopic(partitionId.topicId());
+    return topic == null
+        ? partitionId.toString()
+        : topic.getName() + "-" + partitionId.partitionIndex();
+  }
+}

@@ -1,0 +1,383 @@
+package io.quorumlog.replication.partition;
+
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.replication.ReplicationEnvironment;
+import io.quorumlog.replication.isr.Follower;
+import io.quorumlog.replication.link.Peer;
+import io.quorumlog.replication.link.PeerLink;
+import io.quorumlog.replication.link.PeerReplica;
+import io.quorumlog.runtime.PauseAwareClock;
+import org.jspecify.annotations.Nullable;
+
+/** What one leader knows about one follower, across the sessions that it opens in its epoch. */
+final class FollowerProgress implements Follower, PeerReplica {
+  private final PartitionServices services;
+  private final ReplicationEnvironment environment;
+  private final LeaderState leader;
+  private final Peer peer;
+  private final int minPartitionEpoch;
+  private int replicaBit;
+  private @Nullable PushSession session;
+
+  /** Durable on the follower together with its caught-up epoch, as the current session reported. */
+  private long syncedOffset = LeaderState.NOT_SYNCED;
+
+  private long syncedStartOffset = LeaderState.NOT_SYNCED;
+
+  /**
+   * Whether the high watermark waits for this follower although it is outside the ISR. Otherwise a
+   * follower that always acknowledges last would never reach the high watermark of a busy
+   * partition.
+   */
+  private boolean joining;
+
+  /** Whether the follower cannot replicate this partition, even if its link is healthy. */
+  private boolean faulty;
+
+  /** Whether the latest session reported an undamaged log. It outlasts a leader's read failure. */
+  private boolean reportedIntact;
+
+  /** Whether writes have waited too long for a session that is not live. */
+  private boolean stalled;
+
+  /** Since when writes wait for a session that is not live. */
+  private long blockedSinceNanos = PauseAwareClock.NEVER;
+
+  /** When that session last sent more, and up to which offset. */
+  private long progressNanos;
+
+  private long progressOffset;
+
+  /** When the follower last stopped following this leader, or when this leader started. */
+  private long lastFollowingNanos;
+
+  private long sessionLossNanos = PauseAwareClock.NEVER;
+
+  FollowerProgress(PartitionServices services, LeaderState leader, Peer peer, int replicaBit) {
+    this.services = services;
+    this.environment = services.environment();
+    this.leader = leader;
+    this.peer = peer;
+    this.replicaBit = replicaBit;
+    this.lastFollowingNanos = environment.clock().getNanos();
+    // Any other replica has been in sync since it was last added, so it knows of that addition.
+    PartitionState state = leader.getIsr().getState();
+    boolean needsMetadata =
+        (state.getAddedMask() & replicaBit) != 0
+            || services
+                .divergedRecords()
+                .hasHadUncleanElection(leader.getReplica().getPartitionId());
+    this.minPartitionEpoch =
+        needsMetadata && (state.isrMask() & replicaBit) == 0 ? state.partitionEpoch() : 0;
+  }
+
+  int getMinPartitionEpoch() {
+    return minPartitionEpoch;
+  }
+
+  LeaderState getLeader() {
+    return leader;
+  }
+
+  @Override
+  public Peer getPeer() {
+    return peer;
+  }
+
+  @Override
+  public int getReplicaBit() {
+    return replicaBit;
+  }
+
+  long getSyncedOffset() {
+    return syncedOffset;
+  }
+
+  long getSyncedStartOffset() {
+    return syncedStartOffset;
+  }
+
+  void applyReplicaBit(int newReplicaBit) {
+    replicaBit = newReplicaBit;
+    joining = false;
+  }
+
+  boolean isInMaximalIsr() {
+    return (leader.getIsr().getMaximalMask() & replicaBit) != 0;
+  }
+
+  boolean holdsHighWatermark() {
+    return joining || isElectable();
+  }
+
+  /** Returns whether a controller could make the follower the next leader. */
+  @Override
+  public boolean isElectable() {
+    return (leader.getIsr().getElectableMask() & replicaBit) != 0;
+  }
+
+  /** Returns whether the follower follows this epoch, apart from a brief change of session. */
+  @Override
+  public boolean confirmsLeader() {
+    return !peer.isSilent()
+        && (isFollowing()
+            || !environment.clock().hasElapsed(lastFollowingNanos, peer.getStallTimeoutNanos()));
+  }
+
+  /** Returns whether the follower may be merely slow, so that writes may as well wait for it. */
+  @Override
+  public boolean canStayInIsr() {
+    return !faulty && !peer.isLost();
+  }
+
+  @Override
+  public boolean isLagging() {
+    return faulty || stalled || !peer.isResponsive();
+  }
+
+  /**
+   * Returns whether the follower should leave the ISR. In an idle partition it lacks nothing and
+   * delays nothing, so a short stall changes no metadata. Otherwise the ISR changes that follow an
+   * overload would prolong it.
+   */
+  @Override
+  public boolean shouldLeaveIsr() {
+    return faulty
+        || stalled
+        || peer.isLost()
+        || (peer.isDeparting() && !services.peers().isStopping())
+        || (!peer.isResponsive() && leader.hasUncommittedWork());
+  }
+
+  /**
+   * A synced offset is at or after the start of the leader's epoch, which joining also requires.
+   */
+  @Override
+  public boolean canJoinIsr() {
+    return isCandidate() && syncedOffset >= leader.getLog().getHighWatermark();
+  }
+
+  /**
+   * Returns whether the follower accepted this epoch, and will say so first if it learns of a later
+   * one.
+   */
+  @Override
+  public boolean isFollowing() {
+    return session != null && session.isAccepted();
+  }
+
+  /** Returns whether batches that were already sent may bring the follower to {@code endOffset}. */
+  boolean mayStillSync(long endOffset) {
+    return syncedOffset >= endOffset || (session != null && session.isAwaitingAck(endOffset));
+  }
+
+  /** Called when a request starts to wait for this follower. Idle partitions defer both steps. */
+  @Override
+  public void handleDemand() {
+    if (session != null) {
+      session.expediteOpen();
+    }
+    if (!peer.isResponsive() && isInMaximalIsr()) {
+      requestIsrReview();
+    }
+  }
+
+  void sendMutations() {
+    handleDemand();
+    if (session != null) {
+      session.sendMutations();
+    }
+  }
+
+  void sendHighWatermark() {
+    if (session != null) {
+      session.sendHighWatermark();
+    }
+  }
+
+  /** Starts a new session if the peer is connected. Nothing that an earlier one reported counts. */
+  @Override
+  public void openSession() {
+    closeSession();
+    reportedIntact = false;
+    PeerLink link = peer.getLink();
+    if (link != null && leader.isReplicating()) {
+      session =
+          new PushSession(services.peers().allocateSessionId(), link, services.catchUp(), this);
+      link.getPushStream().openSession(session, leader.hasUncommittedWork());
+      peer.watchFollower(this);
+    }
+  }
+
+  /** Ends the session after an error. Another one is opened after the stall timeout. */
+  void abortSession(boolean followerAtFault) {
+    closeSession();
+    sessionLossNanos = environment.clock().getNanos();
+    peer.watchFollower(this);
+    if (followerAtFault) {
+      markFaulty();
+    }
+    leader.advanceHighWatermark();
+  }
+
+  void handleDamageReport(boolean damaged) {
+    reportedIntact = !damaged;
+    if (leader.isDamaged()) {
+      requestIsrReview();
+    }
+  }
+
+  /** Returns whether the follower is expected to answer a controller's election query. */
+  @Override
+  public boolean canAnswerElection() {
+    return peer.isReachable() && peer.isEligibleForIsr();
+  }
+
+  @Override
+  public boolean hasReportedIntactLog() {
+    return reportedIntact;
+  }
+
+  void markFaulty() {
+    faulty = true;
+    reportedIntact = false;
+    requestIsrReview();
+  }
+
+  @Override
+  public void requestIsrReview() {
+    services.proposer().requestReview(leader);
+  }
+
+  /** Records an acknowledgement from a follower that has caught up to this epoch. */
+  void handleSynced(long startOffset, long endOffset) {
+    syncedStartOffset = startOffset;
+    syncedOffset = endOffset;
+    if (isLive()) {
+      faulty = false;
+      stalled = false;
+      blockedSinceNanos = PauseAwareClock.NEVER;
+    }
+    if (leader.isUnconfirmed()) {
+      requestIsrReview();
+    }
+    if (!isInMaximalIsr() && !leader.isDeposed() && isCandidate()) {
+      updateJoining();
+      if (leader.getIsr().isBelowMinimum()) {
+        services.proposer().requestUrgentReview(leader);
+      } else {
+        requestIsrReview();
+      }
+    }
+  }
+
+  /**
+   * Called when the session leaves the live link, where it must not hold the high watermark
+   * needlessly.
+   */
+  void handleCatchUpStart() {
+    joining = false;
+    peer.watchFollower(this);
+    requestIsrReview();
+  }
+
+  @Override
+  public void reviewMembership() {
+    updateJoining();
+    if (session != null && !isInMaximalIsr() && !leader.isDamaged()) {
+      session.startRepairIfRequested();
+    }
+  }
+
+  /**
+   * Applies the timeouts of a follower that is not replicating live.
+   *
+   * @return whether it needs no further checks
+   */
+  @Override
+  public boolean checkProgress() {
+    if (!leader.isReplicating() || (isLive() && syncedOffset != LeaderState.NOT_SYNCED)) {
+      return true;
+    }
+    if (session == null
+        && environment
+            .clock()
+            .hasElapsed(sessionLossNanos, environment.config().stallTimeoutNanos())) {
+      openSession();
+    }
+    if (isInMaximalIsr() && leader.hasUncommittedWork()) {
+      checkBlockedWrites();
+    } else {
+      blockedSinceNanos = PauseAwareClock.NEVER;
+    }
+    if (isElectable() && !environment.session().isQuorumReachable()) {
+      requestIsrReview();
+    }
+    return false;
+  }
+
+  /**
+   * A stalled follower leaves an ISR that can spare it. Only one that makes no progress for the
+   * maximum lag time is faulty, and leaves any ISR.
+   */
+  private void checkBlockedWrites() {
+    long nowNanos = environment.clock().getNanos();
+    if (blockedSinceNanos == PauseAwareClock.NEVER) {
+      blockedSinceNanos = nowNanos;
+      progressNanos = nowNanos;
+    }
+    if (session != null && session.isCatchingUp() && session.getSentOffset() != progressOffset) {
+      progressOffset = session.getSentOffset();
+      progressNanos = nowNanos;
+    }
+    long maxLagNanos = environment.config().maxLagNanos();
+    if (environment.clock().hasElapsed(progressNanos, maxLagNanos)) {
+      markFaulty();
+    } else if (environment.clock().hasElapsed(progressNanos, peer.getSetupTimeoutNanos())
+        || environment.clock().hasElapsed(blockedSinceNanos, maxLagNanos)) {
+      stalled = true;
+      requestIsrReview();
+    }
+  }
+
+  @Override
+  public void closeSession() {
+    if (isFollowing()) {
+      lastFollowingNanos = environment.clock().getNanos();
+    }
+    if (session != null) {
+      session.close();
+      session = null;
+    }
+    syncedOffset = LeaderState.NOT_SYNCED;
+    syncedStartOffset = LeaderState.NOT_SYNCED;
+    if (joining) {
+      joining = false;
+      requestIsrReview();
+    }
+  }
+
+  void close() {
+    closeSession();
+    peer.removeFollower(this);
+  }
+
+  private void updateJoining() {
+    joining =
+        !isInMaximalIsr()
+            && isCandidate()
+            && session != null
+            && session.getSentOffset() >= leader.getLog().getHighWatermark();
+  }
+
+  private boolean isLive() {
+    return session != null && session.isLive();
+  }
+
+  private boolean isCandidate() {
+    return isLive()
+        && syncedOffset != LeaderState.NOT_SYNCED
+        && !isLagging()
+        && peer.isEligibleForIsr();
+  }
+}

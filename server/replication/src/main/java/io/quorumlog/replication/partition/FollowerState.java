@@ -1,0 +1,182 @@
+package io.quorumlog.replication.partition;
+
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.replication.ReplicationEnvironment;
+import io.quorumlog.replication.link.AppendEntry;
+import io.quorumlog.replication.link.ControlMessage;
+import io.quorumlog.replication.link.PeerLink;
+import io.quorumlog.replication.link.ReceiveSession;
+import io.quorumlog.storage.PartitionLog;
+
+/** The follower's side of a session: truncates as the leader's epochs require, then appends. */
+final class FollowerState implements ReceiveSession {
+  private final PartitionServices services;
+  private final ReplicationEnvironment environment;
+  private final PartitionReplica replica;
+  private final PartitionLog log;
+  private final PeerLink link;
+  private final long sessionId;
+  private final int leaderEpoch;
+
+  /** Whether the log is a prefix of the leader's. Nothing is appended before. */
+  private boolean started;
+
+  /** The end offset at which the caught-up epoch is due, or {@link Long#MAX_VALUE} if it is not. */
+  private long caughtUpOffset = Long.MAX_VALUE;
+
+  FollowerState(
+      PartitionServices services,
+      PartitionReplica replica,
+      PeerLink link,
+      ControlMessage.Open open) {
+    this.services = services;
+    this.environment = services.environment();
+    this.replica = replica;
+    this.log = replica.getLog();
+    this.link = link;
+    this.sessionId = open.sessionId();
+    this.leaderEpoch = open.leaderEpoch();
+  }
+
+  @Override
+  public void sendPosition(int maxLeaderEpoch) {
+    link.sendControl(Reconciliation.describePosition(sessionId, log, maxLeaderEpoch));
+  }
+
+  @Override
+  public void handleStart(ControlMessage.Start start) {
+    long offset = start.offset();
+    boolean matching = start.prefix() == ControlMessage.Prefix.MATCHING;
+    if (started
+        || offset < 0
+        || offset > start.caughtUpOffset()
+        || (matching && offset > log.getEndOffset())) {
+      throw new MalformedMessageException(
+          "unexpected %s with started=%b, endOffset=%d"
+              .formatted(start, started, log.getEndOffset()));
+    }
+    boolean repair = start.prefix() == ControlMessage.Prefix.UNREADABLE;
+    if (repair != (log.getDamage() == PartitionLog.Damage.UNREADABLE_RANGE)) {
+      replica.stopFollowing(true);
+      return;
+    }
+    long replaceableOffset = repair ? start.caughtUpOffset() : offset;
+    if (replaceableOffset < log.getEndOffset()
+        && services.divergedRecords().mayHoldLostRecords(replica.getPartitionId(), log)) {
+      if (!services
+          .divergedRecords()
+          .saveRecords(replica.getPartitionId(), log, replaceableOffset)) {
+        replica.stopFollowing(true);
+        return;
+      }
+      if (replaceableOffset < log.getHighWatermark()) {
+        // A log cannot be truncated below its high watermark, so it is copied again.
+        discardLog(0);
+        return;
+      }
+    } else if (replaceableOffset < log.getHighWatermark()) {
+      // This log may be the last copy of those records, so it is kept for the operator.
+      replica.refuseLeader(
+          "the leader lacks committed records from offset %d to highWatermark=%d"
+              .formatted(replaceableOffset, log.getHighWatermark()));
+      return;
+    }
+    if (repair || (!matching && log.getHighWatermark() < offset)) {
+      replica.resetLog(offset);
+    } else if (offset < log.getEndOffset()) {
+      replica.truncateLog(offset);
+    }
+    started = true;
+    caughtUpOffset = start.caughtUpOffset();
+  }
+
+  @Override
+  public void handleProducerBatches(ControlMessage.ProducerBatches batches) {
+    log.restoreProducerBatches(Unpooled.wrappedBuffer(batches.headers()));
+  }
+
+  @Override
+  public void handleLinkClose() {
+    replica.stopFollowing(false);
+  }
+
+  @Override
+  public void handleEntry(AppendEntry entry) {
+    if (!started) {
+      throw new MalformedMessageException("entry before the start of sessionId=" + sessionId);
+    }
+    String defect = Batches.findDefect(entry, log, leaderEpoch);
+    if (defect != null) {
+      replica.refuseLeader(defect);
+      return;
+    }
+    if (environment.store().isDiskFull()
+        && (entry.batches.isReadable() || log.getEndOffset() < entry.highWatermark)) {
+      // Each new session repeats the start offset, so retention frees space outside the ISR too.
+      applyOffsets(entry);
+      services.scheduler().requestSync();
+      environment.runtime().countEvent("replication.follower_disk_full");
+      replica.stopFollowing(true);
+      return;
+    }
+    if (!adoptTombstoneHorizon(entry.tombstoneHorizon)) {
+      environment.runtime().countEvent("replication.missed_tombstones");
+      discardLog(entry.startOffset);
+      return;
+    }
+    if (entry.batches.isReadable()) {
+      log.appendBatches(entry.batches);
+      services.tickInterval().countAppend();
+    }
+    if (log.getEndOffset() >= caughtUpOffset) {
+      caughtUpOffset = Long.MAX_VALUE;
+      log.setCaughtUpEpoch(leaderEpoch);
+    }
+    applyOffsets(entry);
+  }
+
+  /**
+   * Returns false if this log may hold a record whose tombstone the leader has removed. Copying on
+   * would resurrect that key.
+   */
+  private boolean adoptTombstoneHorizon(long leaderHorizon) {
+    long endOffset = log.getEndOffset();
+    if (leaderHorizon > endOffset) {
+      if (log.getStartOffset() < endOffset && log.getTombstoneHorizon() < leaderHorizon) {
+        return false;
+      }
+      log.inheritTombstoneHorizon(leaderHorizon);
+    } else if (log.getTombstoneHorizon() > endOffset) {
+      // This leader has compacted less than the one that the log was copied from so far.
+      log.inheritTombstoneHorizon(endOffset);
+    }
+    return true;
+  }
+
+  /** Empties the log and ends the session, so that the leader starts another. */
+  private void discardLog(long startOffset) {
+    // The first reset drops the caught-up epoch, which an empty log must not claim.
+    log.resetTo(startOffset);
+    replica.resetLog(startOffset);
+    replica.stopFollowing(false);
+  }
+
+  private void applyOffsets(AppendEntry entry) {
+    replica.advanceHighWatermark(Math.min(entry.highWatermark, log.getEndOffset()));
+    long startOffset = Math.min(entry.startOffset, log.getHighWatermark());
+    if (startOffset > log.getStartOffset()) {
+      log.advanceStartOffset(startOffset);
+    }
+  }
+
+  /**
+   * Tells the leader which of its frames still count for this partition, and which epoch is known.
+   */
+  void closeSession(boolean faulty) {
+    link.getReceiveStream().removeSession(sessionId);
+    link.sendControl(
+        new ControlMessage.Close(
+            sessionId, replica.getKnownEpoch(), link.getReceivedSequence(), faulty));
+  }
+}

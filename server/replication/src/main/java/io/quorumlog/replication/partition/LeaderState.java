@@ -1,0 +1,421 @@
+package io.quorumlog.replication.partition;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.replication.Replica;
+import io.quorumlog.replication.ReplicationEnvironment;
+import io.quorumlog.replication.isr.IsrState;
+import io.quorumlog.replication.isr.PartitionLeader;
+import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.PartitionLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's leadership in one epoch: it assigns offsets and moves the high watermark to what
+ * the maximal ISR has synced in this epoch.
+ */
+public final class LeaderState implements PartitionLeader {
+  /** The synced offset of a replica that does not count in this epoch yet. */
+  static final long NOT_SYNCED = -1;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderState.class);
+
+  private enum Mode {
+    SERVING,
+    /** Neither a controller quorum nor all electable followers answer, so it may be replaced. */
+    UNCONFIRMED,
+    /** The log may lack committed records, so no follower may be truncated to it. */
+    INCOMPLETE,
+    /** Deposed. Appends that the maximal ISR accepted in this epoch may still complete. */
+    DRAINING,
+    CLOSED
+  }
+
+  private final PartitionServices services;
+  private final ReplicationEnvironment environment;
+  private final PartitionReplica replica;
+  private final PartitionLog log;
+  private final int leaderEpoch;
+  private final IsrState isr;
+  private final WaitingRequests waiting = new WaitingRequests();
+  private List<FollowerProgress> followers = List.of();
+  private Mode mode = Mode.INCOMPLETE;
+
+  /** The end offset when serving began or resumed. No earlier acknowledgement lies above it. */
+  private long takeoverOffset;
+
+  private long localSyncedOffset = NOT_SYNCED;
+  private long localSyncedStartOffset = NOT_SYNCED;
+
+  LeaderState(
+      PartitionServices services, PartitionReplica replica, PartitionState state, int minIsr) {
+    this.services = services;
+    this.environment = services.environment();
+    this.replica = replica;
+    this.log = replica.getLog();
+    this.leaderEpoch = state.leaderEpoch();
+    this.isr = new IsrState(environment, services.proposer(), this, state, minIsr);
+  }
+
+  void startEpoch() {
+    if (Math.max(log.getCaughtUpEpoch(), log.getLastEpoch()) >= leaderEpoch) {
+      throw new InvariantViolationException(
+          "partition %s would resume leaderEpoch=%d: caughtUpEpoch=%d, lastEpoch=%d"
+              .formatted(
+                  replica.getPartitionId(),
+                  leaderEpoch,
+                  log.getCaughtUpEpoch(),
+                  log.getLastEpoch()));
+    }
+    // Without any other candidate no better copy exists, which is what an unclean election states.
+    if (log.getDamage() == PartitionLog.Damage.LOST_TAIL && isr.getSuccessorMask() != 0) {
+      LOG.warn(
+          "Partition {} does not serve leaderEpoch={}: its log may lack committed records",
+          replica.getPartitionId(),
+          leaderEpoch);
+      environment.runtime().countEvent("replication.incomplete_leader");
+    } else {
+      mode = Mode.SERVING;
+      takeoverOffset = log.getEndOffset();
+      log.setCaughtUpEpoch(leaderEpoch);
+      services.localSyncs().trackMutation(this);
+    }
+    updateFollowers();
+  }
+
+  public PartitionReplica getReplica() {
+    return replica;
+  }
+
+  @Override
+  public PartitionId getPartitionId() {
+    return replica.getPartitionId();
+  }
+
+  public PartitionLog getLog() {
+    return log;
+  }
+
+  public int getLeaderEpoch() {
+    return leaderEpoch;
+  }
+
+  @Override
+  public IsrState getIsr() {
+    return isr;
+  }
+
+  @Override
+  public List<FollowerProgress> getFollowers() {
+    return followers;
+  }
+
+  @Override
+  public boolean isServing() {
+    return mode == Mode.SERVING;
+  }
+
+  boolean isUnconfirmed() {
+    return mode == Mode.UNCONFIRMED;
+  }
+
+  /** Returns whether this leader may send to followers. */
+  boolean isReplicating() {
+    return mode == Mode.SERVING || mode == Mode.UNCONFIRMED;
+  }
+
+  @Override
+  public boolean isDeposed() {
+    return mode == Mode.DRAINING || mode == Mode.CLOSED;
+  }
+
+  @Override
+  public boolean isIncomplete() {
+    return mode == Mode.INCOMPLETE;
+  }
+
+  @Override
+  public boolean isDamaged() {
+    return log.getDamage() != PartitionLog.Damage.NONE;
+  }
+
+  @Override
+  public boolean isHighWatermarkCurrent() {
+    return isServing() && log.getHighWatermark() >= takeoverOffset;
+  }
+
+  /** Returns whether a request or a record waits for the ISR. */
+  boolean hasUncommittedWork() {
+    return waiting.getCount() > 0 || log.getHighWatermark() < log.getEndOffset();
+  }
+
+  /** Applies a change within this leader epoch. A smaller ISR may commit waiting appends. */
+  public void applyState(PartitionState state, int minIsr) {
+    isr.applyState(state, minIsr);
+    updateFollowers();
+    if (isr.isBelowMinimum()) {
+      waiting.failRequests(Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
+    }
+    advanceHighWatermark();
+  }
+
+  public void appendBatch(ByteBuf batch, Replica.AppendCallback callback) {
+    Errors admissionError = checkAdmission();
+    if (admissionError != Errors.NONE) {
+      WaitingRequests.failAppend(callback, admissionError);
+      return;
+    }
+    applySequenceCheck(Batches.checkSequence(log, batch), batch, callback);
+  }
+
+  /** Continues an append whose producer was not in memory. It has been admitted before. */
+  public void resumeAppend(
+      PartitionLog.SequenceCheck check, ByteBuf batch, Replica.AppendCallback callback) {
+    if (!isServing()) {
+      WaitingRequests.failAppend(callback, Errors.NOT_LEADER_OR_FOLLOWER);
+    } else if (isr.isBelowMinimum() || check instanceof PartitionLog.SequenceCheck.NotInMemory) {
+      WaitingRequests.failAppend(callback, Errors.NOT_ENOUGH_REPLICAS);
+    } else {
+      applySequenceCheck(check, batch, callback);
+    }
+  }
+
+  private void applySequenceCheck(
+      PartitionLog.SequenceCheck check, ByteBuf batch, Replica.AppendCallback callback) {
+    switch (check) {
+      case PartitionLog.SequenceCheck.NotInMemory _ ->
+          services.diskSequenceChecks().checkBatch(this, batch, callback);
+      case PartitionLog.SequenceCheck.Accepted _ -> appendNewBatch(batch, callback);
+      case PartitionLog.SequenceCheck.Duplicate original -> {
+        environment.runtime().countEvent("replication.duplicate_batch");
+        waiting.addAppend(
+            original.baseOffset(), original.endOffset(), original.maxTimestampMillis(), callback);
+        followers.forEach(FollowerProgress::handleDemand);
+        advanceHighWatermark();
+      }
+      case PartitionLog.SequenceCheck.OldDuplicate _ -> {
+        // Clients take this as a success without an offset. Java would retry OUT_OF_ORDER for ever.
+        environment.runtime().countEvent("replication.old_duplicate_batch");
+        WaitingRequests.failAppend(callback, Errors.DUPLICATE_SEQUENCE_NUMBER);
+      }
+      case PartitionLog.SequenceCheck.OutOfOrder _ when callback.isOldestPendingBatch() ->
+          confirmError(
+              Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
+              error -> WaitingRequests.failAppend(callback, error));
+      case PartitionLog.SequenceCheck.OutOfOrder _ ->
+          WaitingRequests.failAppend(callback, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+      // The sequence may continue from expired state or from a deleted topic of this name. Or
+      // the batch has overtaken the producer's first one, which it would lock out (KAFKA-15591).
+      case PartitionLog.SequenceCheck.UnknownProducer _ -> {
+        if (callback.isOldestPendingBatch()) {
+          environment.runtime().countEvent("replication.producer_sequence_resumed");
+          appendNewBatch(batch, callback);
+        } else {
+          WaitingRequests.failAppend(callback, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        }
+      }
+      case PartitionLog.SequenceCheck.StaleEpoch _ ->
+          WaitingRequests.failAppend(callback, Errors.INVALID_PRODUCER_EPOCH);
+    }
+  }
+
+  public void deleteRecordsBefore(long startOffset, Consumer<Errors> callback) {
+    if (startOffset > log.getHighWatermark()) {
+      if (!isHighWatermarkCurrent() && startOffset <= takeoverOffset) {
+        callback.accept(Errors.LEADER_NOT_AVAILABLE);
+      } else {
+        confirmError(Errors.OFFSET_OUT_OF_RANGE, callback);
+      }
+    } else if (isr.isBelowMinimum()) {
+      callback.accept(Errors.NOT_ENOUGH_REPLICAS);
+    } else if (waiting.getCount() >= environment.config().maxWaitingAppends()) {
+      callback.accept(Errors.REQUEST_TIMED_OUT);
+    } else {
+      if (startOffset > log.getStartOffset()) {
+        log.advanceStartOffset(startOffset);
+      }
+      waiting.addDeletion(log.getStartOffset(), callback);
+      replicateMutation();
+      // If nothing is unsynced, no sync notification follows.
+      services.localSyncs().handleSync();
+    }
+  }
+
+  /** Reports a final error about missing records only if no successor can have them. */
+  private void confirmError(Errors error, Consumer<Errors> callback) {
+    replica.confirmLeadership(
+        isLeader -> callback.accept(isLeader ? error : Errors.NOT_LEADER_OR_FOLLOWER));
+  }
+
+  /**
+   * Raises the start offset for retention. It does so below the minimum ISR too, because followers
+   * with full disks rejoin only once space is freed.
+   */
+  public void expireRecordsBefore(long startOffset) {
+    if (Math.min(startOffset, log.getHighWatermark()) > log.getStartOffset()) {
+      log.advanceStartOffset(startOffset);
+      environment.runtime().countEvent("replication.records_expired");
+      replicateMutation();
+    }
+  }
+
+  void handleLocalSync(long startOffset, long endOffset) {
+    localSyncedStartOffset = startOffset;
+    localSyncedOffset = endOffset;
+    advanceHighWatermark();
+  }
+
+  /**
+   * Commits what the maximal ISR and the ELR have synced, unless the ISR is too small (KIP-966).
+   */
+  @Override
+  public void advanceHighWatermark() {
+    if (mode == Mode.CLOSED || isr.isBelowMinimum()) {
+      return;
+    }
+    long startOffset = localSyncedStartOffset;
+    long endOffset = localSyncedOffset;
+    for (int index = 0; index < followers.size(); index++) {
+      FollowerProgress follower = followers.get(index);
+      if (follower.holdsHighWatermark()) {
+        startOffset = Math.min(startOffset, follower.getSyncedStartOffset());
+        endOffset = Math.min(endOffset, follower.getSyncedOffset());
+      }
+    }
+    if (replica.advanceHighWatermark(endOffset)) {
+      for (int index = 0; index < followers.size(); index++) {
+        followers.get(index).sendHighWatermark();
+      }
+    }
+    waiting.completeRequests(startOffset, endOffset);
+    services.confirmations().completeRequests(this);
+    finishDrainIfBlocked();
+  }
+
+  @Override
+  public void setConfirmed(boolean confirmed) {
+    if (!confirmed && mode == Mode.SERVING) {
+      mode = Mode.UNCONFIRMED;
+      environment.runtime().countEvent("replication.leader_unconfirmed");
+      replica.publishRole();
+      waiting.failRequests(Errors.NOT_LEADER_OR_FOLLOWER);
+    } else if (confirmed && mode == Mode.UNCONFIRMED) {
+      mode = Mode.SERVING;
+      takeoverOffset = log.getEndOffset();
+      replica.publishRole();
+    }
+  }
+
+  /**
+   * Stops leading. A batch that the whole maximal ISR accepted in this epoch is in the successor's
+   * log, so it may still be acknowledged. The others fail once the metadata names the successor,
+   * which lets the response carry a leader hint (KIP-951), or after one monitor interval.
+   */
+  void startDrain() {
+    mode = Mode.DRAINING;
+    if (waiting.getCount() == 0) {
+      close();
+    } else {
+      environment.runtime().countEvent("replication.leader_drained");
+      environment.loop().schedule(environment.config().getMonitorIntervalNanos(), this::close);
+    }
+  }
+
+  void finishDrainIfBlocked() {
+    if (mode != Mode.DRAINING || replica.getLeaderEpoch() == leaderEpoch) {
+      return;
+    }
+    boolean blocked = waiting.getCount() == 0;
+    for (FollowerProgress follower : followers) {
+      blocked |=
+          follower.holdsHighWatermark() && !follower.mayStillSync(waiting.getFirstEndOffset());
+    }
+    if (blocked) {
+      close();
+    }
+  }
+
+  public void close() {
+    if (mode != Mode.CLOSED) {
+      mode = Mode.CLOSED;
+      followers.forEach(FollowerProgress::close);
+      waiting.failRequests(Errors.NOT_LEADER_OR_FOLLOWER);
+      services.confirmations().completeRequests(this);
+    }
+  }
+
+  private Errors checkAdmission() {
+    if (isr.isBelowMinimum()) {
+      return Errors.NOT_ENOUGH_REPLICAS;
+    }
+    if (waiting.getCount() >= environment.config().maxWaitingAppends()
+        || environment.store().isDiskFull()
+        || !environment.store().isAcceptingAppends()) {
+      environment.runtime().countEvent("replication.append_overflow");
+      return Errors.REQUEST_TIMED_OUT;
+    }
+    return Errors.NONE;
+  }
+
+  private void appendNewBatch(ByteBuf batch, Replica.AppendCallback callback) {
+    int batchIndex = batch.readerIndex();
+    long baseOffset = log.getEndOffset();
+    batch.setLong(batchIndex + BatchHeader.BASE_OFFSET, baseOffset);
+    batch.setInt(batchIndex + BatchHeader.LEADER_EPOCH, leaderEpoch);
+    log.appendBatches(batch);
+    waiting.addAppend(
+        baseOffset,
+        log.getEndOffset(),
+        batch.getLong(batchIndex + BatchHeader.MAX_TIMESTAMP),
+        callback);
+    services.tickInterval().countAppend();
+    replicateMutation();
+  }
+
+  private void replicateMutation() {
+    services.localSyncs().trackMutation(this);
+    for (int index = 0; index < followers.size(); index++) {
+      followers.get(index).sendMutations();
+    }
+  }
+
+  /** Matches the followers to the replica set, which a reassignment changes. */
+  private void updateFollowers() {
+    PartitionState state = isr.getState();
+    List<FollowerProgress> updated = new ArrayList<>(state.replicas().length - 1);
+    int knownMask = state.getReplicaBit(environment.brokerId());
+    for (FollowerProgress follower : followers) {
+      int replicaBit = state.getReplicaBit(follower.getPeer().getBrokerId());
+      if (replicaBit == 0) {
+        follower.close();
+      } else {
+        follower.applyReplicaBit(replicaBit);
+        updated.add(follower);
+        knownMask |= replicaBit;
+      }
+    }
+    for (int brokerId : state.replicas()) {
+      int replicaBit = state.getReplicaBit(brokerId);
+      if ((knownMask & replicaBit) == 0) {
+        FollowerProgress follower =
+            new FollowerProgress(
+                services, this, services.peers().getOrCreatePeer(brokerId), replicaBit);
+        follower.getPeer().addFollower(follower);
+        updated.add(follower);
+      }
+    }
+    followers = updated;
+    if (isr.needsConfirmation()) {
+      services.proposer().requestUrgentReview(this);
+    } else {
+      services.proposer().requestReview(this);
+    }
+  }
+}

@@ -1,0 +1,365 @@
+package io.quorumlog.replication.partition;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.replication.Replica;
+import io.quorumlog.replication.ReplicationEnvironment;
+import io.quorumlog.replication.link.ControlMessage;
+import io.quorumlog.replication.link.PeerLink;
+import io.quorumlog.runtime.PauseAwareClock;
+import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.storage.ReadableLog;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica: its log, the latest leader epoch that it knows, and the transitions between roles.
+ */
+public final class PartitionReplica implements Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionReplica.class);
+
+  private final PartitionServices services;
+  private final ReplicationEnvironment environment;
+  private final PartitionId partitionId;
+  private final PartitionLog log;
+  private final ReplicaListeners listeners = new ReplicaListeners();
+  private PartitionState state;
+
+  /** The latest epoch learned from the metadata or from a peer. All earlier ones are refused. */
+  private int knownEpoch;
+
+  /** At most one of {@code leader} and {@code follower} is set, and it has {@link #knownEpoch}. */
+  private @Nullable LeaderState leader;
+
+  private @Nullable FollowerState follower;
+
+  /** The previous leadership, which may still complete appends that were already replicated. */
+  private @Nullable LeaderState deposedLeader;
+
+  private long depositionNanos = PauseAwareClock.NEVER;
+  private @Nullable RangeRepair repair;
+  private int lastRefusedEpoch = ReadableLog.NO_EPOCH;
+  private int publishedEpoch;
+  private boolean publishedLeader;
+  private boolean publishedCurrent;
+
+  public PartitionReplica(
+      PartitionServices services, PartitionId partitionId, PartitionState state) {
+    this.services = services;
+    this.environment = services.environment();
+    this.partitionId = partitionId;
+    this.log = environment.store().openLog(partitionId);
+    this.state = state;
+    this.knownEpoch = state.leaderEpoch();
+    this.publishedEpoch = state.leaderEpoch();
+    services.peers().addSharedReplica(state.replicas());
+  }
+
+  @Override
+  public PartitionId getPartitionId() {
+    return partitionId;
+  }
+
+  @Override
+  public boolean isLeader() {
+    return leader != null && leader.isServing();
+  }
+
+  @Override
+  public boolean isUnconfirmedLeader() {
+    return leader != null && leader.isUnconfirmed();
+  }
+
+  @Override
+  public boolean wasDeposedWithin(long periodNanos) {
+    return depositionNanos != PauseAwareClock.NEVER
+        && !environment.clock().hasElapsed(depositionNanos, periodNanos);
+  }
+
+  @Override
+  public int getLeaderEpoch() {
+    return state.leaderEpoch();
+  }
+
+  @Override
+  public boolean isHighWatermarkCurrent() {
+    return leader != null && leader.isHighWatermarkCurrent();
+  }
+
+  @Override
+  public PartitionLog getLog() {
+    return log;
+  }
+
+  @Override
+  public void appendBatch(ByteBuf batch, AppendCallback callback) {
+    if (leader != null && leader.isServing()) {
+      try {
+        leader.appendBatch(batch, callback);
+      } catch (RuntimeException e) {
+        throw createMutationFailure("append", e);
+      }
+    } else {
+      WaitingRequests.failAppend(callback, Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+  }
+
+  @Override
+  public void confirmLeadership(Consumer<Boolean> callback) {
+    if (leader != null && leader.isServing()) {
+      services.confirmations().addRequest(leader, callback);
+    } else {
+      callback.accept(false);
+    }
+  }
+
+  @Override
+  public void deleteRecordsBefore(long startOffset, Consumer<Errors> callback) {
+    if (leader != null && leader.isServing()) {
+      try {
+        leader.deleteRecordsBefore(startOffset, callback);
+      } catch (RuntimeException e) {
+        throw createMutationFailure("deletion before startOffset=" + startOffset, e);
+      }
+    } else {
+      callback.accept(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+  }
+
+  @Override
+  public Subscription addListener(Listener listener) {
+    return listeners.addListener(listener);
+  }
+
+  /** Applies retention, if this replica leads. */
+  public void expireRecordsBefore(long startOffset) {
+    if (leader != null && leader.isServing()) {
+      leader.expireRecordsBefore(startOffset);
+    }
+  }
+
+  public PartitionState getState() {
+    return state;
+  }
+
+  public int getKnownEpoch() {
+    return knownEpoch;
+  }
+
+  public void applyState(PartitionState newState, int minIsr) {
+    if (!Arrays.equals(newState.replicas(), state.replicas())) {
+      services.peers().addSharedReplica(newState.replicas());
+      services.peers().removeSharedReplica(state.replicas());
+    }
+    state = newState;
+    advanceKnownEpoch(state.leaderEpoch());
+    if (leader != null) {
+      leader.applyState(state, minIsr);
+    } else if (state.leaderId() == environment.brokerId() && state.leaderEpoch() == knownEpoch) {
+      closeDeposedLeader();
+      leader = new LeaderState(services, this, state, minIsr);
+      leader.startEpoch();
+    }
+    publishRole();
+    if (deposedLeader != null) {
+      deposedLeader.finishDrainIfBlocked();
+    }
+    updateRepair();
+  }
+
+  /** Ends the current role if {@code leaderEpoch}, which a peer reported, is a later one. */
+  void observeLeaderEpoch(int leaderEpoch) {
+    advanceKnownEpoch(leaderEpoch);
+    publishRole();
+  }
+
+  /**
+   * Accepts or refuses the session that a leader opens on {@code link}. An accepted one replaces
+   * any earlier session. Returns false if this replica's metadata is too old to decide.
+   */
+  public boolean answerOpen(PeerLink link, ControlMessage.Open open) {
+    if (state.partitionEpoch() < open.minPartitionEpoch()) {
+      return false;
+    }
+    boolean contradictsMetadata =
+        open.leaderEpoch() == state.leaderEpoch()
+            && state.leaderId() != link.getPeer().getBrokerId();
+    if (open.leaderEpoch() < knownEpoch || contradictsMetadata) {
+      environment.runtime().countEvent("replication.stale_leader_refused");
+      link.sendControl(new ControlMessage.Close(open.sessionId(), knownEpoch, 0, false));
+      return true;
+    }
+    observeLeaderEpoch(open.leaderEpoch());
+    stopFollowing(false);
+    follower = new FollowerState(services, this, link, open);
+    link.getReceiveStream().addSession(open.sessionId(), follower);
+    follower.sendPosition(open.leaderEpoch());
+    return true;
+  }
+
+  /** Ends the follower's session, if any, and tells its leader. */
+  void stopFollowing(boolean faulty) {
+    FollowerState previous = follower;
+    follower = null;
+    if (previous != null) {
+      previous.closeSession(faulty);
+    }
+  }
+
+  /** Returns whether the high watermark was below {@code highWatermark}. */
+  public boolean advanceHighWatermark(long highWatermark) {
+    if (highWatermark <= log.getHighWatermark()) {
+      return false;
+    }
+    log.advanceHighWatermark(highWatermark);
+    listeners.notifyListeners(Listener::handleHighWatermarkAdvance, this);
+    publishRole();
+    return true;
+  }
+
+  void truncateLog(long endOffset) {
+    stopRepair();
+    closeDeposedLeader();
+    log.truncateTo(endOffset);
+    environment.runtime().countEvent("replication.log_truncated");
+  }
+
+  void resetLog(long startOffset) {
+    stopRepair();
+    closeDeposedLeader();
+
+    int caughtUpEpoch = log.getCaughtUpEpoch();
+    log.resetTo(startOffset);
+    if (log.getDamage() == PartitionLog.Damage.NONE) {
+      // Only records that the leader has deleted are gone, so the log must not rank lower in an
+      // election.
+      log.setCaughtUpEpoch(caughtUpEpoch);
+    }
+    environment.runtime().countEvent("replication.log_reset");
+    listeners.notifyListeners(Listener::handleRoleChange, this);
+  }
+
+  /**
+   * Ends the follower's session as faulty. The leader retries, so the reason is logged once per
+   * epoch.
+   */
+  void refuseLeader(String reason) {
+    if (lastRefusedEpoch != knownEpoch) {
+      lastRefusedEpoch = knownEpoch;
+      LOG.error(
+          "Partition {} stops following in leaderEpoch={}: {}", partitionId, knownEpoch, reason);
+    }
+    environment.runtime().countEvent("replication.leader_refused");
+    stopFollowing(true);
+  }
+
+  public void handleDamage() {
+    stopFollowing(true);
+    if (leader != null) {
+      services.proposer().requestUrgentReview(leader);
+    }
+    updateRepair();
+  }
+
+  public void handleRangeData(int peerId, ControlMessage.RangeData data) {
+    if (repair != null) {
+      repair.handleData(peerId, data);
+    }
+  }
+
+  /** Clears the damage mark, after the whole log has been read. */
+  void completeRepair() {
+    stopRepair();
+    log.markReadable();
+    services.scheduler().requestSync();
+    stopFollowing(false);
+    if (leader != null) {
+      services.proposer().requestReview(leader);
+    }
+  }
+
+  /** Ends all roles. The log is left as it is. */
+  public void close() {
+    stopRepair();
+    stopFollowing(false);
+    closeDeposedLeader();
+    deposedLeader = leader;
+    leader = null;
+    closeDeposedLeader();
+    services.peers().removeSharedReplica(state.replicas());
+    listeners.notifyListeners(Listener::handleRoleChange, this);
+  }
+
+  /** Notifies the listeners if the role differs from the one that they last saw. */
+  void publishRole() {
+    if (publishedEpoch != getLeaderEpoch()
+        || publishedLeader != isLeader()
+        || publishedCurrent != isHighWatermarkCurrent()) {
+      publishedEpoch = getLeaderEpoch();
+      publishedLeader = isLeader();
+      publishedCurrent = isHighWatermarkCurrent();
+      listeners.notifyListeners(Listener::handleRoleChange, this);
+    }
+  }
+
+  /** Another leader replaces the whole log instead, and repairs its own first if it must. */
+  private void updateRepair() {
+    if (log.getDamage() != PartitionLog.Damage.UNREADABLE_RANGE
+        || (state.leaderId() != environment.brokerId()
+            && state.leaderId() != PartitionState.NO_LEADER)) {
+      stopRepair();
+    } else if (repair == null) {
+      repair = new RangeRepair(environment, services.peers(), this);
+      environment.loop().execute(repair::readNextRange);
+    }
+  }
+
+  private void stopRepair() {
+    if (repair != null) {
+      repair.stop();
+      repair = null;
+    }
+  }
+
+  private void advanceKnownEpoch(int leaderEpoch) {
+    if (leaderEpoch <= knownEpoch) {
+      return;
+    }
+    knownEpoch = leaderEpoch;
+    stopFollowing(false);
+    LeaderState previous = leader;
+    if (previous != null) {
+      leader = null;
+      deposedLeader = previous;
+      depositionNanos = environment.clock().getNanos();
+      previous.startDrain();
+    }
+  }
+
+  private void closeDeposedLeader() {
+    LeaderState previous = deposedLeader;
+    deposedLeader = null;
+    if (previous != null) {
+      previous.close();
+    }
+  }
+
+  /**
+   * The log may be half updated, so the node must halt and recover it. Any other exception from a
+   * request handler would only close that client's connection.
+   */
+  private InvariantViolationException createMutationFailure(
+      String mutation, RuntimeException cause) {
+    var violation =
+        new InvariantViolationException(
+            "%s failed on partition %s: %s".formatted(mutation, getPartitionId(), cause));
+    violation.initCause(cause);
+    return violation;
+  }
+}

@@ -1,0 +1,24 @@
+package io.quorumlog.replication.partition;
+
+import io.quorumlog.replication.ReplicationEnvironment;
+import io.quorumlog.replication.catchup.CatchUpService;
+import io.quorumlog.replication.isr.IsrProposer;
+import io.quorumlog.replication.isr.LeadershipConfirmations;
+import io.quorumlog.replication.link.Peers;
+import io.quorumlog.replication.tick.FlushScheduler;
+import io.quorumlog.replication.tick.TickInterval;
+
+/**
+ * The broker-wide components through which each replica batches its work with that of the others.
+ */
+public record PartitionServices(
+    ReplicationEnvironment environment,
+    FlushScheduler scheduler,
+    TickInterval tickInterval,
+    LocalSyncQueue localSyncs,
+    Peers peers,
+    CatchUpService catchUp,
+    IsrProposer proposer,
+    LeadershipConfirmations confirmations,
+    DivergedRecords divergedRecords,
+    DiskSequenceChecks diskSequenceChecks) {}

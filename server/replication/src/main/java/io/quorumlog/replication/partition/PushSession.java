@@ -1,0 +1,321 @@
+package io.quorumlog.replication.partition;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.replication.catchup.CatchUpRate;
+import io.quorumlog.replication.catchup.CatchUpService;
+import io.quorumlog.replication.catchup.CatchUpSession;
+import io.quorumlog.replication.link.AppendEntry;
+import io.quorumlog.replication.link.ControlMessage;
+import io.quorumlog.replication.link.PeerLink;
+import io.quorumlog.replication.link.SendSession;
+import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.ReadableLog;
+
+/**
+ * The leader's side of a session. Its batches travel on the live link or on the catch-up
+ * connection, and it switches only when nothing is in flight. Only live acknowledgements count as
+ * progress, because only they are ordered with the follower's {@link ControlMessage.Close}.
+ */
+final class PushSession implements SendSession, CatchUpSession {
+  private enum State {
+    /** Waits for the follower's first position. */
+    OPENING,
+    /** Searches for an epoch that both logs contain. */
+    PROBING,
+    /** The follower's log is unreadable, and may be discarded once it has left the ISR. */
+    AWAITING_REPAIR,
+    /** Reads the leader's whole log before the follower discards its own. */
+    VERIFYING,
+    CATCHING_UP,
+    LIVE,
+    /** The follower knows a later epoch. It still acknowledges the frames that it accepted. */
+    FENCED,
+    CLOSED
+  }
+
+  private final long id;
+  private final PeerLink link;
+  private final CatchUpService catchUp;
+  private final FollowerProgress follower;
+  private final LeaderState leader;
+  private final ReadableLog log;
+  private final CatchUpRate catchUpRate = new CatchUpRate();
+  private State state = State.OPENING;
+  private long caughtUpOffset = Long.MAX_VALUE;
+  private long acceptedSequence = Long.MAX_VALUE;
+  private long sentOffset;
+  private long sentStartOffset;
+  private int unackedEntryCount;
+  private boolean queued;
+
+  /** Whether the next live entry must be acknowledged even if it carries nothing new. */
+  private boolean ackNeeded;
+
+  PushSession(long id, PeerLink link, CatchUpService catchUp, FollowerProgress follower) {
+    this.catchUp = catchUp;
+    this.id = id;
+    this.link = link;
+    this.follower = follower;
+    this.leader = follower.getLeader();
+    this.log = leader.getLog();
+  }
+
+  @Override
+  public long getId() {
+    return id;
+  }
+
+  @Override
+  public PartitionId getPartitionId() {
+    return leader.getPartitionId();
+  }
+
+  @Override
+  public PartitionState getPartitionState() {
+    return leader.getReplica().getState();
+  }
+
+  @Override
+  public boolean isInMaximalIsr() {
+    return follower.isInMaximalIsr();
+  }
+
+  @Override
+  public ReadableLog getLog() {
+    return log;
+  }
+
+  @Override
+  public CatchUpRate getCatchUpRate() {
+    return catchUpRate;
+  }
+
+  @Override
+  public long getSentOffset() {
+    return sentOffset;
+  }
+
+  boolean isLive() {
+    return state == State.LIVE;
+  }
+
+  @Override
+  public boolean isCatchingUp() {
+    return state == State.CATCHING_UP && leader.isReplicating();
+  }
+
+  boolean isAccepted() {
+    return state != State.OPENING && state != State.FENCED && state != State.CLOSED;
+  }
+
+  boolean isAwaitingAck(long endOffset) {
+    return unackedEntryCount > 0 && sentOffset >= endOffset;
+  }
+
+  @Override
+  public ControlMessage.Open createOpen() {
+    return new ControlMessage.Open(
+        id, leader.getPartitionId(), leader.getLeaderEpoch(), follower.getMinPartitionEpoch());
+  }
+
+  void expediteOpen() {
+    if (state == State.OPENING) {
+      link.getPushStream().expediteOpen(this);
+    }
+  }
+
+  void sendMutations() {
+    if (state == State.LIVE) {
+      enqueueEntry();
+      link.requestFlush();
+    }
+  }
+
+  /**
+   * Sends the high watermark with the link's next frame, or at the latest when the monitor runs.
+   */
+  void sendHighWatermark() {
+    if (state == State.LIVE) {
+      enqueueEntry();
+    }
+  }
+
+  @Override
+  public void handlePosition(ControlMessage.Position position) {
+    if (state != State.OPENING && state != State.PROBING) {
+      throw new MalformedMessageException(
+          "position for sessionId=%d in state %s".formatted(id, state));
+    }
+    if (!leader.isReplicating()) {
+      return;
+    }
+    finishOpening();
+    follower.handleDamageReport(position.damaged());
+    if (position.unreadable()) {
+      state = State.AWAITING_REPAIR;
+      follower.markFaulty();
+      return;
+    }
+    ControlMessage answer = Reconciliation.answerPosition(log, position);
+    if (answer instanceof ControlMessage.Start start) {
+      startSending(start, position.leaderEpoch() == ReadableLog.NO_EPOCH);
+    } else {
+      state = State.PROBING;
+      link.sendControl(answer);
+    }
+  }
+
+  /**
+   * Rebuilds an unreadable follower, unless that could discard the only readable copy of a record.
+   */
+  void startRepairIfRequested() {
+    if (state != State.AWAITING_REPAIR) {
+      return;
+    }
+    state = State.VERIFYING;
+    LogVerification.verifyLog(
+        log,
+        () -> state == State.VERIFYING && leader.isReplicating(),
+        readable -> {
+          if (readable && !leader.isDamaged()) {
+            startSending(
+                new ControlMessage.Start(
+                    id, log.getStartOffset(), ControlMessage.Prefix.UNREADABLE, log.getEndOffset()),
+                true);
+          } else {
+            abort();
+          }
+        });
+  }
+
+  @Override
+  public void handleClose(ControlMessage.Close close) {
+    if (close.knownEpoch() > leader.getLeaderEpoch()) {
+      finishOpening();
+      state = State.FENCED;
+      acceptedSequence = close.acceptedSequence();
+
+      leader.getReplica().observeLeaderEpoch(close.knownEpoch());
+    } else {
+      follower.abortSession(close.faulty());
+    }
+  }
+
+  @Override
+  public void writeLiveEntry(ByteBuf output, int maxBytes) {
+    queued = false;
+    if (!leader.isReplicating()
+        || !(state == State.LIVE || (state == State.CATCHING_UP && ackNeeded))
+        || reopenIfBehindLogStart()) {
+      return;
+    }
+    LogSlice slice = null;
+    if (state == State.LIVE && sentOffset < log.getEndOffset()) {
+      slice = log.readFromMemory(sentOffset, log.getEndOffset(), maxBytes);
+      if (slice == null || slice.getSizeBytes() == 0) {
+        state = State.CATCHING_UP;
+        ackNeeded = true;
+        follower.handleCatchUpStart();
+      }
+    }
+    AppendEntry.writeEntry(output, id, sentOffset, log, slice);
+    if (slice != null) {
+      sentOffset = slice.getEndOffset();
+    }
+    if (ackNeeded || slice != null || sentStartOffset != log.getStartOffset()) {
+      ackNeeded = false;
+      sentStartOffset = log.getStartOffset();
+      unackedEntryCount++;
+      link.getPushStream().trackEntry(this, sentStartOffset, sentOffset);
+    }
+    if (state == State.LIVE && sentOffset < log.getEndOffset()) {
+      enqueueEntry();
+    }
+  }
+
+  @Override
+  public void handleAck(long sequence, long startOffset, long endOffset) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    unackedEntryCount--;
+    if (sequence <= acceptedSequence && endOffset >= caughtUpOffset) {
+      follower.handleSynced(startOffset, endOffset);
+    }
+    if (state == State.CATCHING_UP && unackedEntryCount == 0) {
+      catchUp.enqueueSession(link, this);
+    }
+    leader.advanceHighWatermark();
+  }
+
+  @Override
+  public void writeCatchUpEntry(ByteBuf output, LogSlice slice) {
+    AppendEntry.writeEntry(output, id, sentOffset, log, slice);
+    sentOffset = slice.getEndOffset();
+  }
+
+  /** Continues on the live link, whose next acknowledgement covers what the catch-up sent. */
+  @Override
+  public void finishCatchUp() {
+    state = State.LIVE;
+    ackNeeded = true;
+    sendMutations();
+  }
+
+  /** Reconciles again if the next batch was deleted, which resets the follower. */
+  @Override
+  public boolean reopenIfBehindLogStart() {
+    boolean behind = sentOffset < log.getStartOffset();
+    if (behind) {
+      follower.openSession();
+    }
+    return behind;
+  }
+
+  /** Ends the session because of a failure on the leader's side. */
+  @Override
+  public void abort() {
+    if (state != State.CLOSED) {
+      follower.abortSession(false);
+    }
+  }
+
+  void close() {
+    if (finishOpening()) {
+      link.sendControl(new ControlMessage.Cancel(leader.getPartitionId()));
+    }
+    state = State.CLOSED;
+    link.getPushStream().removeSession(this);
+  }
+
+  /** Must precede every transition out of OPENING. Returns whether an Open was unanswered. */
+  private boolean finishOpening() {
+    return state == State.OPENING && link.getPushStream().finishOpen(this);
+  }
+
+  private void startSending(ControlMessage.Start start, boolean isLogEmpty) {
+    sentOffset = start.offset();
+    caughtUpOffset = start.caughtUpOffset();
+    // Writes wait for an ISR member, so its backlog is live traffic.
+    state =
+        follower.isInMaximalIsr() || sentOffset == caughtUpOffset ? State.LIVE : State.CATCHING_UP;
+    ackNeeded = true;
+    link.sendControl(start);
+    if (start.offset() > 0 && (isLogEmpty || start.prefix() != ControlMessage.Prefix.MATCHING)) {
+      link.sendControl(
+          new ControlMessage.ProducerBatches(
+              id, leader.getLog().encodeProducerBatches(start.offset())));
+    }
+    enqueueEntry();
+  }
+
+  private void enqueueEntry() {
+    if (!queued) {
+      queued = true;
+      link.getPushStream().enqueueSession(this);
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package io.quorumlog.replication.partition;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.replication.ReplicationEnvironment;
+import io.quorumlog.replication.link.ControlMessage;
+import io.quorumlog.replication.link.PeerLink;
+import io.quorumlog.replication.link.Peers;
+import io.quorumlog.runtime.Timer;
+import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.storage.ReadableLog;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes an unreadable log whole where no leader can replace it: on the leader itself, or while the
+ * partition has none. It reads the log from its start and fills each unreadable range from
+ * whichever replica can read it, so no replica needs to be intact and none discards anything.
+ */
+public final class RangeRepair {
+  private static final Logger LOG = LoggerFactory.getLogger(RangeRepair.class);
+  private static final int READ_SIZE_BYTES = 1 << 20;
+  private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long RETRY_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final ReplicationEnvironment environment;
+  private final Peers peers;
+  private final PartitionReplica replica;
+  private final PartitionLog log;
+
+  /** The log is readable below it. */
+  private long offset;
+
+  /** The index in the replica list of the peer that was asked last. */
+  private int replicaIndex;
+
+  /** Set while that peer's answer is awaited. */
+  private @Nullable Timer responseTimer;
+
+  private int patchCount;
+  private boolean isStopped;
+
+  RangeRepair(ReplicationEnvironment environment, Peers peers, PartitionReplica replica) {
+    this.environment = environment;
+    this.peers = peers;
+    this.replica = replica;
+    this.log = replica.getLog();
+  }
+
+  /** Answers a peer's repair with what this broker can read, which may be nothing. */
+  public static void serveRead(
+      @Nullable PartitionReplica replica,
+      PeerLink link,
+      ControlMessage.ReadRange request,
+      int maxBytes) {
+    ReadableLog log = replica == null ? null : replica.getLog();
+    long offset = request.offset();
+    long startOffset = log == null ? 0 : log.getStartOffset();
+    long horizon = log == null ? 0 : log.getTombstoneHorizon();
+    Consumer<@Nullable LogSlice> responder =
+        slice -> {
+          ByteBuf batches = Unpooled.buffer();
+          if (log != null && slice != null && log.getTombstoneHorizon() == horizon) {
+            slice.writeTo(batches);
+          }
+          link.sendControl(
+              new ControlMessage.RangeData(
+                  request.partitionId(),
+                  offset,
+                  startOffset,
+                  horizon,
+                  ByteBufUtil.getBytes(batches)));
+        };
+    if (log == null || offset < startOffset || offset >= log.getEndOffset()) {
+      responder.accept(null);
+    } else {
+      log.readFromDisk(offset, log.getEndOffset(), maxBytes, responder);
+    }
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  void readNextRange() {
+    if (isStopped) {
+      return;
+    }
+    offset = Math.max(offset, log.getStartOffset());
+    if (offset >= log.getEndOffset()) {
+      LOG.info(
+          "Partition {} is readable again after {} ranges were copied from other replicas",
+          replica.getPartitionId(),
+          patchCount);
+      environment.runtime().countEvent("replication.range_repair_completed");
+      replica.completeRepair();
+      return;
+    }
+    log.readFromDisk(offset, log.getEndOffset(), READ_SIZE_BYTES, this::handleSlice);
+  }
+
+  void handleData(int peerId, ControlMessage.RangeData data) {
+    int[] replicaIds = replica.getState().replicas();
+    if (isStopped
+        || responseTimer == null
+        || data.offset() != offset
+        || replicaIndex >= replicaIds.length
+        || replicaIds[replicaIndex] != peerId) {
+      return;
+    }
+    responseTimer.cancel();
+    responseTimer = null;
+    // Only a leader raises a start offset, so the records below the peer's have been deleted.
+    log.advanceStartOffset(data.startOffset());
+    if (offset < log.getStartOffset()) {
+      readNextRange();
+      return;
+    }
+    log.patchRange(
+        offset,
+        Unpooled.wrappedBuffer(data.batches()),
+        data.tombstoneHorizon(),
+        isPatched -> {
+          if (isPatched) {
+            patchCount++;
+            readNextRange();
+          } else {
+            askNextPeer();
+          }
+        });
+  }
+
+  private void handleSlice(@Nullable LogSlice slice) {
+    if (slice != null && slice.getSizeBytes() > 0) {
+      offset = slice.getEndOffset();
+      readNextRange();
+    } else {
+      replicaIndex = -1;
+      askNextPeer();
+    }
+  }
+
+  private void askNextPeer() {
+    responseTimer = null;
+    if (isStopped) {
+      return;
+    }
+    int[] replicaIds = replica.getState().replicas();
+    while (++replicaIndex < replicaIds.length) {
+      PeerLink link = peers.findLink(replicaIds[replicaIndex]);
+      if (link != null) {
+        link.sendControl(new ControlMessage.ReadRange(replica.getPartitionId(), offset));
+        responseTimer = environment.loop().schedule(RESPONSE_TIMEOUT_NANOS, this::askNextPeer);
+        return;
+      }
+    }
+    environment.runtime().countEvent("replication.range_unavailable");
+    environment.loop().schedule(RETRY_BACKOFF_NANOS, this::readNextRange);
+  }
+}

@@ -1,0 +1,75 @@
+package io.quorumlog.replication.partition;
+
+import io.quorumlog.replication.Replica;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * The appends and record deletions of one leader that wait for the ISR, each kind in offset order.
+ */
+public final class WaitingRequests {
+  private record Append(
+      long baseOffset, long endOffset, long maxTimestampMillis, Replica.AppendCallback callback) {}
+
+  private record Deletion(long startOffset, Consumer<Errors> callback) {}
+
+  private final ArrayDeque<Append> appends = new ArrayDeque<>(2);
+  private final ArrayDeque<Deletion> deletions = new ArrayDeque<>(0);
+
+  public static void failAppend(Replica.AppendCallback callback, Errors error) {
+    callback.completeAppend(error, -1, -1);
+  }
+
+  public int getCount() {
+    return appends.size() + deletions.size();
+  }
+
+  /**
+   * Returns the offset that the first waiting append needs, or {@link Long#MAX_VALUE} without one.
+   */
+  long getFirstEndOffset() {
+    return appends.isEmpty() ? Long.MAX_VALUE : appends.element().endOffset;
+  }
+
+  void addAppend(
+      long baseOffset, long endOffset, long maxTimestampMillis, Replica.AppendCallback callback) {
+    Append append = new Append(baseOffset, endOffset, maxTimestampMillis, callback);
+    if (appends.isEmpty() || appends.getLast().endOffset <= endOffset) {
+      appends.add(append);
+      return;
+    }
+    // A duplicate precedes the later batches that are waiting.
+    ArrayDeque<Append> laterAppends = new ArrayDeque<>();
+    while (!appends.isEmpty() && appends.getLast().endOffset > endOffset) {
+      laterAppends.addFirst(appends.removeLast());
+    }
+    appends.add(append);
+    appends.addAll(laterAppends);
+  }
+
+  void addDeletion(long startOffset, Consumer<Errors> callback) {
+    deletions.add(new Deletion(startOffset, callback));
+  }
+
+  /** Completes the requests that are covered by offsets that the whole ISR has synced. */
+  public void completeRequests(long startOffset, long endOffset) {
+    while (!appends.isEmpty() && appends.element().endOffset <= endOffset) {
+      Append append = appends.remove();
+      append.callback.completeAppend(Errors.NONE, append.baseOffset, append.maxTimestampMillis);
+    }
+    while (!deletions.isEmpty() && deletions.element().startOffset <= startOffset) {
+      deletions.remove().callback.accept(Errors.NONE);
+    }
+  }
+
+  /** Fails all requests. The caller must already refuse new ones, which the callbacks may issue. */
+  void failRequests(Errors error) {
+    while (!appends.isEmpty()) {
+      failAppend(appends.remove().callback, error);
+    }
+    while (!deletions.isEmpty()) {
+      deletions.remove().callback.accept(error);
+    }
+  }
+}

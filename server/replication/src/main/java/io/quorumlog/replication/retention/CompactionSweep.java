@@ -1,0 +1,141 @@
+package io.quorumlog.replication.retention;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.TopicConfig;
+import io.quorumlog.replication.ClockRange;
+import io.quorumlog.replication.ReplicationEnvironment;
+import io.quorumlog.replication.ReplicationSettings;
+import io.quorumlog.replication.link.Peers;
+import io.quorumlog.replication.partition.PartitionReplica;
+import io.quorumlog.runtime.Timer;
+import io.quorumlog.storage.CompactionPolicy;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each replica's log its topic's compaction policy, whenever a compaction may have become
+ * due: after a checkpoint or a metadata change, and when the shortest {@code max.compaction.lag.ms}
+ * or the retention check interval has passed.
+ */
+public final class CompactionSweep {
+  private static final int PARTITIONS_PER_TASK = 256;
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final ReplicationEnvironment environment;
+  private final Peers peers;
+  private final Map<PartitionId, PartitionReplica> replicas;
+  private final RetentionClock retentionClock;
+  private final long maxIntervalNanos;
+  private final ArrayDeque<PartitionId> remainingPartitions = new ArrayDeque<>();
+  private long earliestStartNanos;
+  private long nextStartNanos = Long.MAX_VALUE;
+  private boolean isRunning;
+  private @Nullable Timer timer;
+
+  public CompactionSweep(
+      ReplicationEnvironment environment,
+      Settings settings,
+      Peers peers,
+      Map<PartitionId, PartitionReplica> replicas,
+      RetentionClock retentionClock) {
+    this.environment = environment;
+    this.peers = peers;
+    this.replicas = replicas;
+    this.retentionClock = retentionClock;
+    this.maxIntervalNanos = settings.get(ReplicationSettings.RETENTION_CHECK_INTERVAL).toNanos();
+  }
+
+  public void startSweeps() {
+    environment.store().addCheckpointListener(() -> requestSweep(0));
+    environment
+        .metadata()
+        .addListener(
+            delta -> {
+              if (!delta.changedPartitions().isEmpty() || !delta.reconfiguredTopicIds().isEmpty()) {
+                requestSweep(MIN_INTERVAL_NANOS);
+              }
+            });
+    requestSweep(maxIntervalNanos);
+  }
+
+  private void requestSweep(long delayNanos) {
+    long startNanos = Math.max(earliestStartNanos, environment.loop().getNanos() + delayNanos);
+    if (startNanos < nextStartNanos) {
+      nextStartNanos = startNanos;
+      if (!isRunning) {
+        scheduleSweep();
+      }
+    }
+  }
+
+  private void scheduleSweep() {
+    if (timer != null) {
+      timer.cancel();
+    }
+    timer =
+        environment
+            .loop()
+            .schedule(
+                Math.max(0, nextStartNanos - environment.loop().getNanos()), this::startSweep);
+  }
+
+  private void startSweep() {
+    timer = null;
+    isRunning = true;
+    earliestStartNanos =
+        environment.loop().getNanos() + Math.min(MIN_INTERVAL_NANOS, maxIntervalNanos);
+    nextStartNanos = environment.loop().getNanos() + maxIntervalNanos;
+    remainingPartitions.addAll(replicas.keySet());
+    continueSweep();
+  }
+
+  private void continueSweep() {
+    ClockRange now = retentionClock.getRange(peers.selectIds(_ -> true));
+    for (int count = 0; count < PARTITIONS_PER_TASK; count++) {
+      if (remainingPartitions.isEmpty()) {
+        isRunning = false;
+        scheduleSweep();
+        return;
+      }
+      PartitionId partitionId = remainingPartitions.remove();
+      PartitionReplica replica = replicas.get(partitionId);
+      TopicConfig config = RetentionSweep.findConfig(environment, partitionId);
+      if (replica != null && config != null) {
+        replica.getLog().requestCompaction(createPolicy(config, replica.getState(), now));
+        if (config.compactionEnabled()) {
+          requestSweep(
+              Math.min(
+                  maxIntervalNanos,
+                  TimeUnit.MILLISECONDS.toNanos(config.maxCompactionLagMillis())));
+        }
+      }
+    }
+    environment.loop().execute(this::continueSweep);
+  }
+
+  /**
+   * Tombstones stay while a replica is outside the ISR, which would otherwise have to copy the
+   * whole log again.
+   */
+  private static CompactionPolicy createPolicy(
+      TopicConfig config, PartitionState state, ClockRange now) {
+    if (!config.compactionEnabled() || now.equals(ClockRange.UNKNOWN)) {
+      return CompactionPolicy.DISABLED;
+    }
+    long nowMillis = now.earliestMillis();
+    boolean isIsrComplete = Arrays.stream(state.replicas()).allMatch(state::isInSync);
+    return new CompactionPolicy(
+        now.latestMillis(),
+        config.minCompactionLagMillis() == 0
+            ? Long.MAX_VALUE
+            : nowMillis - config.minCompactionLagMillis(),
+        nowMillis - config.maxCompactionLagMillis(),
+        isIsrComplete ? nowMillis - config.tombstoneRetentionMillis() : Long.MIN_VALUE,
+        config.minDirtyRatio());
+  }
+}

@@ -1,0 +1,156 @@
+package io.quorumlog.replication.tick;
+
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.Timer;
+import io.quorumlog.storage.LogStore;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The load-adaptive tick that decides when batches are sent to peers and when the WAL is synced.
+ *
+ * <p>A tick sends the new batches, waits briefly for those of the peers, and then syncs them all.
+ * Under light load it runs as soon as the available input is handled, and does not wait. Under
+ * heavy load ticks fall on the multiples of an interval on the {@link TickClock}. Peers thus tick
+ * together, so a write waits for one tick instead of one on the leader and one on the follower.
+ */
+public final class FlushScheduler {
+  /** The sync waits for the peers' frames for at most the interval divided by this. */
+  private static final int SYNC_DELAY_DIVISOR = 4;
+
+  private final EventLoop loop;
+  private final LogStore store;
+  private final TickInterval interval;
+  private final TickClock clock;
+  private final ArrayDeque<Runnable> linkFlushes = new ArrayDeque<>();
+  private final Trigger tickTrigger = new Trigger(this::runTick);
+  private final Trigger syncTrigger = new Trigger(this::startSync);
+
+  /** The multiple of the interval at which the last tick was due. */
+  private long tickStartNanos;
+
+  /** The links that have delivered a frame in this tick, and in the one before. */
+  private int heardLinkCount;
+
+  private int previousHeardLinkCount;
+
+  /** The higher count of the last two ticks, because a peer may have twice the interval. */
+  private int expectedLinkCount;
+
+  public FlushScheduler(EventLoop loop, LogStore store, TickInterval interval, TickClock clock) {
+    this.loop = loop;
+    this.store = store;
+    this.interval = interval;
+    this.clock = clock;
+  }
+
+  /** Syncs the WAL with the next tick. */
+  public void requestSync() {
+    if (!tickTrigger.isPending()) {
+      long nowNanos = clock.getNanos();
+      tickTrigger.runWithin(interval.roundDown(nowNanos) + interval.getNanos() - nowNanos);
+    }
+  }
+
+  /** Runs {@code flush} with the next tick. A link calls this once per flush. */
+  public void enqueueFlush(Runnable flush) {
+    linkFlushes.add(flush);
+    requestSync();
+  }
+
+  /**
+   * Schedules the sync for a frame that a link has delivered. Only a link's first frame in the
+   * first half of an interval can cause a sync before the next tick.
+   *
+   * @param heardTickNanos what this method last returned to the link
+   */
+  public long handlePeerFrame(long heardTickNanos) {
+    long nowNanos = clock.getNanos();
+    long startNanos = interval.roundDown(nowNanos);
+    if (startNanos == heardTickNanos || nowNanos - startNanos >= interval.getNanos() / 2) {
+      requestSync();
+      return heardTickNanos;
+    }
+    if (startNanos == tickStartNanos) {
+      heardLinkCount++;
+      scheduleSync();
+    } else {
+      beginTick(startNanos);
+      heardLinkCount++;
+      tickTrigger.runWithin(0);
+    }
+    return startNanos;
+  }
+
+  private void beginTick(long startNanos) {
+    tickStartNanos = startNanos;
+    expectedLinkCount = Math.max(heardLinkCount, previousHeardLinkCount);
+    previousHeardLinkCount = heardLinkCount;
+    heardLinkCount = 0;
+  }
+
+  private void runTick() {
+    long startNanos = interval.roundDown(clock.getNanos());
+    if (startNanos != tickStartNanos) {
+      beginTick(startNanos);
+    }
+    for (int remaining = linkFlushes.size(); remaining > 0; remaining--) {
+      linkFlushes.remove().run();
+    }
+    if (interval.getNanos() == 0) {
+      startSync();
+    } else {
+      scheduleSync();
+    }
+  }
+
+  private void scheduleSync() {
+    syncTrigger.runWithin(
+        heardLinkCount >= expectedLinkCount ? 0 : interval.getNanos() / SYNC_DELAY_DIVISOR);
+  }
+
+  private void startSync() {
+    if (store.getSyncedPosition() < store.getAppendedPosition()) {
+      store.requestSync();
+    }
+  }
+
+  /** Runs an action once for all the requests that precede it. */
+  private final class Trigger {
+    private final Runnable task;
+    private @Nullable Timer timer;
+    private long deadlineNanos;
+    private boolean queued;
+
+    Trigger(Runnable action) {
+      task =
+          () -> {
+            timer = null;
+            queued = false;
+            action.run();
+          };
+    }
+
+    boolean isPending() {
+      return queued || timer != null;
+    }
+
+    /** Without a delay, runs after the available input. An earlier deadline stays. */
+    void runWithin(long delayNanos) {
+      long nowNanos = loop.getNanos();
+      if (queued || (timer != null && deadlineNanos <= nowNanos + delayNanos)) {
+        return;
+      }
+      if (timer != null) {
+        timer.cancel();
+      }
+      deadlineNanos = nowNanos + delayNanos;
+      if (delayNanos <= 0) {
+        queued = true;
+        loop.execute(task);
+      } else {
+        timer = loop.schedule(delayNanos, task);
+      }
+    }
+  }
+}

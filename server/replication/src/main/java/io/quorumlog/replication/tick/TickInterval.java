@@ -1,0 +1,59 @@
+package io.quorumlog.replication.tick;
+
+import io.quorumlog.replication.ReplicationConfig;
+
+/**
+ * The interval between the ticks of {@link FlushScheduler}. It is 0 under light load and grows with
+ * the append rate in powers of two, so the ticks of a busier broker are also ticks of its peers.
+ */
+public final class TickInterval {
+  /** The share of the busy rate below which the interval is 0. */
+  private static final double LIGHT_LOAD = 0.15;
+
+  /** A tick costs four messages per peer, so with more peers than this the interval is doubled. */
+  private static final int MAX_NOMINAL_PEER_COUNT = 4;
+
+  private static final int MAX_HALVING_COUNT = 6;
+
+  private final long nominalNanos;
+  private final int busyAppendsPerSecond;
+  private long intervalNanos;
+  private long appendCount;
+  private long sampleStartNanos;
+  private double appendsPerSecond;
+
+  public TickInterval(ReplicationConfig config, long nowNanos) {
+    this.nominalNanos = config.maxTickNanos();
+    this.busyAppendsPerSecond = config.busyAppendsPerSecond();
+    this.sampleStartNanos = nowNanos;
+  }
+
+  public long getNanos() {
+    return intervalNanos;
+  }
+
+  /** Counts one append to a log toward the load. */
+  public void countAppend() {
+    appendCount++;
+  }
+
+  /** Returns the last multiple of the interval that is not after {@code timeNanos}. */
+  long roundDown(long timeNanos) {
+    return intervalNanos == 0 ? timeNanos : timeNanos - Math.floorMod(timeNanos, intervalNanos);
+  }
+
+  /** Derives the interval from the load since the previous call. */
+  public void adaptToLoad(long nowNanos, int peerCount) {
+    double sampleRate = appendCount * 1e9 / Math.max(1, nowNanos - sampleStartNanos);
+    appendsPerSecond = (appendsPerSecond + sampleRate) / 2;
+    appendCount = 0;
+    sampleStartNanos = nowNanos;
+    double load =
+        Math.clamp(
+            (appendsPerSecond / busyAppendsPerSecond - LIGHT_LOAD) / (1 - LIGHT_LOAD), 0.0, 1.0);
+    // The square keeps the interval short for a lone producer, whose rate the round trip limits.
+    long halvingCount = Math.round(-Math.log(load * load) / Math.log(2));
+    long fullNanos = peerCount > MAX_NOMINAL_PEER_COUNT ? 2 * nominalNanos : nominalNanos;
+    intervalNanos = halvingCount > MAX_HALVING_COUNT ? 0 : fullNanos >> halvingCount;
+  }
+}
