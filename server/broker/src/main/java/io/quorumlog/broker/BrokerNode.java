@@ -1,5 +1,6 @@
 package io.quorumlog.broker;
 
+import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.broker.admin.AdminApis;
 import io.quorumlog.broker.admin.AdminSettings;
 import io.quorumlog.broker.load.LoadMeter;
@@ -145,6 +146,13 @@ public final class BrokerNode implements Node {
     server =
         new KafkaServer(
             runtime, loop, settings, metadata::getClusterId, security.secureBindings(bindings));
+    metadata.addListener(
+        delta -> {
+          BrokerConfigs configs = delta.image().getBrokerConfigs();
+          if (!configs.equals(delta.previousImage().getBrokerConfigs())) {
+            server.setConnectionLimits(configs.applyOverrides(brokerId, settings));
+          }
+        });
     server.setFeatureDescriber(adminApis::describeFeatures);
     clientGate = new ClientGate(services, server, listeners, security);
     metadata.addListener(new FailoverWarmup(loop, metadata, brokerId)::handleDelta);

@@ -1,5 +1,6 @@
 package io.quorumlog.metadata;
 
+import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.common.wire.MalformedMessageException;
 import java.util.Collections;
@@ -14,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  * The broker configuration that can change while brokers run. It is independent of registrations,
  * so it outlasts restarts. Immutable.
  *
- * @param overridesByBrokerId the non-empty overrides of each broker, and of {@link
- *     #CLUSTER_DEFAULT}
+ * @param overridesByBrokerId the non-empty overrides of each broker, of {@link #CLUSTER_DEFAULT} and of {@link #CONTROLLER_FILE}
  */
 public record BrokerConfigs(SortedMap<Integer, Map<String, String>> overridesByBrokerId) {
   /** The id under which the defaults of all brokers are stored. */
   public static final int CLUSTER_DEFAULT = -1;
+
+  /** The id under which the {@link TopicDefaults} of the controllers' files are stored. */
+  public static final int CONTROLLER_FILE = -2;
 
   public static final Setting<Long> LEADER_THROTTLED_RATE =
       defineRate(
@@ -48,7 +51,7 @@ public record BrokerConfigs(SortedMap<Integer, Map<String, String>> overridesByB
           true,
           "Whether the broker's replicas are rebuilt elsewhere if it stays down. Disable it during planned maintenance.");
 
-  /** All keys that can be set dynamically. */
+  /** The keys that can only be set dynamically. */
   public static final List<Setting<?>> ALL =
       List.of(
           LEADER_THROTTLED_RATE,
@@ -81,6 +84,14 @@ public record BrokerConfigs(SortedMap<Integer, Map<String, String>> overridesByB
               .getOrDefault(setting.key(), Objects.requireNonNull(setting.defaultValue()));
     }
     return setting.parser().apply(value);
+  }
+
+  /** Returns {@code fileSettings} with the dynamic values of {@code brokerId} on top. */
+  public Settings applyOverrides(int brokerId, Settings fileSettings) {
+    Map<String, String> values = new TreeMap<>(fileSettings.values());
+    values.putAll(getOverrides(CLUSTER_DEFAULT));
+    values.putAll(getOverrides(brokerId));
+    return new Settings(values);
   }
 
   /**

@@ -41,12 +41,14 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
   private final SortedMap<Integer, @Nullable BrokerRegistration> editedBrokers = new TreeMap<>();
   private final Map<UUID, TopicEdit> editedTopics = new LinkedHashMap<>();
   private final SortedMap<UUID, ColumnarTopic> deletedTopics = new TreeMap<>();
-  private final Map<Map<String, String>, TopicConfig> configsByOverrides = new HashMap<>();
   private long lastBrokerEpoch;
   private RecoveryStates recoveryStates;
   private SecurityImage security;
   private FeatureImage features;
   private BrokerConfigs brokerConfigs;
+
+  /** Created on demand, because most batches configure no topic. */
+  private @Nullable TopicConfigCache topicConfigs;
 
   /** {@code previousTopic} is null if this batch creates the topic. */
   private record TopicEdit(
@@ -120,10 +122,8 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
       case AddPartitions addition -> addPartitions(addition);
       case DeleteTopic(UUID topicId) -> deleteTopic(topicId);
       case SetTopicConfig config ->
-          editTopic(config.topicId()).editor.setConfig(getConfig(config.configOverrides()));
-      case MetadataRecord.SetBrokerConfig config ->
-          brokerConfigs =
-              brokerConfigs.replaceOverrides(config.brokerId(), config.configOverrides());
+          configureTopic(config.topicId(), config.configOverrides());
+      case MetadataRecord.SetBrokerConfig config -> configureBroker(config);
       case MetadataRecord.ChangeReplicas replacement -> {
         TopicEdit edit = editTopic(replacement.topicId());
         edit.editor.changeReplicas(replacement);
@@ -238,14 +238,38 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
             topicId,
             TopicIdIndex.NO_SLOT,
             null,
-            new TopicEditor(topicId, creation.name(), getConfig(creation.configOverrides())),
+            new TopicEditor(topicId, creation.name(), getTopicConfigs().getConfig(creation.name(), creation.configOverrides())),
             new BitSet(),
             new BitSet()));
   }
 
-  /** The topics of one batch often have equal overrides, which are then parsed and stored once. */
-  private TopicConfig getConfig(Map<String, String> overrides) {
-    return configsByOverrides.computeIfAbsent(overrides, TopicConfigCatalog::createConfig);
+  private TopicConfigCache getTopicConfigs() {
+    if (topicConfigs == null) {
+      topicConfigs = new TopicConfigCache(brokerConfigs);
+    }
+    return topicConfigs;
+  }
+
+  private void configureTopic(UUID topicId, Map<String, String> overrides) {
+    TopicEditor editor = editTopic(topicId).editor;
+    editor.setConfig(getTopicConfigs().getConfig(editor.getName(), overrides));
+  }
+
+  /** A change of the topic defaults reconfigures every topic in the same batch. */
+  private void configureBroker(MetadataRecord.SetBrokerConfig config) {
+    TopicDefaults previousDefaults = getTopicConfigs().getDefaults();
+    brokerConfigs = brokerConfigs.replaceOverrides(config.brokerId(), config.configOverrides());
+    topicConfigs = null;
+    if (getTopicConfigs().getDefaults().equals(previousDefaults)) {
+      return;
+    }
+    for (TopicImage topic : previous.getTopics()) {
+      if (!deletedTopics.containsKey(topic.getId())) {
+        editTopic(topic.getId());
+      }
+    }
+    editedTopics.forEach(
+        (topicId, edit) -> configureTopic(topicId, edit.editor.getConfig().overrides()));
   }
 
   private void addPartitions(AddPartitions addition) {

@@ -108,9 +108,13 @@ public final class MetadataSnapshots {
         new TopicCollections(
             ColumnarImage.createEmpty(((ColumnarImage) previous).brokerIndex.createEmpty()));
     Set<UUID> topicIds = new HashSet<>();
-    Map<Map<String, String>, TopicConfig> configsByOverrides = new HashMap<>();
+    BrokerConfigs brokerConfigs = BrokerConfigs.EMPTY;
+    for (SetBrokerConfig config : header.brokerConfigs()) {
+      brokerConfigs = brokerConfigs.replaceOverrides(config.brokerId(), config.configOverrides());
+    }
+    var topicConfigs = new TopicConfigCache(brokerConfigs);
     for (int index = 0; index < header.topicCount(); index++) {
-      ColumnarTopic topic = readTopic(input, storedHeader, configsByOverrides);
+      ColumnarTopic topic = readTopic(input, storedHeader, topicConfigs);
       if (!topicIds.add(topic.getId())) {
         throw new MalformedMessageException(
             "the snapshot has topicId=%s twice".formatted(topic.getId()));
@@ -131,10 +135,6 @@ public final class MetadataSnapshots {
     }
     SortedMap<Integer, BrokerRegistration> brokers = new TreeMap<>();
     header.brokers().forEach(broker -> brokers.put(broker.brokerId(), broker));
-    BrokerConfigs brokerConfigs = BrokerConfigs.EMPTY;
-    for (SetBrokerConfig config : header.brokerConfigs()) {
-      brokerConfigs = brokerConfigs.replaceOverrides(config.brokerId(), config.configOverrides());
-    }
     return topics.buildImage(
         endOffset,
         header.lastBrokerEpoch(),
@@ -165,14 +165,13 @@ public final class MetadataSnapshots {
   private static ColumnarTopic readTopic(
       PayloadReader input,
       Header format,
-      Map<Map<String, String>, TopicConfig> configsByOverrides) {
+      TopicConfigCache topicConfigs) {
     TopicHeader header = input.readValue(TOPIC_CODEC);
     var editor =
         new TopicEditor(
             header.topicId(),
             header.name(),
-            configsByOverrides.computeIfAbsent(
-                header.configOverrides(), TopicConfigCatalog::createConfig));
+            topicConfigs.getConfig(header.name(), header.configOverrides()));
     List<PartitionState> rows = new ArrayList<>();
     for (int remainingCount = input.readLength(); remainingCount > 0; remainingCount--) {
       rows.add(readPartition(input, format));

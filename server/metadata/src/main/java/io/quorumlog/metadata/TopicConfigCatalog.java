@@ -179,7 +179,7 @@ public final class TopicConfigCatalog {
           THROTTLED_LEADERS,
           THROTTLED_FOLLOWERS);
 
-  private static final TopicConfig DEFAULT_CONFIG = parseConfig(Map.of());
+  private static final TopicConfig DEFAULT_CONFIG = parseConfig(Map.of(), Map.of());
 
   private TopicConfigCatalog() {}
 
@@ -197,37 +197,39 @@ public final class TopicConfigCatalog {
    *
    * @throws MalformedMessageException if a value is invalid, which the controller never stores
    */
-  public static TopicConfig createConfig(Map<String, String> overrides) {
+  public static TopicConfig createConfig(TopicDefaults defaults, Map<String, String> overrides) {
+    Map<String, String> values = new TreeMap<>(defaults.valuesByTopicKey());
+    values.putAll(overrides);
     try {
-      return overrides.isEmpty()
+      return values.isEmpty()
           ? DEFAULT_CONFIG
-          : parseConfig(Collections.unmodifiableSortedMap(new TreeMap<>(overrides)));
+          : parseConfig(Collections.unmodifiableSortedMap(new TreeMap<>(overrides)), values);
     } catch (IllegalArgumentException e) {
       throw new MalformedMessageException(
-          "invalid topic configuration %s: %s".formatted(overrides, e.getMessage()), e);
+          "invalid topic configuration %s: %s".formatted(values, e.getMessage()), e);
     }
   }
 
-  private static TopicConfig parseConfig(Map<String, String> overrides) {
-    List<String> cleanupPolicies = CLEANUP_POLICY.parseValue(overrides);
+  private static TopicConfig parseConfig(Map<String, String> overrides, Map<String, String> values) {
+    List<String> cleanupPolicies = CLEANUP_POLICY.parseValue(values);
     return new TopicConfig(
         overrides,
-        MIN_IN_SYNC_REPLICAS.parseValue(overrides),
-        MAX_MESSAGE_BYTES.parseValue(overrides),
-        parseCompression(overrides),
-        TIMESTAMP_TYPE.parseValue(overrides).equals("LogAppendTime"),
-        MAX_TIMESTAMP_AGE_MILLIS.parseValue(overrides),
-        MAX_TIMESTAMP_LEAD_MILLIS.parseValue(overrides),
+        MIN_IN_SYNC_REPLICAS.parseValue(values),
+        MAX_MESSAGE_BYTES.parseValue(values),
+        parseCompression(values),
+        TIMESTAMP_TYPE.parseValue(values).equals("LogAppendTime"),
+        MAX_TIMESTAMP_AGE_MILLIS.parseValue(values),
+        MAX_TIMESTAMP_LEAD_MILLIS.parseValue(values),
         cleanupPolicies.contains("delete"),
         cleanupPolicies.contains("compact"),
-        RETENTION_MILLIS.parseValue(overrides),
-        Math.max(-1, RETENTION_BYTES.parseValue(overrides)),
-        TOMBSTONE_RETENTION_MILLIS.parseValue(overrides),
-        MIN_COMPACTION_LAG_MILLIS.parseValue(overrides),
-        MAX_COMPACTION_LAG_MILLIS.parseValue(overrides),
-        MIN_DIRTY_RATIO.parseValue(overrides),
-        new ThrottledReplicas(new HashSet<>(THROTTLED_LEADERS.parseValue(overrides))),
-        new ThrottledReplicas(new HashSet<>(THROTTLED_FOLLOWERS.parseValue(overrides))));
+        RETENTION_MILLIS.parseValue(values),
+        Math.max(-1, RETENTION_BYTES.parseValue(values)),
+        TOMBSTONE_RETENTION_MILLIS.parseValue(values),
+        MIN_COMPACTION_LAG_MILLIS.parseValue(values),
+        MAX_COMPACTION_LAG_MILLIS.parseValue(values),
+        MIN_DIRTY_RATIO.parseValue(values),
+        new ThrottledReplicas(new HashSet<>(THROTTLED_LEADERS.parseValue(values))),
+        new ThrottledReplicas(new HashSet<>(THROTTLED_FOLLOWERS.parseValue(values))));
   }
 
   private static @Nullable TopicCompression parseCompression(Map<String, String> values) {
@@ -250,7 +252,7 @@ public final class TopicConfigCatalog {
   }
 
   private static String describeIgnored(String reason) {
-    return "Accepted for compatibility and has no effect: " + reason + ".";
+    return TopicConfigKey.NO_EFFECT_PREFIX + reason + ".";
   }
 
   private static TopicConfigKey<Integer> defineInt(

@@ -23,6 +23,16 @@ public record TopicConfigKey<T>(ValueType type, Setting<T> setting) {
     LIST
   }
 
+  /** Starts the description of a key that tunes a mechanism which Quorumlog does not have. */
+  static final String NO_EFFECT_PREFIX = "Accepted for compatibility and has no effect: ";
+
+  /** Returns null if the key has an effect. */
+  public @Nullable String findReasonForNoEffect() {
+    return setting.description().startsWith(NO_EFFECT_PREFIX)
+        ? setting.description().substring(NO_EFFECT_PREFIX.length())
+        : null;
+  }
+
   public String getName() {
     return setting.key();
   }

@@ -32,6 +32,10 @@ final class TopicEditor {
     pages = topic.copyPageTable();
   }
 
+  String getName() {
+    return name;
+  }
+
   TopicConfig getConfig() {
     return config;
   }

@@ -22,6 +22,7 @@ final class BrokerEndpoints {
   private final Settings settings;
   private final LoopReader loopReader;
   private final int brokerId;
+  private final BrokerReadiness readiness;
 
   BrokerEndpoints(BrokerNode broker, SystemRuntime runtime, Settings settings) {
     this.broker = broker;
@@ -29,6 +30,7 @@ final class BrokerEndpoints {
     this.settings = settings;
     brokerId = settings.get(NodeSettings.NODE_ID);
     loopReader = new LoopReader(broker.getLoop());
+    readiness = new BrokerReadiness(broker, brokerId, loopReader);
     BrokerReporter.serveReports(broker, brokerId);
   }
 
@@ -37,21 +39,7 @@ final class BrokerEndpoints {
         "/metrics", this::exportMetrics,
         "/health/live", () -> loopReader.readValue(() -> Response.ofHealth(null)),
         "/health/ready",
-            () -> loopReader.readValue(() -> Response.ofHealth(findReadinessProblem())));
-  }
-
-  /** A broker that has lost the controllers is still ready, because its leaders keep serving. */
-  private @Nullable String findReadinessProblem() {
-    BrokerRegistration registration = broker.getMetadataView().getImage().getBroker(brokerId);
-    if (!broker.isServingClients() || registration == null) {
-      return "the broker does not accept clients";
-    }
-    if (registration.state() != BrokerRegistration.State.ACTIVE) {
-      return "the broker's state is " + registration.state();
-    }
-    return broker.getReplicas().isIsolated()
-        ? "the broker reaches no controller quorum, and its peers are silent or know later leaders"
-        : null;
+            () -> Response.ofHealth(readiness.findProblem()));
   }
 
   private Response exportMetrics() throws Exception {

@@ -45,13 +45,13 @@ public final class KafkaServer {
   private final ResponseWorker decodingWorker;
   private final ClientMemory memory;
   private final int maxRequestBytes;
-  private final int maxConnectionCount;
+  private int maxConnectionCount;
   private final long sweepIntervalNanos;
 
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
   private final List<Network.Listener> listeners = new ArrayList<>();
-  private final int maxHostConnectionCount;
-  private final Map<String, Integer> maxCountsByHost;
+  private int maxHostConnectionCount;
+  private Map<String, Integer> maxCountsByHost = Map.of();
   private final Map<String, Integer> connectionCountsByHost = new HashMap<>();
   private boolean sweepScheduled;
   private long lastOpenNanos = Long.MIN_VALUE;
@@ -84,9 +84,7 @@ public final class KafkaServer {
     memory = new ClientMemory(runtime, loop, settings);
     maxRequestBytes =
         Math.min(settings.get(ProtocolSettings.MAX_REQUEST_BYTES), memory.getMaxReservedBytes());
-    maxConnectionCount = settings.get(ProtocolSettings.MAX_CONNECTIONS);
-    maxHostConnectionCount = settings.get(ProtocolSettings.MAX_CONNECTIONS_PER_IP);
-    maxCountsByHost = settings.get(ProtocolSettings.MAX_CONNECTIONS_PER_IP_OVERRIDES);
+    setConnectionLimits(settings);
     sweepIntervalNanos =
         settings.get(ProtocolSettings.MAX_IDLE_TIME).toNanos() / SWEEPS_PER_IDLE_TIME;
   }
@@ -123,6 +121,13 @@ public final class KafkaServer {
   /** Sets the function that adds the features to each ApiVersions response. */
   public void setFeatureDescriber(Consumer<ApiVersionsResponseData> describer) {
     apis.setFeatureDescriber(describer);
+  }
+
+  /** Applies to the connections that arrive from now on. */
+  public void setConnectionLimits(Settings settings) {
+    maxConnectionCount = settings.get(ProtocolSettings.MAX_CONNECTIONS);
+    maxHostConnectionCount = settings.get(ProtocolSettings.MAX_CONNECTIONS_PER_IP);
+    maxCountsByHost = settings.get(ProtocolSettings.MAX_CONNECTIONS_PER_IP_OVERRIDES);
   }
 
   public int getConnectionCount() {

@@ -35,6 +35,11 @@ public final class ProtocolSettings {
           "",
           ProtocolSettings::parseHostLimits,
           "Other limits for single addresses, as a comma-separated list of address:count.");
+
+  /** The keys that can also be set dynamically. */
+  public static final List<Setting<?>> CONNECTION_LIMITS =
+      List.of(MAX_CONNECTIONS, MAX_CONNECTIONS_PER_IP, MAX_CONNECTIONS_PER_IP_OVERRIDES);
+
   public static final Setting<Duration> MAX_IDLE_TIME =
       Setting.ofMillis(
           "connections.max.idle.ms",

@@ -82,7 +82,7 @@ class ArchitectureTest {
     "replication, common runtime metadata controllerclient storage",
     "coordinator, common runtime metadata storage replication protocol",
     "broker, common runtime raft metadata controllerclient storage replication protocol coordinator",
-    "monitoring, common runtime raft metadata storage replication protocol coordinator broker controller",
+    "monitoring, common runtime raft metadata controllerclient storage replication protocol coordinator broker controller",
     "node, common runtime metadata broker controller monitoring"
   })
   void dependsOnlyOnAllowedModules(String module, String allowedModules) {

@@ -41,7 +41,6 @@ class MonitoringTest {
   private static final String TOPIC = "orders";
   private static final String GROUP_ID = "<img src=x onerror=\"document.title='run'\">\\\n";
   private static final Path ALERT_RULES = Path.of("../../config/prometheus-alerts.yml");
-  private static final HttpClient HTTP = HttpClient.newHttpClient();
 
   private static TemporaryCluster cluster;
 
@@ -122,7 +121,7 @@ class MonitoringTest {
   void reportsHealth() throws Exception {
     for (int nodeId : List.of(1, CONTROLLER_ID)) {
       assertThat(fetchText(nodeId, "/health/live")).isEqualTo("ok\n");
-      assertThat(fetchText(nodeId, "/health/ready")).isEqualTo("ok\n");
+      Clients.waitUntil("it is ready", () -> NodeHttp.fetchReadinessStatus(cluster, nodeId) == 200);
     }
 
     cluster.killNode(CONTROLLER_ID);
@@ -131,13 +130,7 @@ class MonitoringTest {
     cluster.getProcesses().spawnNodes(List.of(cluster.getNode(1)));
     Clients.waitUntil(
         "the unregistered broker is not ready",
-        () -> {
-          try {
-            return sendRequest(1, "/health/ready").statusCode() == 503;
-          } catch (IOException _) {
-            return false;
-          }
-        });
+        () -> NodeHttp.fetchReadinessStatus(cluster, 1) == 503);
     assertThat(fetchText(1, "/health/live")).isEqualTo("ok\n");
     cluster.startStoppedNodes();
   }
@@ -244,16 +237,6 @@ class MonitoringTest {
   }
 
   private static String fetchText(int nodeId, String path) throws Exception {
-    HttpResponse<String> response = sendRequest(nodeId, path);
-    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
-    return response.body();
-  }
-
-  private static HttpResponse<String> sendRequest(int nodeId, String path)
-      throws IOException, InterruptedException {
-    return HTTP.send(
-        HttpRequest.newBuilder(URI.create(cluster.getDirectory().readHttpUrl(nodeId) + path))
-            .build(),
-        HttpResponse.BodyHandlers.ofString());
+    return NodeHttp.fetchText(cluster, nodeId, path);
   }
 }

@@ -69,6 +69,9 @@ final class TrainCommand implements Callable<Integer> {
             _ -> true,
             OVERRIDES);
     ClusterManifest manifest = directory.readManifest();
+    // For the tools' own cache: the code of 'cluster start-node', with a program that exits at once.
+    new ClusterProcesses(directory, _ -> List.of("true"))
+        .spawnNodes(manifest.nodes().subList(0, 1));
     var builder =
         new ProcessBuilder(ClusterProcesses.getLauncherPath(), "training-host")
             .redirectError(ProcessBuilder.Redirect.INHERIT);

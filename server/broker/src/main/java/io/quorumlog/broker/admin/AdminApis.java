@@ -66,14 +66,15 @@ public final class AdminApis {
             worker,
             failoverDelay,
             loop);
-    var creation = new CreateTopicsHandler(controller, worker, loop.getRandom());
+    var creation = new CreateTopicsHandler(view, controller, worker, loop.getRandom());
     var growth = new CreatePartitionsHandler(controller, worker);
     var elections = new ElectionHandler(view, controller, worker);
     var reassignments = new ReassignmentHandler(view, controller, worker);
     var deletion = new DeleteTopicsHandler(controller, worker);
+    var loggers = new BrokerLoggers(brokerId, runtime.findLogLevels());
     var descriptions =
-        new DescribeConfigsHandler(settings, brokerSettings, view, controller, worker);
-    var alterations = new AlterConfigsHandler(controller);
+        new DescribeConfigsHandler(settings, brokerSettings, loggers, view, controller, worker);
+    var alterations = new AlterConfigsHandler(controller, loggers);
     var cluster = new DescribeClusterHandler(view, controller, directory);
     var quorum = new DescribeQuorumHandler(settings, session);
     features = new FeatureHandler(settings, view, session);

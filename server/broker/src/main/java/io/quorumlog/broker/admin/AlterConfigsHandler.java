@@ -1,5 +1,7 @@
 package io.quorumlog.broker.admin;
 
+import org.apache.kafka.common.errors.ApiException;
+import io.quorumlog.protocol.admin.TopicResult;
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.RequestContext;
@@ -24,11 +26,13 @@ import org.apache.kafka.common.protocol.Errors;
 /** Answers IncrementalAlterConfigs, and AlterConfigs, which replaces all overrides. */
 final class AlterConfigsHandler {
   private final AdminForwarder controller;
+  private final BrokerLoggers loggers;
 
   private record Resource(
       byte typeId, String name, boolean replacesAll, List<ConfigChange> changes) {}
 
-  AlterConfigsHandler(AdminForwarder controller) {
+  AlterConfigsHandler(AdminForwarder controller, BrokerLoggers loggers) {
+    this.loggers = loggers;
     this.controller = controller;
   }
 
@@ -42,6 +46,13 @@ final class AlterConfigsHandler {
                       new ConfigChange(config.name(), config.configOperation(), config.value()))
               .toList();
       resources.add(new Resource(resource.resourceType(), resource.resourceName(), false, changes));
+    }
+    if (resources.size() == 1
+        && resources.getFirst().typeId == ConfigResource.Type.BROKER_LOGGER.id()) {
+      Resource resource = resources.getFirst();
+      TopicResult result = changeLogLevels(resource, request.validateOnly(), context.getAccess());
+      context.sendResponse(createIncrementalResponse(List.of(new ItemResult<>(resource, result))));
+      return;
     }
     forwardChanges(
         resources, request.validateOnly(), context, AlterConfigsHandler::createIncrementalResponse);
@@ -58,6 +69,16 @@ final class AlterConfigsHandler {
     }
     forwardChanges(
         resources, request.validateOnly(), context, AlterConfigsHandler::createReplacementResponse);
+  }
+
+  private TopicResult changeLogLevels(Resource resource, boolean validateOnly, Access access) {
+    try {
+      access.checkConfigResource(AclOperation.ALTER_CONFIGS, resource.typeId, resource.name);
+      loggers.changeLevels(resource.name, resource.changes, validateOnly);
+      return TopicResult.SUCCESS;
+    } catch (ApiException e) {
+      return TopicResult.createFailure(e);
+    }
   }
 
   private void forwardChanges(
@@ -90,6 +111,10 @@ final class AlterConfigsHandler {
     if (resourceType == ConfigResource.Type.TOPIC) {
       return new TopicConfiguration(
           controller.getTopic(resource.name).getId(), resource.replacesAll, resource.changes);
+    }
+    if (resourceType == ConfigResource.Type.BROKER_LOGGER) {
+      throw Errors.INVALID_REQUEST.exception(
+          "Log levels are changed by an IncrementalAlterConfigs request with no other resource.");
     }
     if (resourceType != ConfigResource.Type.BROKER) {
       throw Errors.INVALID_REQUEST.exception(

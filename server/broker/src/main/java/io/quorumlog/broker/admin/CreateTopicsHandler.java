@@ -1,5 +1,7 @@
 package io.quorumlog.broker.admin;
 
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.protocol.Access;
@@ -28,11 +30,13 @@ import org.apache.kafka.common.resource.ResourceType;
 
 /** Answers CreateTopics once this broker's image includes the new topics. */
 final class CreateTopicsHandler {
+  private final MetadataView view;
   private final AdminForwarder controller;
   private final ResponseWorker worker;
   private final RandomGenerator random;
 
-  CreateTopicsHandler(AdminForwarder controller, ResponseWorker worker, RandomGenerator random) {
+  CreateTopicsHandler(MetadataView view, AdminForwarder controller, ResponseWorker worker, RandomGenerator random) {
+    this.view = view;
     this.worker = worker;
     this.controller = controller;
     this.random = random;
@@ -50,17 +54,19 @@ final class CreateTopicsHandler {
     controller.forwardItems(
         translation,
         request.timeoutMs(),
-        results ->
-            worker.sendConfigResponse(
-                context, topics.size(), () -> buildResponse(results, access)));
+        results -> {
+          BrokerConfigs configs = view.getImage().getBrokerConfigs();
+          worker.sendConfigResponse(
+              context, topics.size(), () -> buildResponse(results, access, configs));
+        });
   }
 
   private static CreateTopicsResponseData buildResponse(
-      List<ItemResult<CreatableTopic>> results, Access access) {
+      List<ItemResult<CreatableTopic>> results, Access access, BrokerConfigs configs) {
     var response = new CreateTopicsResponseData();
     List<CreatableTopicResult> converted =
         results.stream()
-            .map(result -> convertResult(result.item().name(), result.outcome(), access))
+            .map(result -> convertResult(result.item().name(), result.outcome(), access, configs))
             .toList();
     ResponseTables.fillByName(
         response.topics(), converted, CreatableTopicResult::name, CreatableTopicResult::setName);
@@ -94,7 +100,7 @@ final class CreateTopicsHandler {
   }
 
   private static CreatableTopicResult convertResult(
-      String name, TopicResult result, Access access) {
+      String name, TopicResult result, Access access, BrokerConfigs configs) {
     var converted =
         new CreatableTopicResult()
             .setName(name)
@@ -111,7 +117,7 @@ final class CreateTopicsHandler {
           .setTopicId(KafkaUuids.convertToKafka(topic.topicId()))
           .setNumPartitions(topic.partitionCount())
           .setReplicationFactor((short) topic.replicationFactor());
-      for (ConfigEntry entry : ConfigEntry.listTopicEntries(topic.configOverrides())) {
+      for (ConfigEntry entry : ConfigEntry.listTopicEntries(name, topic.configOverrides(), configs)) {
         converted
             .configs()
             .add(

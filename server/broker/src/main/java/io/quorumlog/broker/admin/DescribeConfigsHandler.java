@@ -27,10 +27,12 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfi
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 
-/** Answers DescribeConfigs for topics, for this broker and for the defaults of all brokers. */
+/** Answers DescribeConfigs for topics, for this broker and its loggers, and for the defaults of all brokers. */
 final class DescribeConfigsHandler {
-  private final String brokerName;
-  private final List<ConfigEntry> brokerEntries;
+  private final int brokerId;
+  private final Settings settings;
+  private final List<Setting<?>> brokerSettings;
+  private final BrokerLoggers loggers;
   private final MetadataView view;
   private final AdminForwarder controller;
   private final ResponseWorker worker;
@@ -38,11 +40,14 @@ final class DescribeConfigsHandler {
   DescribeConfigsHandler(
       Settings settings,
       List<Setting<?>> brokerSettings,
+      BrokerLoggers loggers,
       MetadataView view,
       AdminForwarder controller,
       ResponseWorker worker) {
-    this.brokerName = settings.get(NodeSettings.NODE_ID).toString();
-    this.brokerEntries = ConfigEntry.listBrokerEntries(settings, brokerSettings);
+    this.brokerId = settings.get(NodeSettings.NODE_ID);
+    this.settings = settings;
+    this.brokerSettings = brokerSettings;
+    this.loggers = loggers;
     this.view = view;
     this.controller = controller;
     this.worker = worker;
@@ -131,20 +136,20 @@ final class DescribeConfigsHandler {
             "No controller confirmed in time that topic '%s' does not exist.".formatted(name));
       }
       return ConfigEntry.listTopicEntries(
-          AdminForwarder.getTopic(image, name).getConfig().overrides());
+          name, AdminForwarder.getTopic(image, name).getConfig().overrides(), image.getBrokerConfigs());
+    }
+    if (resourceType == ConfigResource.Type.BROKER_LOGGER) {
+      return loggers.listEntries(name);
     }
     if (resourceType != ConfigResource.Type.BROKER
-        || !(name.isEmpty() || name.equals(brokerName))) {
+        || !(name.isEmpty() || name.equals(Integer.toString(brokerId)))) {
       throw Errors.INVALID_REQUEST.exception(
-          "Broker %s describes topics and itself, not %s '%s'."
-              .formatted(brokerName, resourceType, name));
+          "Broker %d describes topics and itself, not %s '%s'."
+              .formatted(brokerId, resourceType, name));
     }
-    List<ConfigEntry> entries =
-        new ArrayList<>(name.equals(brokerName) ? brokerEntries : List.of());
-    entries.addAll(
-        ConfigEntry.listDynamicEntries(
-            image.getBrokerConfigs(), ConfigEntry.parseBrokerName(name)));
-    return entries;
+    return name.isEmpty()
+        ? ConfigEntry.listClusterEntries(image.getBrokerConfigs())
+        : ConfigEntry.listBrokerEntries(brokerId, settings, brokerSettings, image.getBrokerConfigs());
   }
 
   private static DescribeConfigsResourceResult describeEntry(
@@ -153,29 +158,22 @@ final class DescribeConfigsHandler {
         new DescribeConfigsResourceResult()
             .setName(entry.getName())
             .setValue(entry.getValue())
-            .setReadOnly(entry.explicitSource() == ConfigSource.STATIC_BROKER_CONFIG)
+            .setReadOnly(entry.isReadOnly())
             .setConfigSource(entry.getSource().id())
             .setIsSensitive(entry.isSensitive())
             .setConfigType(entry.type().id())
             .setDocumentation(
                 request.includeDocumentation() ? entry.setting().description() : null);
-    if (request.includeSynonyms() && entry.explicitValue() != null) {
-      result
-          .synonyms()
-          .add(
-              new DescribeConfigsSynonym()
-                  .setName(entry.getName())
-                  .setValue(entry.getValue())
-                  .setSource(entry.getSource().id()));
-    }
-    if (request.includeSynonyms() && entry.setting().defaultValue() != null) {
-      result
-          .synonyms()
-          .add(
-              new DescribeConfigsSynonym()
-                  .setName(entry.getName())
-                  .setValue(entry.setting().defaultValue())
-                  .setSource(ConfigSource.DEFAULT_CONFIG.id()));
+    if (request.includeSynonyms()) {
+      for (ConfigEntry.Synonym synonym : entry.synonyms()) {
+        result
+            .synonyms()
+            .add(
+                new DescribeConfigsSynonym()
+                    .setName(synonym.name())
+                    .setValue(entry.isSensitive() ? null : synonym.value())
+                    .setSource(synonym.source().id()));
+      }
     }
     return result;
   }

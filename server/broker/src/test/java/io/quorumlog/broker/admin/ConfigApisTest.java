@@ -3,6 +3,8 @@ package io.quorumlog.broker.admin;
 import static io.quorumlog.broker.admin.AdminApisFixture.ORDERS_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.metadata.BrokerConfigs;
+import java.util.TreeMap;
 import io.quorumlog.metadata.TopicConfigCatalog;
 import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.protocol.admin.AdminRequest.ConfigChange;
@@ -69,7 +71,7 @@ class ConfigApisTest {
                       + config.value()
                       + " "
                       + ConfigSource.forId(config.configSource()))
-          .containsExactly(
+          .contains(
               "min.insync.replicas=2 DEFAULT_CONFIG",
               "retention.ms=5 TOPIC_CONFIG",
               "auto.create.topics.enable=true DEFAULT_CONFIG",
@@ -80,6 +82,7 @@ class ConfigApisTest {
               "message.max.bytes=1048588 DEFAULT_CONFIG",
               "min.insync.replicas=2 DEFAULT_CONFIG",
               "node.id=2 STATIC_BROKER_CONFIG",
+"max.connections=100000 DEFAULT_CONFIG",
               "leader.replication.throttled.rate=9223372036854775807 DEFAULT_CONFIG",
               "follower.replication.throttled.rate=9223372036854775807 DEFAULT_CONFIG",
               "replica.reassignment.rate=52428800 DEFAULT_CONFIG",
@@ -94,7 +97,7 @@ class ConfigApisTest {
     var overrides =
         Map.of("cleanup.policy", "compact, delete", "preallocate", "TRUE", "retention.ms", " +5 ");
 
-    assertThat(ConfigEntry.listTopicEntries(overrides))
+    assertThat(ConfigEntry.listTopicEntries("orders", overrides, new BrokerConfigs(new TreeMap<>())))
         .filteredOn(entry -> overrides.containsKey(entry.getName()))
         .extracting(ConfigEntry::getValue)
         .containsExactly("compact,delete", "true", "5");

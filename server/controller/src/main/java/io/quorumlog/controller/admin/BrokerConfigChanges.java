@@ -1,5 +1,10 @@
 package io.quorumlog.controller.admin;
 
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.protocol.ProtocolSettings;
+import io.quorumlog.metadata.TopicDefaults;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.ClusterImage;
@@ -25,8 +30,14 @@ final class BrokerConfigChanges {
       if (change.operationId() == OpType.DELETE.id()) {
         overrides.remove(change.key());
       } else {
-        overrides.put(change.key(), validateValue(change));
+        overrides.put(change.key(), validateValue(brokerId, change));
       }
+    }
+    // No client could connect to undo this.
+    if ("0".equals(overrides.get(ProtocolSettings.MAX_CONNECTIONS_PER_IP.key()))
+        && overrides.getOrDefault(ProtocolSettings.MAX_CONNECTIONS_PER_IP_OVERRIDES.key(), "").isEmpty()) {
+      throw Errors.INVALID_CONFIG.exception(
+          "max.connections.per.ip can be 0 only together with max.connections.per.ip.overrides.");
     }
     if (overrides.equals(previous)) {
       return List.of();
@@ -40,12 +51,33 @@ final class BrokerConfigChanges {
     return List.of(new MetadataRecord.SetBrokerConfig(brokerId, overrides));
   }
 
-  private static String validateValue(AdminRequest.ConfigChange change) {
-    Setting<?> setting = BrokerConfigs.findSetting(change.key());
+  private static Setting<?> findSetting(String key) {
+    return Stream.of(BrokerConfigs.ALL, TopicDefaults.SETTINGS, ProtocolSettings.CONNECTION_LIMITS)
+        .flatMap(List::stream)
+        .filter(setting -> setting.key().equals(key))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                Errors.INVALID_REQUEST.exception(
+                    "Cannot update %s dynamically: %s.".formatted(key, describeAlternative(key))));
+  }
+
+  private static String describeAlternative(String key) {
+    String brokerKey = key.startsWith("log.retention.") ? "log.retention.ms" : TopicDefaults.findBrokerKey(key);
+    if (brokerKey != null) {
+      return "use " + brokerKey;
+    }
+    return Settings.removeListenerPrefix(key).startsWith("ssl.")
+        ? "each node reloads its key store, its trust store and the ssl.* keys when their files change"
+        : "docs/configuration.md says which keys are dynamic, and which file takes each of the others";
+  }
+
+  private static String validateValue(int brokerId, AdminRequest.ConfigChange change) {
+    Setting<?> setting = findSetting(change.key());
     String value = change.value();
-    if (setting == null) {
+    if (TopicDefaults.SETTINGS.contains(setting) && brokerId != BrokerConfigs.CLUSTER_DEFAULT) {
       throw Errors.INVALID_REQUEST.exception(
-          "Cannot update %s dynamically: a broker reads its configuration file at start-up."
+          "%s is a default of all topics, so it cannot be set for one broker: use --entity-default."
               .formatted(change.key()));
     }
     if (value == null || change.operationId() != OpType.SET.id()) {
@@ -53,9 +85,13 @@ final class BrokerConfigChanges {
           "%s can only be set to a value or deleted.".formatted(change.key()));
     }
     try {
+      // DescribeConfigs could not encode a longer value.
+      if (value.getBytes(StandardCharsets.UTF_8).length > Short.MAX_VALUE) {
+        throw new IllegalArgumentException("expected at most %d bytes".formatted(Short.MAX_VALUE));
+      }
       Object parsed = setting.parser().apply(value);
       // The canonical form of a number bounds the stored length.
-      return parsed instanceof Long ? parsed.toString() : value;
+      return parsed instanceof Number ? parsed.toString() : value;
     } catch (IllegalArgumentException e) {
       throw Errors.INVALID_CONFIG.exception(
           "Invalid value for %s: %s".formatted(change.key(), e.getMessage()));

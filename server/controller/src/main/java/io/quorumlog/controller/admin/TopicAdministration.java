@@ -59,6 +59,7 @@ public final class TopicAdministration implements AdminOperations {
   private final int defaultPartitionCount;
   private final int defaultReplicationFactor;
   private final OffsetsTopic offsetsTopic;
+  private final ConfiguredTopicDefaults configuredDefaults;
   private final SecurityAdministration security;
   private final ReplicaRepair repair;
 
@@ -72,6 +73,7 @@ public final class TopicAdministration implements AdminOperations {
             settings.get(TopicSettings.MAX_BROKER_REPLICA_COUNT));
     defaultPartitionCount = settings.get(TopicSettings.PARTITION_COUNT);
     defaultReplicationFactor = settings.get(TopicSettings.REPLICATION_FACTOR);
+    configuredDefaults = new ConfiguredTopicDefaults(settings);
     offsetsTopic = new OffsetsTopic(settings);
     security = new SecurityAdministration(settings);
     repair = new ReplicaRepair(settings);
@@ -145,6 +147,7 @@ public final class TopicAdministration implements AdminOperations {
   public List<MetadataRecord> planInternalTopics(ClusterImage image) {
     List<MetadataRecord> records =
         new ArrayList<>(security.planInitialUser(image.getSecurity(), random));
+    records.addAll(configuredDefaults.planUpdate(image));
     records.addAll(offsetsTopic.planCreation(image, placer, random));
     return records;
   }

@@ -24,18 +24,16 @@ final class TopicConfigChanges {
 
   /** Returns no records if the overrides stay the same. */
   static List<MetadataRecord> planChanges(TopicImage topic, TopicConfiguration request) {
-    TopicConfig previous = topic.getConfig();
-    TopicConfig next =
-        TopicConfigCatalog.createConfig(
-            applyChanges(
-                request.replacesAll() ? Map.of() : previous.overrides(), request.changes()));
+    Map<String, String> previous = topic.getConfig().overrides();
+    Map<String, String> next =
+        applyChanges(request.replacesAll() ? Map.of() : previous, request.changes());
     if (next.equals(previous)) {
       return List.of();
     }
     if (!removeThrottles(next).equals(removeThrottles(previous))) {
       OffsetsTopic.checkUnprotected(topic, "another configuration could lose committed offsets");
     }
-    return List.of(new SetTopicConfig(topic.getId(), next.overrides()));
+    return List.of(new SetTopicConfig(topic.getId(), next));
   }
 
   /**
@@ -61,8 +59,8 @@ final class TopicConfigChanges {
     return overrides;
   }
 
-  private static Map<String, String> removeThrottles(TopicConfig config) {
-    Map<String, String> overrides = new TreeMap<>(config.overrides());
+  private static Map<String, String> removeThrottles(Map<String, String> allOverrides) {
+    Map<String, String> overrides = new TreeMap<>(allOverrides);
     overrides.remove(TopicConfigCatalog.THROTTLED_LEADERS.getName());
     overrides.remove(TopicConfigCatalog.THROTTLED_FOLLOWERS.getName());
     return overrides;

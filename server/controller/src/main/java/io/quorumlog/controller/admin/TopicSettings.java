@@ -1,5 +1,6 @@
 package io.quorumlog.controller.admin;
 
+import java.util.stream.Stream;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.metadata.PartitionState;
 import java.time.Duration;
@@ -96,7 +97,7 @@ public final class TopicSettings {
           "No replica is rebuilt while more than this share of the brokers, and more than one, are down and still have replicas.");
 
   public static final List<Setting<?>> ALL =
-      List.of(
+      Stream.concat(ConfiguredTopicDefaults.SETTINGS.stream(), Stream.<Setting<?>>of(
           REPAIR_DELAY,
           REPAIR_MAX_DOWN_PERCENT,
           PARTITION_COUNT,
@@ -107,7 +108,7 @@ public final class TopicSettings {
           PEER_COUNT,
           MAX_REQUEST_PARTITION_COUNT,
           MAX_CLUSTER_PARTITION_COUNT,
-          MAX_BROKER_REPLICA_COUNT);
+          MAX_BROKER_REPLICA_COUNT)).toList();
 
   private TopicSettings() {}
 }

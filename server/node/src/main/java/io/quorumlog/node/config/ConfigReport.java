@@ -1,5 +1,6 @@
 package io.quorumlog.node.config;
 
+import io.quorumlog.metadata.TopicDefaults;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.ClientListener;
@@ -151,7 +152,8 @@ public final class ConfigReport {
           : new KeyFinding(
               Outcome.REFUSED,
               key,
-              "it applies to a controller, not to a broker: move it to the file of every controller");
+              "it applies to a controller, not to a broker: move it to the file of every controller"
+ + (TopicDefaults.findTopicKey(key) == null ? "" : ", or set it with kafka-configs.sh --entity-type brokers --entity-default"));
     }
     if (BrokerConfigs.findSetting(key) != null) {
       return new KeyFinding(

@@ -1,0 +1,26 @@
+package io.quorumlog.metadata;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** Many topics have equal overrides, whose configuration is then parsed and stored once. */
+final class TopicConfigCache {
+  private record Inputs(TopicDefaults defaults, Map<String, String> overrides) {}
+
+  private final TopicDefaults defaults;
+  private final Map<Inputs, TopicConfig> configsByInputs = new HashMap<>();
+
+  TopicConfigCache(BrokerConfigs brokerConfigs) {
+    defaults = TopicDefaults.extractFrom(brokerConfigs);
+  }
+
+  TopicDefaults getDefaults() {
+    return defaults;
+  }
+
+  TopicConfig getConfig(String topicName, Map<String, String> overrides) {
+    return configsByInputs.computeIfAbsent(
+        new Inputs(defaults.selectForTopic(topicName), overrides),
+        inputs -> TopicConfigCatalog.createConfig(inputs.defaults, inputs.overrides));
+  }
+}

@@ -1,0 +1,90 @@
+package io.quorumlog.systemtests.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.launcher.Topology;
+import io.quorumlog.systemtests.Clients;
+import io.quorumlog.systemtests.NodeHttp;
+import java.io.ByteArrayInputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManagerFactory;
+import org.apache.kafka.clients.admin.Admin;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Certificates are renewed by replacing their files. */
+class CertificateReloadTest {
+  @TempDir Path directory;
+
+  @Test
+  void usesRenewedCertificateForClientsAndNodes() throws Exception {
+    try (var secured =
+        new SecuredCluster(
+            directory,
+            1,
+            Map.of("default.replication.factor", "1", "offsets.topic.replication.factor", "1"))) {
+      Path keyStoreFile = secured.nodeIdentity.keyStoreFile();
+      Files.writeString(keyStoreFile, "a half-written file");
+      Clients.waitUntil(
+          "the reload fails", () -> fetchMetrics(secured).contains("config.reload_failed"));
+      assertThat(fetchCertificate(secured).getSubjectX500Principal().getName()).contains("CN=node");
+
+      // From here on nothing trusts the first certificate.
+      Identity renewed = Identity.generate(directory, "renewed");
+      Files.move(renewed.keyStoreFile(), keyStoreFile, StandardCopyOption.ATOMIC_MOVE);
+      Files.writeString(secured.trustedCertificatesFile, renewed.certificatePem());
+      X509Certificate certificate = readTrustedCertificate(secured);
+      for (String store : new String[] {"key", "trust"}) {
+        String series =
+            "quorumlog_certificate_expiry_timestamp_seconds{listener=\"INTERNAL\",store=\"%s\"} %s"
+                .formatted(store, (double) certificate.getNotAfter().toInstant().getEpochSecond());
+        Clients.waitUntil(series + " is exported", () -> fetchMetrics(secured).contains(series));
+      }
+      assertThat(fetchCertificate(secured)).isEqualTo(certificate);
+
+      long brokerPid = secured.cluster.getNode(1).pid();
+      secured.cluster.killNode(Topology.FIRST_CONTROLLER_ID);
+      secured.cluster.startStoppedNodes();
+      secured.createUser("created-over-new-links", "password");
+      assertThat(secured.cluster.getNode(1).pid()).isEqualTo(brokerPid);
+    }
+  }
+
+  private static String fetchMetrics(SecuredCluster secured) throws Exception {
+    return NodeHttp.fetchText(secured.cluster, 1, "/metrics");
+  }
+
+  private static X509Certificate readTrustedCertificate(SecuredCluster secured) throws Exception {
+    return (X509Certificate)
+        CertificateFactory.getInstance("X.509")
+            .generateCertificates(
+                new ByteArrayInputStream(Files.readAllBytes(secured.trustedCertificatesFile)))
+            .iterator()
+            .next();
+  }
+
+  private static X509Certificate fetchCertificate(SecuredCluster secured) throws Exception {
+    KeyStore trustStore = KeyStore.getInstance("PKCS12");
+    trustStore.load(null, null);
+    trustStore.setCertificateEntry("trusted", readTrustedCertificate(secured));
+    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(trustStore);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    Endpoint endpoint = secured.getEndpoint(1, "SASL_SSL");
+    try (var socket =
+        (SSLSocket) context.getSocketFactory().createSocket(endpoint.host(), endpoint.port())) {
+      return (X509Certificate) socket.getSession().getPeerCertificates()[0];
+    }
+  }
+}
