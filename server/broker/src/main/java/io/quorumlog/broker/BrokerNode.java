@@ -1,6 +1,5 @@
 package io.quorumlog.broker;
 
-import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.broker.admin.AdminApis;
 import io.quorumlog.broker.admin.AdminSettings;
 import io.quorumlog.broker.load.LoadMeter;
@@ -21,6 +20,7 @@ import io.quorumlog.controllerclient.QuorumSession;
 import io.quorumlog.controllerclient.SessionSettings;
 import io.quorumlog.coordinator.CoordinatorSettings;
 import io.quorumlog.coordinator.GroupCoordinator;
+import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.ClusterImages;
 import io.quorumlog.metadata.MetadataLoader;
 import io.quorumlog.metadata.MetadataView;

@@ -1,7 +1,7 @@
 package io.quorumlog.metadata;
 
-import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.config.Setting;
+import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.wire.MalformedMessageException;
 import java.util.Collections;
 import java.util.List;
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * The broker configuration that can change while brokers run. It is independent of registrations,
  * so it outlasts restarts. Immutable.
  *
- * @param overridesByBrokerId the non-empty overrides of each broker, of {@link #CLUSTER_DEFAULT} and of {@link #CONTROLLER_FILE}
+ * @param overridesByBrokerId the non-empty overrides of each broker, of {@link #CLUSTER_DEFAULT}
+ *     and of {@link #CONTROLLER_FILE}
  */
 public record BrokerConfigs(SortedMap<Integer, Map<String, String>> overridesByBrokerId) {
   /** The id under which the defaults of all brokers are stored. */

@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,8 +120,7 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
       case CreateTopic creation -> createTopic(creation);
       case AddPartitions addition -> addPartitions(addition);
       case DeleteTopic(UUID topicId) -> deleteTopic(topicId);
-      case SetTopicConfig config ->
-          configureTopic(config.topicId(), config.configOverrides());
+      case SetTopicConfig config -> configureTopic(config.topicId(), config.configOverrides());
       case MetadataRecord.SetBrokerConfig config -> configureBroker(config);
       case MetadataRecord.ChangeReplicas replacement -> {
         TopicEdit edit = editTopic(replacement.topicId());
@@ -238,7 +236,10 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
             topicId,
             TopicIdIndex.NO_SLOT,
             null,
-            new TopicEditor(topicId, creation.name(), getTopicConfigs().getConfig(creation.name(), creation.configOverrides())),
+            new TopicEditor(
+                topicId,
+                creation.name(),
+                getTopicConfigs().getConfig(creation.name(), creation.configOverrides())),
             new BitSet(),
             new BitSet()));
   }

@@ -5,7 +5,6 @@ import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
 import io.quorumlog.metadata.MetadataRecord.SetBrokerConfig;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -163,9 +162,7 @@ public final class MetadataSnapshots {
   }
 
   private static ColumnarTopic readTopic(
-      PayloadReader input,
-      Header format,
-      TopicConfigCache topicConfigs) {
+      PayloadReader input, Header format, TopicConfigCache topicConfigs) {
     TopicHeader header = input.readValue(TOPIC_CODEC);
     var editor =
         new TopicEditor(

@@ -4,8 +4,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A topic's effective configuration: its overrides on top of the {@link TopicDefaults} and the built-in ones. It depends on
- * the metadata log alone, so all nodes agree on it.
+ * A topic's effective configuration: its overrides on top of the {@link TopicDefaults} and the
+ * built-in ones. It depends on the metadata log alone, so all nodes agree on it.
  *
  * @param overrides the explicitly set keys, sorted
  * @param compression null to store batches as the producer compressed them

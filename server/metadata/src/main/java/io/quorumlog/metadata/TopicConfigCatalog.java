@@ -210,7 +210,8 @@ public final class TopicConfigCatalog {
     }
   }
 
-  private static TopicConfig parseConfig(Map<String, String> overrides, Map<String, String> values) {
+  private static TopicConfig parseConfig(
+      Map<String, String> overrides, Map<String, String> values) {
     List<String> cleanupPolicies = CLEANUP_POLICY.parseValue(values);
     return new TopicConfig(
         overrides,

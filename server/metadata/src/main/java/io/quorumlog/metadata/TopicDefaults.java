@@ -62,7 +62,8 @@ public record TopicDefaults(Map<String, String> valuesByTopicKey) {
     values.putAll(configs.getOverrides(BrokerConfigs.CLUSTER_DEFAULT));
     Map<String, String> valuesByTopicKey = new TreeMap<>();
     BROKER_KEYS_BY_TOPIC_KEY.forEach(
-        (topicKey, brokerKey) -> valuesByTopicKey.compute(topicKey, (_, _) -> values.get(brokerKey)));
+        (topicKey, brokerKey) ->
+            valuesByTopicKey.compute(topicKey, (_, _) -> values.get(brokerKey)));
     return new TopicDefaults(valuesByTopicKey);
   }
 

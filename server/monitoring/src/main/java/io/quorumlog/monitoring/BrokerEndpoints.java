@@ -3,8 +3,8 @@ package io.quorumlog.monitoring;
 import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
-import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.monitoring.http.LoopReader;
+import io.quorumlog.monitoring.http.RequestHandler;
 import io.quorumlog.monitoring.http.Response;
 import io.quorumlog.monitoring.lag.BrokerReporter;
 import io.quorumlog.monitoring.metrics.BrokerMetrics;
@@ -12,8 +12,6 @@ import io.quorumlog.monitoring.metrics.MetricList;
 import io.quorumlog.monitoring.metrics.NodeMetrics;
 import io.quorumlog.runtime.system.SystemRuntime;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 
 /** A broker's HTTP handlers. */
 final class BrokerEndpoints {
@@ -34,12 +32,11 @@ final class BrokerEndpoints {
     BrokerReporter.serveReports(broker, brokerId);
   }
 
-  Map<String, Callable<Response>> getHandlers() {
+  Map<String, RequestHandler> getHandlers() {
     return Map.of(
-        "/metrics", this::exportMetrics,
-        "/health/live", () -> loopReader.readValue(() -> Response.ofHealth(null)),
-        "/health/ready",
-            () -> Response.ofHealth(readiness.findProblem()));
+        "/metrics", _ -> exportMetrics(),
+        "/health/live", _ -> loopReader.readValue(() -> Response.ofHealth(null)),
+        "/health/ready", _ -> Response.ofHealth(readiness.findProblem()));
   }
 
   private Response exportMetrics() throws Exception {

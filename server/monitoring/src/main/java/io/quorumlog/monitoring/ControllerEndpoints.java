@@ -3,13 +3,17 @@ package io.quorumlog.monitoring;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.ControllerNode;
+import io.quorumlog.controller.liveness.BrokerContact;
 import io.quorumlog.controller.load.LoadSummary;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.monitoring.dashboard.ClusterHealth;
+import io.quorumlog.monitoring.dashboard.ControllerExchange;
+import io.quorumlog.monitoring.dashboard.ControllerExchange.Observations;
+import io.quorumlog.monitoring.dashboard.DashboardFiles;
 import io.quorumlog.monitoring.dashboard.DashboardView;
-import io.quorumlog.monitoring.dashboard.FailoverHistory;
-import io.quorumlog.monitoring.dashboard.FailoverRecorder;
+import io.quorumlog.monitoring.dashboard.PartitionLookup;
 import io.quorumlog.monitoring.http.LoopReader;
+import io.quorumlog.monitoring.http.RequestHandler;
 import io.quorumlog.monitoring.http.Response;
 import io.quorumlog.monitoring.lag.ClusterLag;
 import io.quorumlog.monitoring.lag.LagPoller;
@@ -21,11 +25,9 @@ import io.quorumlog.monitoring.metrics.NodeMetrics;
 import io.quorumlog.raft.QuorumDescription;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.system.SystemRuntime;
-import java.io.IOException;
-import java.io.InputStream;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.Callable;
+import java.util.Set;
 
 /**
  * A controller's HTTP handlers. Lag and failover history are kept on an event loop of their own.
@@ -38,7 +40,7 @@ final class ControllerEndpoints {
   private final LoopReader monitoringReader;
   private final LoopReader balancerReader;
   private final LagPoller lagPoller;
-  private final FailoverHistory history;
+  private final ControllerExchange exchange;
 
   ControllerEndpoints(ControllerNode controller, SystemRuntime runtime, Settings settings) {
     this.controller = controller;
@@ -49,21 +51,24 @@ final class ControllerEndpoints {
     monitoringReader = new LoopReader(loop);
     balancerReader = new LoopReader(controller.getLoadReports().getLoop());
     lagPoller = new LagPoller(loop);
-    history = FailoverRecorder.attachHistory(controller, loop);
+    exchange = new ControllerExchange(controller, settings.get(NodeSettings.NODE_ID), loop);
   }
 
-  Map<String, Callable<Response>> getHandlers() {
-    return Map.of(
-        "/metrics", this::exportMetrics,
-        "/metrics/lag", () -> LagMetrics.collectMetrics(computeLag(readImage())).createResponse(),
+  Map<String, RequestHandler> getHandlers() {
+    Map<String, RequestHandler> handlers = new HashMap<>();
+    handlers.put("/metrics", _ -> exportMetrics());
+    handlers.put(
+        "/metrics/lag", _ -> LagMetrics.collectMetrics(computeLag(readImage())).createResponse());
+    handlers.put(
         "/metrics/load",
-            () -> LoadMetrics.collectMetrics(summarizeLoad(readImage())).createResponse(),
-        "/health/live", () -> controllerReader.readValue(() -> Response.ofHealth(null)),
-        "/health/ready", this::checkReadiness,
-        "/dashboard.json", this::exportDashboard,
-        "/", () -> readResource("index.html", "text/html"),
-        "/dashboard.js", () -> readResource("dashboard.js", "text/javascript"),
-        "/dashboard.css", () -> readResource("dashboard.css", "text/css"));
+        _ -> LoadMetrics.collectMetrics(summarizeLoad(readImage())).createResponse());
+    handlers.put("/health/live", _ -> controllerReader.readValue(() -> Response.ofHealth(null)));
+    handlers.put("/health/ready", _ -> checkReadiness());
+    handlers.put("/dashboard.json", query -> exportDashboard(!"false".equals(query.get("lag"))));
+    handlers.put("/lag.json", _ -> Response.ofJson(computeLag(readImage())));
+    handlers.put("/partitions.json", query -> exportPartitions(query.getOrDefault("query", "")));
+    handlers.putAll(DashboardFiles.createHandlers());
+    return handlers;
   }
 
   private Response checkReadiness() throws Exception {
@@ -77,19 +82,36 @@ final class ControllerEndpoints {
         metrics,
         settings.get(NodeSettings.NODE_ID),
         describeQuorum(),
-        ClusterHealth.examineImage(readImage()));
+        ClusterHealth.examineImage(readImage(), Set.of()));
     return metrics.createResponse();
   }
 
-  private Response exportDashboard() throws Exception {
+  private Response exportDashboard(boolean includesLag) throws Exception {
+    ClusterLag lag = includesLag ? computeLag(readImage()) : null;
     ClusterImage image = readImage();
-    return DashboardView.createView(
+    Observations observations = readObservations();
+    return Response.ofJson(
+        new DashboardView(
             settings.get(NodeSettings.NODE_ID),
+            System.currentTimeMillis(),
             describeQuorum(),
-            ClusterHealth.examineImage(image),
-            computeLag(image),
-            monitoringReader.readValue(history::listFailovers))
-        .createResponse();
+            observations.controllers(),
+            ClusterHealth.examineImage(image, observations.unreachableBrokerIds()),
+            summarizeLoad(image),
+            observations.failovers(),
+            lag));
+  }
+
+  private Response exportPartitions(String query) throws Exception {
+    return Response.ofJson(
+        PartitionLookup.findPartitions(
+            readImage(), readObservations().unreachableBrokerIds(), query));
+  }
+
+  private Observations readObservations() throws Exception {
+    Map<Integer, BrokerContact> contacts =
+        controllerReader.waitForValue(controller::collectContacts);
+    return monitoringReader.readValue(() -> exchange.getObservations(contacts));
   }
 
   private ClusterImage readImage() throws Exception {
@@ -107,12 +129,5 @@ final class ControllerEndpoints {
 
   private ClusterLag computeLag(ClusterImage image) throws Exception {
     return monitoringReader.waitForValue(callback -> lagPoller.requestLag(image, callback));
-  }
-
-  private static Response readResource(String name, String mediaType) throws IOException {
-    try (InputStream input =
-        Objects.requireNonNull(DashboardView.class.getResourceAsStream(name))) {
-      return new Response(200, mediaType + "; charset=utf-8", input.readAllBytes());
-    }
   }
 }

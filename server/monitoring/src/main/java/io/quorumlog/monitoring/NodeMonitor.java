@@ -5,14 +5,13 @@ import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.ControllerNode;
 import io.quorumlog.monitoring.http.HttpEndpoints;
-import io.quorumlog.monitoring.http.Response;
+import io.quorumlog.monitoring.http.RequestHandler;
 import io.quorumlog.runtime.Node;
 import io.quorumlog.runtime.system.SystemRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +23,7 @@ public final class NodeMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(NodeMonitor.class);
 
   private final Settings settings;
-  private final Map<String, Callable<Response>> handlersByPath;
+  private final Map<String, RequestHandler> handlersByPath;
 
   /** Attaches to {@code node}, whose event loops must not have started. */
   public NodeMonitor(Node node, SystemRuntime runtime, Settings settings) {

@@ -7,12 +7,12 @@ import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.launcher.NodeProbe;
 import io.quorumlog.launcher.PropertiesFiles;
 import io.quorumlog.launcher.TemporaryCluster;
+import io.quorumlog.launcher.Topology;
 import io.quorumlog.node.config.PropertiesReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -133,9 +133,12 @@ class DeploymentTest {
         Map<String, String> values = PropertiesReader.readValues(file);
         values.put(
             "listeners",
-            values.get("listeners").replace("INTERNAL://127.0.0.1", "INTERNAL://broker-" + brokerId));
+            values
+                .get("listeners")
+                .replace("INTERNAL://127.0.0.1", "INTERNAL://broker-" + brokerId));
         PropertiesFiles.writeValues(file, values);
       }
+      cluster.killNode(Topology.FIRST_CONTROLLER_ID);
       writeHostsFile(hostsFile, addressesById);
       startNodes(cluster, prefix);
 
@@ -150,7 +153,8 @@ class DeploymentTest {
         Clients.waitUntil(
             "it is ready", () -> NodeHttp.fetchReadinessStatus(cluster, brokerId) == 200);
 
-        assertThat(admin.describeTopics(List.of(TOPIC)).allTopicNames().get().get(TOPIC).partitions())
+        assertThat(
+                admin.describeTopics(List.of(TOPIC)).allTopicNames().get().get(TOPIC).partitions())
             .allSatisfy(partition -> assertThat(partition.isr()).map(Node::id).contains(brokerId));
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
             .as("half of the JVM's default DNS cache period")

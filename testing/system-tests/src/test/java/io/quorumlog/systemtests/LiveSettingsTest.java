@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.launcher.PropertiesFiles;
 import io.quorumlog.launcher.TemporaryCluster;
-import io.quorumlog.launcher.Topology;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.node.config.PropertiesReader;
 import java.net.InetSocketAddress;
@@ -128,11 +127,13 @@ class LiveSettingsTest {
     Map<String, String> values = PropertiesReader.readValues(file);
     values.put("logger.levels", "io.quorumlog.storage:TRACE");
     PropertiesFiles.writeValues(file, values);
-    Clients.waitUntil("it is set", () -> describeLogger(3, "io.quorumlog.storage").startsWith("TRACE"));
+    Clients.waitUntil(
+        "it is set", () -> describeLogger(3, "io.quorumlog.storage").startsWith("TRACE"));
 
     values.remove("logger.levels");
     PropertiesFiles.writeValues(file, values);
-    Clients.waitUntil("it is reset", () -> describeLogger(3, "io.quorumlog.storage").startsWith("INFO"));
+    Clients.waitUntil(
+        "it is reset", () -> describeLogger(3, "io.quorumlog.storage").startsWith("INFO"));
   }
 
   /** A broker describes itself only after it has applied the committed metadata. */

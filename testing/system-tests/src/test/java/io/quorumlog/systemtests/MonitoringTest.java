@@ -7,12 +7,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.launcher.Topology;
 import io.quorumlog.metadata.TopicImage;
-import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,9 +27,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 
 /** The HTTP endpoints of real nodes, as Prometheus and a browser see them. */
 class MonitoringTest {
@@ -153,36 +146,20 @@ class MonitoringTest {
 
   @Test
   void showsLagAndFailoverInBrowserWithNamesAsText() throws Exception {
-    var options =
-        new ChromeOptions()
-            .setBinary(Commands.requireProgram("chromium").toFile())
-            .addArguments(
-                "--headless",
-                "--disable-gpu",
-                "--disable-background-networking",
-                "--disable-component-update");
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox"); // Chromium refuses to run its sandbox as root.
-    }
-    var browser =
-        new ChromeDriver(
-            new ChromeDriverService.Builder()
-                .usingDriverExecutable(Commands.requireProgram("chromedriver").toFile())
-                .build(),
-            options);
-    try {
-      browser.get(cluster.getDirectory().readHttpUrl(CONTROLLER_ID));
-      waitForText(browser, "groups", GROUP_ID + TOPIC + "97");
-      waitForText(browser, "groups", "partial" + TOPIC + "unknown (1 to 11)");
-      assertThat(browser.findElements(By.tagName("img"))).isEmpty();
-      assertThat(browser.getTitle()).isEqualTo("Quorumlog");
-      waitForText(browser, "partitions", "Every replica is in sync.");
+    try (var browser = new DashboardBrowser()) {
+      browser.openPage(cluster.getDirectory().readHttpUrl(CONTROLLER_ID));
+      browser.waitForText("groups", GROUP_ID + TOPIC + "97");
+      browser.waitForText("groups", "partial" + TOPIC + "unknown (1 to 11)");
+      assertThat(browser.driver.findElements(By.tagName("img"))).isEmpty();
+      assertThat(browser.driver.getTitle()).isEqualTo("Quorumlog");
+      browser.waitForText("partitions", "Every replica is in sync.");
 
       cluster.killNode(3);
-      waitForText(browser, "failovers", "outage continues");
-      waitForText(browser, "partitions", "under replicated");
+      browser.waitForText("failovers", "outage continues");
+      browser.waitForText("partitions", "under replicated");
       assertThat(
-              browser.executeScript("return document.querySelector('.broker.fenced').textContent"))
+              browser.driver.executeScript(
+                  "return document.querySelector('.broker.fenced').textContent"))
           .isEqualTo("3");
       cluster.startStoppedNodes();
       Clients.waitUntil(
@@ -191,13 +168,11 @@ class MonitoringTest {
       assertThat(fetchLatestFailover().get("phases").findValuesAsText("name"))
           .containsExactly("detection", "commit", "handover", "outage", "catch-up");
 
-      assertThat(readText(browser, "topics")).contains(TopicImage.OFFSETS_TOPIC_NAME);
-      browser.findElement(By.id("topic-filter")).sendKeys("ORD");
-      assertThat(readText(browser, "topics"))
+      assertThat(browser.readText("topics")).contains(TopicImage.OFFSETS_TOPIC_NAME);
+      browser.driver.findElement(By.id("topic-filter")).sendKeys("ORD");
+      assertThat(browser.readText("topics"))
           .contains(TOPIC)
           .doesNotContain(TopicImage.OFFSETS_TOPIC_NAME);
-    } finally {
-      browser.quit();
     }
   }
 
@@ -206,17 +181,6 @@ class MonitoringTest {
         .readTree(fetchText(CONTROLLER_ID, "/dashboard.json"))
         .get("failovers")
         .get(0);
-  }
-
-  private static void waitForText(ChromeDriver browser, String elementId, String text)
-      throws Exception {
-    Clients.waitUntil(
-        "#%s contains '%s'".formatted(elementId, text),
-        () -> readText(browser, elementId).contains(text));
-  }
-
-  private static String readText(ChromeDriver browser, String elementId) {
-    return browser.findElement(By.id(elementId)).getDomProperty("textContent");
   }
 
   private static Set<String> findMetricNames(String text) {

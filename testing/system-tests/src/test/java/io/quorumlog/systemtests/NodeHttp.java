@@ -24,7 +24,8 @@ public final class NodeHttp {
   }
 
   /** Returns the status of {@code /health/ready}, or 0 if the node does not listen. */
-  static int fetchReadinessStatus(TemporaryCluster cluster, int nodeId) throws InterruptedException {
+  static int fetchReadinessStatus(TemporaryCluster cluster, int nodeId)
+      throws InterruptedException {
     try {
       return sendRequest(cluster, nodeId, "/health/ready").statusCode();
     } catch (IOException _) {

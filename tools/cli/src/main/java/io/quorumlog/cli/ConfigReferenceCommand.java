@@ -1,21 +1,21 @@
 package io.quorumlog.cli;
 
-import io.quorumlog.protocol.ProtocolSettings;
+import io.quorumlog.common.config.Setting;
+import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.TopicConfigCatalog;
 import io.quorumlog.metadata.TopicConfigKey;
 import io.quorumlog.metadata.TopicDefaults;
+import io.quorumlog.node.NodeRole;
+import io.quorumlog.protocol.ProtocolSettings;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.TreeMap;
-import java.util.Map;
-import picocli.CommandLine.Option;
-import io.quorumlog.common.config.Setting;
-import io.quorumlog.metadata.BrokerConfigs;
-import io.quorumlog.node.NodeRole;
-import java.util.Comparator;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** Generates docs/configuration.md and docs/topics.md from the declared settings. */
 @Command(
@@ -63,7 +63,8 @@ final class ConfigReferenceCommand implements Runnable {
         key -> !NodeRole.BROKER.acceptsKey(key) && TopicDefaults.findTopicKey(key) == null);
     System.out.printf(
         "%n## Dynamic broker keys%n%nThese are stored in the metadata log, and override a broker's file. Set them with `kafka-configs.sh --entity-type brokers`,%nfor one broker or with `--entity-default` for all.%n");
-    printRows(Stream.concat(BrokerConfigs.ALL.stream(), ProtocolSettings.CONNECTION_LIMITS.stream()));
+    printRows(
+        Stream.concat(BrokerConfigs.ALL.stream(), ProtocolSettings.CONNECTION_LIMITS.stream()));
   }
 
   private static void printTopicReference() {
@@ -123,7 +124,9 @@ final class ConfigReferenceCommand implements Runnable {
     for (TopicConfigKey<?> key : TopicConfigCatalog.getKeys()) {
       String reason = key.findReasonForNoEffect();
       if (reason != null) {
-        namesByReason.computeIfAbsent(reason, _ -> new StringJoiner("`, `", "`", "`")).add(key.getName());
+        namesByReason
+            .computeIfAbsent(reason, _ -> new StringJoiner("`, `", "`", "`"))
+            .add(key.getName());
       }
     }
     namesByReason.forEach((reason, names) -> System.out.printf("| %s | %s |%n", names, reason));

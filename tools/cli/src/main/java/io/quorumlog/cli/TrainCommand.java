@@ -69,7 +69,8 @@ final class TrainCommand implements Callable<Integer> {
             _ -> true,
             OVERRIDES);
     ClusterManifest manifest = directory.readManifest();
-    // For the tools' own cache: the code of 'cluster start-node', with a program that exits at once.
+    // For the tools' own cache: the code of 'cluster start-node', with a program that exits at
+    // once.
     new ClusterProcesses(directory, _ -> List.of("true"))
         .spawnNodes(manifest.nodes().subList(0, 1));
     var builder =

@@ -42,7 +42,10 @@ public final class LeaderlessProbe {
     }
     try {
       URLConnection connection =
-          URI.create(baseUrl).resolve("/dashboard.json").toURL().openConnection(Proxy.NO_PROXY);
+          URI.create(baseUrl)
+              .resolve("/dashboard.json?lag=false")
+              .toURL()
+              .openConnection(Proxy.NO_PROXY);
       connection.setConnectTimeout(TIMEOUT_MILLIS);
       connection.setReadTimeout(TIMEOUT_MILLIS);
       try (InputStream body = connection.getInputStream()) {

@@ -1,7 +1,5 @@
 package io.quorumlog.broker.admin;
 
-import org.apache.kafka.common.errors.ApiException;
-import io.quorumlog.protocol.admin.TopicResult;
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.RequestContext;
@@ -10,12 +8,14 @@ import io.quorumlog.protocol.admin.AdminRequest.ConfigChange;
 import io.quorumlog.protocol.admin.AdminRequest.ConfigureResources;
 import io.quorumlog.protocol.admin.AdminRequest.ResourceConfiguration;
 import io.quorumlog.protocol.admin.AdminRequest.TopicConfiguration;
+import io.quorumlog.protocol.admin.TopicResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;

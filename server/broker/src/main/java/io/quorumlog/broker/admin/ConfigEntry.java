@@ -56,10 +56,14 @@ record ConfigEntry(
   static List<ConfigEntry> listBrokerEntries(
       int brokerId, Settings settings, List<Setting<?>> fileSettings, BrokerConfigs configs) {
     Map<String, ConfigEntry> entriesByName = new TreeMap<>();
-    for (Setting<?> setting : Stream.concat(fileSettings.stream(), DYNAMIC_SETTINGS.stream()).toList()) {
+    for (Setting<?> setting :
+        Stream.concat(fileSettings.stream(), DYNAMIC_SETTINGS.stream()).toList()) {
       List<Synonym> synonyms = new ArrayList<>();
       addSynonym(
-          synonyms, setting.key(), configs.getOverrides(brokerId), ConfigSource.DYNAMIC_BROKER_CONFIG);
+          synonyms,
+          setting.key(),
+          configs.getOverrides(brokerId),
+          ConfigSource.DYNAMIC_BROKER_CONFIG);
       addClusterSynonyms(synonyms, setting.key(), configs);
       addSynonym(synonyms, setting.key(), settings.values(), ConfigSource.STATIC_BROKER_CONFIG);
       entriesByName.put(
@@ -131,7 +135,8 @@ record ConfigEntry(
     return new ConfigEntry(setting, type, isReadOnly, synonyms);
   }
 
-  private static void addClusterSynonyms(List<Synonym> synonyms, String key, BrokerConfigs configs) {
+  private static void addClusterSynonyms(
+      List<Synonym> synonyms, String key, BrokerConfigs configs) {
     addSynonym(
         synonyms,
         key,

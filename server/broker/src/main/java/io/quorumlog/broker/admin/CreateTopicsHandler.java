@@ -1,9 +1,9 @@
 package io.quorumlog.broker.admin;
 
-import io.quorumlog.metadata.MetadataView;
-import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.common.Uuids;
+import io.quorumlog.metadata.BrokerConfigs;
+import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.KafkaUuids;
 import io.quorumlog.protocol.RequestContext;
@@ -35,7 +35,8 @@ final class CreateTopicsHandler {
   private final ResponseWorker worker;
   private final RandomGenerator random;
 
-  CreateTopicsHandler(MetadataView view, AdminForwarder controller, ResponseWorker worker, RandomGenerator random) {
+  CreateTopicsHandler(
+      MetadataView view, AdminForwarder controller, ResponseWorker worker, RandomGenerator random) {
     this.view = view;
     this.worker = worker;
     this.controller = controller;
@@ -117,7 +118,8 @@ final class CreateTopicsHandler {
           .setTopicId(KafkaUuids.convertToKafka(topic.topicId()))
           .setNumPartitions(topic.partitionCount())
           .setReplicationFactor((short) topic.replicationFactor());
-      for (ConfigEntry entry : ConfigEntry.listTopicEntries(name, topic.configOverrides(), configs)) {
+      for (ConfigEntry entry :
+          ConfigEntry.listTopicEntries(name, topic.configOverrides(), configs)) {
         converted
             .configs()
             .add(

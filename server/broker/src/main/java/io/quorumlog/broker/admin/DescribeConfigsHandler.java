@@ -25,9 +25,11 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfi
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsSynonym;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 
-/** Answers DescribeConfigs for topics, for this broker and its loggers, and for the defaults of all brokers. */
+/**
+ * Answers DescribeConfigs for topics, for this broker and its loggers, and for the defaults of all
+ * brokers.
+ */
 final class DescribeConfigsHandler {
   private final int brokerId;
   private final Settings settings;
@@ -136,7 +138,9 @@ final class DescribeConfigsHandler {
             "No controller confirmed in time that topic '%s' does not exist.".formatted(name));
       }
       return ConfigEntry.listTopicEntries(
-          name, AdminForwarder.getTopic(image, name).getConfig().overrides(), image.getBrokerConfigs());
+          name,
+          AdminForwarder.getTopic(image, name).getConfig().overrides(),
+          image.getBrokerConfigs());
     }
     if (resourceType == ConfigResource.Type.BROKER_LOGGER) {
       return loggers.listEntries(name);
@@ -149,7 +153,8 @@ final class DescribeConfigsHandler {
     }
     return name.isEmpty()
         ? ConfigEntry.listClusterEntries(image.getBrokerConfigs())
-        : ConfigEntry.listBrokerEntries(brokerId, settings, brokerSettings, image.getBrokerConfigs());
+        : ConfigEntry.listBrokerEntries(
+            brokerId, settings, brokerSettings, image.getBrokerConfigs());
   }
 
   private static DescribeConfigsResourceResult describeEntry(

@@ -4,7 +4,6 @@ import static io.quorumlog.broker.admin.AdminApisFixture.ORDERS_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.BrokerConfigs;
-import java.util.TreeMap;
 import io.quorumlog.metadata.TopicConfigCatalog;
 import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.protocol.admin.AdminRequest.ConfigChange;
@@ -13,6 +12,7 @@ import io.quorumlog.protocol.admin.AdminRequest.TopicConfiguration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterClientQuotasRequestData;
@@ -82,7 +82,7 @@ class ConfigApisTest {
               "message.max.bytes=1048588 DEFAULT_CONFIG",
               "min.insync.replicas=2 DEFAULT_CONFIG",
               "node.id=2 STATIC_BROKER_CONFIG",
-"max.connections=100000 DEFAULT_CONFIG",
+              "max.connections=100000 DEFAULT_CONFIG",
               "leader.replication.throttled.rate=9223372036854775807 DEFAULT_CONFIG",
               "follower.replication.throttled.rate=9223372036854775807 DEFAULT_CONFIG",
               "replica.reassignment.rate=52428800 DEFAULT_CONFIG",
@@ -97,7 +97,8 @@ class ConfigApisTest {
     var overrides =
         Map.of("cleanup.policy", "compact, delete", "preallocate", "TRUE", "retention.ms", " +5 ");
 
-    assertThat(ConfigEntry.listTopicEntries("orders", overrides, new BrokerConfigs(new TreeMap<>())))
+    assertThat(
+            ConfigEntry.listTopicEntries("orders", overrides, new BrokerConfigs(new TreeMap<>())))
         .filteredOn(entry -> overrides.containsKey(entry.getName()))
         .extracting(ConfigEntry::getValue)
         .containsExactly("compact,delete", "true", "5");

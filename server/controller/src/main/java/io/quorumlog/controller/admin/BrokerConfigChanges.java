@@ -1,18 +1,18 @@
 package io.quorumlog.controller.admin;
 
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import io.quorumlog.common.config.Settings;
-import io.quorumlog.protocol.ProtocolSettings;
-import io.quorumlog.metadata.TopicDefaults;
 import io.quorumlog.common.config.Setting;
+import io.quorumlog.common.config.Settings;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.TopicDefaults;
+import io.quorumlog.protocol.ProtocolSettings;
 import io.quorumlog.protocol.admin.AdminRequest;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -35,7 +35,9 @@ final class BrokerConfigChanges {
     }
     // No client could connect to undo this.
     if ("0".equals(overrides.get(ProtocolSettings.MAX_CONNECTIONS_PER_IP.key()))
-        && overrides.getOrDefault(ProtocolSettings.MAX_CONNECTIONS_PER_IP_OVERRIDES.key(), "").isEmpty()) {
+        && overrides
+            .getOrDefault(ProtocolSettings.MAX_CONNECTIONS_PER_IP_OVERRIDES.key(), "")
+            .isEmpty()) {
       throw Errors.INVALID_CONFIG.exception(
           "max.connections.per.ip can be 0 only together with max.connections.per.ip.overrides.");
     }
@@ -63,7 +65,8 @@ final class BrokerConfigChanges {
   }
 
   private static String describeAlternative(String key) {
-    String brokerKey = key.startsWith("log.retention.") ? "log.retention.ms" : TopicDefaults.findBrokerKey(key);
+    String brokerKey =
+        key.startsWith("log.retention.") ? "log.retention.ms" : TopicDefaults.findBrokerKey(key);
     if (brokerKey != null) {
       return "use " + brokerKey;
     }

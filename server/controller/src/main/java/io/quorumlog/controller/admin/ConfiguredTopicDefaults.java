@@ -25,10 +25,18 @@ final class ConfiguredTopicDefaults {
 
   private static final Setting<Integer> RETENTION_HOURS =
       Setting.ofInt(
-          "log.retention.hours", 168, -1, Integer.MAX_VALUE, "log.retention.ms in hours, unless that or log.retention.minutes is set.");
+          "log.retention.hours",
+          168,
+          -1,
+          Integer.MAX_VALUE,
+          "log.retention.ms in hours, unless that or log.retention.minutes is set.");
   private static final Setting<Integer> RETENTION_MINUTES =
       Setting.ofInt(
-          "log.retention.minutes", 10_080, -1, Integer.MAX_VALUE, "log.retention.ms in minutes, unless that is set.");
+          "log.retention.minutes",
+          10_080,
+          -1,
+          Integer.MAX_VALUE,
+          "log.retention.ms in minutes, unless that is set.");
 
   static final List<Setting<?>> SETTINGS =
       Stream.concat(TopicDefaults.SETTINGS.stream(), Stream.of(RETENTION_HOURS, RETENTION_MINUTES))
@@ -49,7 +57,8 @@ final class ConfiguredTopicDefaults {
 
   /** Returns no records if {@code image} has the configured values. */
   List<MetadataRecord> planUpdate(ClusterImage image) {
-    Map<String, String> stored = image.getBrokerConfigs().getOverrides(BrokerConfigs.CONTROLLER_FILE);
+    Map<String, String> stored =
+        image.getBrokerConfigs().getOverrides(BrokerConfigs.CONTROLLER_FILE);
     if (stored.entrySet().containsAll(values.entrySet())) {
       return List.of();
     }

@@ -2,7 +2,6 @@ package io.quorumlog.controller.admin;
 
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.SetTopicConfig;
-import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.metadata.TopicConfigCatalog;
 import io.quorumlog.metadata.TopicConfigKey;
 import io.quorumlog.metadata.TopicImage;

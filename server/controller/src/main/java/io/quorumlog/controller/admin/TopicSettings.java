@@ -1,10 +1,10 @@
 package io.quorumlog.controller.admin;
 
-import java.util.stream.Stream;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.metadata.PartitionState;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The controller settings for new topics and for the placement of replicas. Give them the same
@@ -97,18 +97,21 @@ public final class TopicSettings {
           "No replica is rebuilt while more than this share of the brokers, and more than one, are down and still have replicas.");
 
   public static final List<Setting<?>> ALL =
-      Stream.concat(ConfiguredTopicDefaults.SETTINGS.stream(), Stream.<Setting<?>>of(
-          REPAIR_DELAY,
-          REPAIR_MAX_DOWN_PERCENT,
-          PARTITION_COUNT,
-          REPLICATION_FACTOR,
-          OFFSETS_PARTITION_COUNT,
-          OFFSETS_REPLICATION_FACTOR,
-          INITIAL_BROKER_COUNT,
-          PEER_COUNT,
-          MAX_REQUEST_PARTITION_COUNT,
-          MAX_CLUSTER_PARTITION_COUNT,
-          MAX_BROKER_REPLICA_COUNT)).toList();
+      Stream.concat(
+              ConfiguredTopicDefaults.SETTINGS.stream(),
+              Stream.<Setting<?>>of(
+                  REPAIR_DELAY,
+                  REPAIR_MAX_DOWN_PERCENT,
+                  PARTITION_COUNT,
+                  REPLICATION_FACTOR,
+                  OFFSETS_PARTITION_COUNT,
+                  OFFSETS_REPLICATION_FACTOR,
+                  INITIAL_BROKER_COUNT,
+                  PEER_COUNT,
+                  MAX_REQUEST_PARTITION_COUNT,
+                  MAX_CLUSTER_PARTITION_COUNT,
+                  MAX_BROKER_REPLICA_COUNT))
+          .toList();
 
   private TopicSettings() {}
 }

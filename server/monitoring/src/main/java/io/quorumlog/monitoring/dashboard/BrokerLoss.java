@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -31,14 +32,32 @@ final class BrokerLoss {
     }
   }
 
+  /** Why a broker has stopped being active. */
+  enum Cause {
+    FENCING("was fenced", null),
+    RESTART("restarted", "a new process has registered"),
+    SHUTDOWN("shut down", "it has requested a controlled shutdown");
+
+    final String predicate;
+    final @Nullable String reason;
+
+    Cause(String predicate, @Nullable String reason) {
+      this.predicate = predicate;
+      this.reason = reason;
+    }
+  }
+
   /** The active controller's decision to fence a broker. */
-  record FencingDecision(long brokerEpoch, long nanos, String evidence) {}
+  record FencingDecision(long brokerEpoch, long nanos, String reason) {}
 
   private final int brokerId;
+  private final String id;
   private final String title;
   private final String detail;
+  private final @Nullable String reason;
   private final @Nullable FencingDecision decision;
   private final long commitNanos;
+  private final long commitMillis;
   private final List<Failover.Phase> laterPhases = new ArrayList<>();
   private @Nullable Long lastHeartbeatNanos;
   private Stage stage = Stage.HANDOVER;
@@ -50,25 +69,37 @@ final class BrokerLoss {
   BrokerLoss(
       MetadataDelta delta,
       int brokerId,
-      String cause,
+      Cause cause,
       @Nullable FencingDecision decision,
-      long commitNanos) {
+      long commitNanos,
+      long commitMillis) {
+    this.commitMillis = commitMillis;
+    reason = cause.reason;
     this.brokerId = brokerId;
     this.decision = decision;
     this.commitNanos = commitNanos;
     stageStartNanos = commitNanos;
     pendingPartitions = new ArrayDeque<>(delta.previousImage().listPartitionsOfBroker(brokerId));
-    long ledCount =
-        pendingPartitions.stream()
-            .filter(
-                id ->
-                    Objects.requireNonNull(delta.previousImage().getPartition(id)).leaderId()
-                        == brokerId)
-            .count();
-    title = "Broker %d %s".formatted(brokerId, cause);
+    int ledCount = 0;
+    int unwritableCount = 0;
+    for (PartitionId partitionId : pendingPartitions) {
+      ledCount +=
+          Objects.requireNonNull(delta.previousImage().getPartition(partitionId)).leaderId()
+                  == brokerId
+              ? 1
+              : 0;
+      TopicImage topic = delta.image().getTopic(partitionId.topicId());
+      if (topic != null && lacksReplicas(topic, topic.getPartition(partitionId.partitionIndex()))) {
+        unwritableCount++;
+      }
+    }
+    id = "broker-%d-%d".formatted(brokerId, delta.image().getEndOffset());
+    title = "Broker %d %s".formatted(brokerId, cause.predicate);
     detail =
         "It led %d of its %d partitions.".formatted(ledCount, pendingPartitions.size())
-            + (decision == null ? "" : " Evidence: " + decision.evidence());
+            + (unwritableCount == 0
+                ? ""
+                : " Without it, %d were not writable.".formatted(unwritableCount));
   }
 
   int getBrokerId() {
@@ -91,7 +122,7 @@ final class BrokerLoss {
       abandon();
       return;
     }
-    if (stage == Stage.HANDOVER && drainPartitions(image, BrokerLoss::isWritable)) {
+    if (stage == Stage.HANDOVER && drainPartitions(image, BrokerLoss::isHandedOver)) {
       startStage(Stage.OUTAGE, nowNanos);
     }
     if (stage == Stage.OUTAGE && broker.state() == State.ACTIVE) {
@@ -107,35 +138,42 @@ final class BrokerLoss {
     }
   }
 
-  /** Describes the loss, given the wall-clock time that corresponds to {@code nowNanos}. */
-  Failover describeFailover(long nowNanos, long nowMillis) {
+  Failover describeFailover() {
     List<Failover.Phase> phases = new ArrayList<>();
     long startNanos = decision == null ? commitNanos : decision.nanos();
     if (decision != null) {
-      phases.add(new Failover.Phase("commit", (commitNanos - startNanos) / 1e6));
+      phases.add(new Failover.Phase("commit", commitNanos - startNanos));
     }
     // A broker that is fenced for a stall, or that has returned, has later heartbeats.
     if (lastHeartbeatNanos != null && lastHeartbeatNanos < startNanos) {
       phases.addFirst(
           new Failover.Phase(
               decision == null ? "detection and commit" : "detection",
-              (startNanos - lastHeartbeatNanos) / 1e6));
+              startNanos - lastHeartbeatNanos));
       startNanos = lastHeartbeatNanos;
     }
     phases.addAll(laterPhases);
     return new Failover(
-        nowMillis - TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos),
+        id,
+        brokerId,
+        decision != null,
+        commitMillis - TimeUnit.NANOSECONDS.toMillis(commitNanos - startNanos),
         title,
         detail,
+        decision == null ? reason : decision.reason(),
         phases,
         stage == Stage.ENDED ? null : stage.phaseName);
   }
 
-  private static boolean isWritable(TopicImage topic, PartitionState partition) {
-    return partition.elrMask() == 0
-        && PartitionCondition.classifyPartition(topic, partition)
-                .compareTo(PartitionCondition.BELOW_MIN_ISR)
-            > 0;
+  private static boolean lacksReplicas(TopicImage topic, PartitionState partition) {
+    PartitionCondition condition = PartitionCondition.classifyPartition(topic, partition, Set.of());
+    return condition == PartitionCondition.LEADERLESS
+        || condition == PartitionCondition.BELOW_MIN_ISR;
+  }
+
+  /** A partition that lacks replicas has nothing to hand over: it waits for the outage to end. */
+  private static boolean isHandedOver(TopicImage topic, PartitionState partition) {
+    return partition.elrMask() == 0 || lacksReplicas(topic, partition);
   }
 
   private boolean drainPartitions(
@@ -153,8 +191,9 @@ final class BrokerLoss {
   }
 
   private void startStage(Stage nextStage, long nowNanos) {
-    laterPhases.add(new Failover.Phase(stage.phaseName, (nowNanos - stageStartNanos) / 1e6));
+    laterPhases.add(new Failover.Phase(stage.phaseName, nowNanos - stageStartNanos));
     stage = nextStage;
-    stageStartNanos = nowNanos;
+    // The outage includes the handover.
+    stageStartNanos = nextStage == Stage.OUTAGE ? commitNanos : nowNanos;
   }
 }

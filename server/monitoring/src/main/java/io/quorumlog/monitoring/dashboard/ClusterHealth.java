@@ -13,10 +13,11 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * A summary of one metadata image. Computing it reads every partition, so it is done on an HTTP
- * thread.
+ * A summary of one metadata image, and of the brokers that send no heartbeats. Without a quorum
+ * those stay unfenced. Computing it reads every partition, so it is done on an HTTP thread.
  *
  * @param partitionsAtRisk a bounded number of unhealthy partitions, the worst first
  */
@@ -25,7 +26,7 @@ public record ClusterHealth(
     List<BrokerHealth> brokers,
     List<TopicHealth> topics,
     Map<PartitionCondition, Integer> partitionCounts,
-    List<PartitionAtRisk> partitionsAtRisk,
+    List<PartitionRow> partitionsAtRisk,
     LeaderlessSummary leaderless) {
   private static final int MAX_LISTED_PARTITION_COUNT = 100;
 
@@ -35,6 +36,7 @@ public record ClusterHealth(
       String rack,
       String host,
       BrokerRegistration.State state,
+      boolean isReachable,
       int leaderCount,
       int replicaCount,
       int outOfSyncCount) {}
@@ -43,27 +45,18 @@ public record ClusterHealth(
   public record TopicHealth(
       String name, int partitionCount, int replicationFactor, int unhealthyCount) {}
 
-  /** One partition that is not healthy. */
-  public record PartitionAtRisk(
-      String topic,
-      int index,
-      PartitionCondition condition,
-      int leaderId,
-      int[] replicas,
-      int[] isr) {}
-
   private static final class ReplicaCounts {
     int leaderCount;
     int replicaCount;
     int outOfSyncCount;
   }
 
-  public static ClusterHealth examineImage(ClusterImage image) {
+  public static ClusterHealth examineImage(ClusterImage image, Set<Integer> unreachableBrokerIds) {
     Map<Integer, ReplicaCounts> countsByBroker = new HashMap<>();
     Map<PartitionCondition, Integer> partitionCounts = new EnumMap<>(PartitionCondition.class);
     Arrays.stream(PartitionCondition.values())
         .forEach(condition -> partitionCounts.put(condition, 0));
-    List<PartitionAtRisk> atRisk = new ArrayList<>();
+    List<PartitionRow> atRisk = new ArrayList<>();
     List<PartitionId> leaderlessIds = new ArrayList<>();
     List<TopicHealth> topics = new ArrayList<>();
     for (TopicImage topic : image.getTopics()) {
@@ -71,7 +64,8 @@ public record ClusterHealth(
       for (int index = 0; index < topic.getPartitionCount(); index++) {
         PartitionState partition = topic.getPartition(index);
         countReplicas(partition, countsByBroker);
-        PartitionCondition condition = PartitionCondition.classifyPartition(topic, partition);
+        PartitionCondition condition =
+            PartitionCondition.classifyPartition(topic, partition, unreachableBrokerIds);
         int conditionCount = partitionCounts.merge(condition, 1, Integer::sum);
         if (condition == PartitionCondition.LEADERLESS) {
           leaderlessIds.add(new PartitionId(topic.getId(), index));
@@ -79,14 +73,7 @@ public record ClusterHealth(
         if (condition != PartitionCondition.HEALTHY) {
           unhealthyCount++;
           if (conditionCount <= MAX_LISTED_PARTITION_COUNT) {
-            atRisk.add(
-                new PartitionAtRisk(
-                    topic.getName(),
-                    index,
-                    condition,
-                    partition.leaderId(),
-                    partition.replicas(),
-                    partition.selectReplicas(partition.isrMask())));
+            atRisk.add(PartitionRow.createRow(topic, index, condition));
           }
         }
       }
@@ -101,11 +88,11 @@ public record ClusterHealth(
     topics.sort(Comparator.comparing(TopicHealth::name));
     return new ClusterHealth(
         image.getEndOffset(),
-        describeBrokers(image, countsByBroker),
+        describeBrokers(image, countsByBroker, unreachableBrokerIds),
         topics,
         partitionCounts,
         atRisk.stream()
-            .sorted(Comparator.comparing(PartitionAtRisk::condition))
+            .sorted(Comparator.comparing(PartitionRow::condition))
             .limit(MAX_LISTED_PARTITION_COUNT)
             .toList(),
         LeaderlessSummary.summarizePartitions(image, leaderlessIds));
@@ -122,7 +109,9 @@ public record ClusterHealth(
   }
 
   private static List<BrokerHealth> describeBrokers(
-      ClusterImage image, Map<Integer, ReplicaCounts> countsByBroker) {
+      ClusterImage image,
+      Map<Integer, ReplicaCounts> countsByBroker,
+      Set<Integer> unreachableBrokerIds) {
     List<BrokerHealth> brokers = new ArrayList<>();
     for (BrokerRegistration broker : image.getBrokers()) {
       ReplicaCounts counts =
@@ -133,6 +122,7 @@ public record ClusterHealth(
               broker.rack(),
               broker.internalEndpoint().host(),
               broker.state(),
+              !unreachableBrokerIds.contains(broker.brokerId()),
               counts.leaderCount,
               counts.replicaCount,
               counts.outOfSyncCount));

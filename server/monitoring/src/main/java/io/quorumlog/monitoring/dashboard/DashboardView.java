@@ -1,32 +1,24 @@
 package io.quorumlog.monitoring.dashboard;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import io.quorumlog.monitoring.http.Response;
+import io.quorumlog.controller.load.LoadSummary;
+import io.quorumlog.monitoring.dashboard.ControllerExchange.ControllerStatus;
 import io.quorumlog.monitoring.lag.ClusterLag;
 import io.quorumlog.raft.QuorumDescription;
-import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The contents of {@code /dashboard.json}. */
+/**
+ * The contents of {@code /dashboard.json}.
+ *
+ * @param lag null with {@code ?lag=false}. The page reads it separately, because it waits for
+ *     brokers that may be down.
+ */
 public record DashboardView(
     int nodeId,
     long timeMillis,
     QuorumDescription quorum,
+    List<ControllerStatus> controllers,
     ClusterHealth health,
-    ClusterLag lag,
-    List<Failover> failovers) {
-  private static final ObjectMapper MAPPER = new ObjectMapper();
-
-  public static DashboardView createView(
-      int nodeId,
-      QuorumDescription quorum,
-      ClusterHealth health,
-      ClusterLag lag,
-      List<Failover> failovers) {
-    return new DashboardView(nodeId, System.currentTimeMillis(), quorum, health, lag, failovers);
-  }
-
-  public Response createResponse() throws IOException {
-    return new Response(200, "application/json", MAPPER.writeValueAsBytes(this));
-  }
-}
+    LoadSummary load,
+    List<Failover> failovers,
+    @Nullable ClusterLag lag) {}

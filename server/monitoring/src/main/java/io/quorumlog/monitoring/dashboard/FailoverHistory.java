@@ -14,45 +14,90 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest failovers since this controller started. Confined to the monitoring loop; callers pass
- * the time of each event.
+ * The latest failovers that this controller has seen or has learned from the others. Confined to
+ * the monitoring loop; callers pass the time of each event.
  */
-public final class FailoverHistory {
-  /** Applies to broker losses and to elections separately. */
-  private static final int MAX_FAILOVER_COUNT = 50;
+final class FailoverHistory {
+  private static final int MAX_FAILOVER_COUNT = 100;
 
+  /** A controller that was paused or cut off dates a failover too late, and never too early. */
+  private static final Comparator<Failover> MOST_ACCURATE_FIRST =
+      Comparator.comparing((Failover failover) -> !failover.isObservedByActive())
+          .thenComparingLong(Failover::startMillis);
+
+  private final int nodeId;
   private final EventLoop loop;
   private final ArrayDeque<BrokerLoss> losses = new ArrayDeque<>();
-  private final ArrayDeque<Failover> elections = new ArrayDeque<>();
   private final Map<Integer, FencingDecision> decisionsByBroker = new HashMap<>();
+
+  /** This controller's elections, and the completed failovers that the others have reported. */
+  private final List<Failover> completedFailovers = new ArrayList<>();
+
+  private final Map<String, String> reasonsById = new HashMap<>();
   private int lastLeaderId = Voter.NO_LEADER;
   private int lastLeaderEpoch;
   private @Nullable Long leaderLossNanos;
 
-  FailoverHistory(EventLoop loop) {
+  /** The metadata below this offset was committed before this process knew an active controller. */
+  private long replayEndOffset = Long.MAX_VALUE;
+
+  FailoverHistory(int nodeId, EventLoop loop) {
+    this.nodeId = nodeId;
     this.loop = loop;
   }
 
-  /** Returns the newest first. */
-  public List<Failover> listFailovers() {
-    long nowNanos = loop.getNanos();
-    long nowMillis = loop.getWallClockMillis();
-    return Stream.concat(
-            losses.stream().map(loss -> loss.describeFailover(nowNanos, nowMillis)),
-            elections.stream())
-        .sorted(Comparator.comparingLong(Failover::startMillis).reversed())
+  /** Returns the best account of each failover, here or in {@code peerFailovers}, newest first. */
+  List<Failover> listFailovers(List<Failover> peerFailovers) {
+    return Stream.of(
+            losses.stream().map(BrokerLoss::describeFailover).toList(),
+            completedFailovers,
+            peerFailovers)
+        .flatMap(List::stream)
+        .collect(
+            Collectors.toMap(
+                Failover::id, failover -> failover, BinaryOperator.minBy(MOST_ACCURATE_FIRST)))
+        .values()
+        .stream()
+        .map(
+            failover ->
+                failover.withReason(reasonsById.getOrDefault(failover.id(), failover.reason())))
+        .sorted(
+            Comparator.comparingLong(Failover::startMillis).reversed().thenComparing(Failover::id))
+        .limit(MAX_FAILOVER_COUNT)
         .toList();
   }
 
-  void handleDecision(BrokerRegistration broker, String evidence, long nanos) {
-    // A verdict is repeated until its batch has committed.
+  /** Keeps what stays true of {@code peerFailovers} after their controllers have stopped. */
+  void adoptFailovers(List<Failover> peerFailovers) {
+    for (Failover failover : peerFailovers) {
+      if (failover.reason() != null) {
+        reasonsById.putIfAbsent(failover.id(), failover.reason());
+      }
+    }
+    List<Failover> latest = listFailovers(peerFailovers);
+    reasonsById.keySet().retainAll(latest.stream().map(Failover::id).collect(Collectors.toSet()));
+    completedFailovers.clear();
+    latest.stream()
+        .filter(failover -> failover.currentPhase() == null)
+        .forEach(completedFailovers::add);
+  }
+
+  /** Records how much metadata the active controller has applied. */
+  void recordActiveOffset(long endOffset) {
+    replayEndOffset = Math.min(replayEndOffset, endOffset);
+  }
+
+  void handleDecision(BrokerRegistration broker, String reason, long nanos) {
+    // A decision is repeated until its batch has committed.
     decisionsByBroker.merge(
         broker.brokerId(),
-        new FencingDecision(broker.brokerEpoch(), nanos, evidence),
+        new FencingDecision(broker.brokerEpoch(), nanos, reason),
         (first, _) -> first);
   }
 
@@ -61,7 +106,9 @@ public final class FailoverHistory {
     List<BrokerLoss> newLosses = new ArrayList<>();
     // A restarted controller replays old losses, whose times are unknown.
     for (int brokerId :
-        lastLeaderId == Voter.NO_LEADER ? List.<Integer>of() : delta.changedBrokerIds()) {
+        delta.previousImage().getEndOffset() < replayEndOffset
+            ? List.<Integer>of()
+            : delta.changedBrokerIds()) {
       BrokerRegistration previous = delta.previousImage().getBroker(brokerId);
       BrokerRegistration current = delta.image().getBroker(brokerId);
       if (previous == null || current == null || previous.state() == current.state()) {
@@ -77,11 +124,17 @@ public final class FailoverHistory {
                 delta,
                 brokerId,
                 isFencing
-                    ? "was fenced"
-                    : current.state() == State.FENCED ? "restarted" : "shut down",
+                    ? BrokerLoss.Cause.FENCING
+                    : current.state() == State.FENCED
+                        ? BrokerLoss.Cause.RESTART
+                        : BrokerLoss.Cause.SHUTDOWN,
                 isFencing ? decision : null,
-                nanos));
-        addBounded(losses, newLosses.getLast());
+                nanos,
+                convertToWallClock(nanos)));
+        losses.addLast(newLosses.getLast());
+        if (losses.size() > MAX_FAILOVER_COUNT) {
+          losses.removeFirst();
+        }
       }
     }
     losses.forEach(loss -> loss.handleImage(delta.image(), nanos));
@@ -95,17 +148,22 @@ public final class FailoverHistory {
       leaderLossNanos = startNanos;
       return;
     }
+    if (leaderId == nodeId) {
+      recordActiveOffset(0);
+    }
     if (lastLeaderId != Voter.NO_LEADER && leaderEpoch != lastLeaderEpoch) {
-      addBounded(
-          elections,
+      completedFailovers.add(
           new Failover(
-              loop.getWallClockMillis()
-                  - TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - startNanos),
+              "epoch-" + leaderEpoch,
+              leaderId,
+              leaderId == nodeId,
+              convertToWallClock(startNanos),
               "Controller %d was elected".formatted(leaderId),
               "It leads epoch %d, after controller %d.".formatted(leaderEpoch, lastLeaderId),
+              null,
               leaderLossNanos == null
                   ? List.of()
-                  : List.of(new Failover.Phase("election", (nanos - startNanos) / 1e6)),
+                  : List.of(new Failover.Phase("election", nanos - startNanos)),
               null));
     }
     lastLeaderId = leaderId;
@@ -113,10 +171,7 @@ public final class FailoverHistory {
     leaderLossNanos = null;
   }
 
-  private static <T> void addBounded(ArrayDeque<T> entries, T entry) {
-    entries.addLast(entry);
-    if (entries.size() > MAX_FAILOVER_COUNT) {
-      entries.removeFirst();
-    }
+  private long convertToWallClock(long nanos) {
+    return loop.getWallClockMillis() - TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - nanos);
   }
 }

@@ -12,20 +12,21 @@ import java.util.List;
  * Passes a controller's events to a {@link FailoverHistory}. The controller's loop only notes the
  * time and hands each one over.
  */
-public final class FailoverRecorder implements ControllerObserver {
+final class FailoverRecorder implements ControllerObserver {
   private final ControllerNode controller;
   private final EventLoop loop;
   private final FailoverHistory history;
 
-  private FailoverRecorder(ControllerNode controller, EventLoop loop) {
+  private FailoverRecorder(ControllerNode controller, int nodeId, EventLoop loop) {
     this.controller = controller;
     this.loop = loop;
-    history = new FailoverHistory(loop);
+    history = new FailoverHistory(nodeId, loop);
   }
 
   /** Returns a history that belongs to {@code monitoringLoop}. */
-  public static FailoverHistory attachHistory(ControllerNode controller, EventLoop monitoringLoop) {
-    var recorder = new FailoverRecorder(controller, monitoringLoop);
+  static FailoverHistory attachHistory(
+      ControllerNode controller, int nodeId, EventLoop monitoringLoop) {
+    var recorder = new FailoverRecorder(controller, nodeId, monitoringLoop);
     controller.setObserver(recorder);
     controller.getMetadataView().addListener(recorder::handleDelta);
     return recorder.history;

@@ -4,25 +4,44 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import java.util.Locale;
+import java.util.Set;
 
 /** A partition's most serious condition, in descending order of severity. */
 public enum PartitionCondition {
   /** It serves nothing. */
   LEADERLESS,
+  /** Its leader sends no heartbeats, and has not been replaced. */
+  LEADER_UNREACHABLE,
   /** It serves reads, but refuses writes. */
   BELOW_MIN_ISR,
+  /** Its writes wait for a member of the ISR that sends no heartbeats. */
+  FOLLOWER_UNREACHABLE,
   UNDER_REPLICATED,
   HEALTHY;
 
-  static PartitionCondition classifyPartition(TopicImage topic, PartitionState partition) {
+  static PartitionCondition classifyPartition(
+      TopicImage topic, PartitionState partition, Set<Integer> unreachableBrokerIds) {
     int isrSize = Integer.bitCount(partition.isrMask());
     if (partition.leaderId() == PartitionState.NO_LEADER) {
       return LEADERLESS;
     }
+    if (unreachableBrokerIds.contains(partition.leaderId())) {
+      return LEADER_UNREACHABLE;
+    }
     if (isrSize < topic.getConfig().getEffectiveMinIsr(partition)) {
       return BELOW_MIN_ISR;
     }
+    for (int brokerId : partition.replicas()) {
+      if (unreachableBrokerIds.contains(brokerId) && partition.isInSync(brokerId)) {
+        return FOLLOWER_UNREACHABLE;
+      }
+    }
     return isrSize < partition.replicas().length ? UNDER_REPLICATED : HEALTHY;
+  }
+
+  /** Returns whether the metadata alone never shows this condition. */
+  public boolean dependsOnHeartbeats() {
+    return this == LEADER_UNREACHABLE || this == FOLLOWER_UNREACHABLE;
   }
 
   @JsonValue

@@ -8,10 +8,14 @@ import io.quorumlog.common.StartupException;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
-import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -32,10 +36,10 @@ public final class HttpEndpoints {
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?", Pattern.CASE_INSENSITIVE);
 
-  private final Map<String, Callable<Response>> handlersByPath;
+  private final Map<String, RequestHandler> handlersByPath;
   private final boolean isLoopback;
 
-  private HttpEndpoints(Map<String, Callable<Response>> handlersByPath, boolean isLoopback) {
+  private HttpEndpoints(Map<String, RequestHandler> handlersByPath, boolean isLoopback) {
     this.handlersByPath = handlersByPath;
     this.isLoopback = isLoopback;
   }
@@ -46,7 +50,7 @@ public final class HttpEndpoints {
    * @throws StartupException if no port of {@code address} can be bound
    */
   public static String startServer(
-      HttpAddress address, Map<String, Callable<Response>> handlersByPath) {
+      HttpAddress address, Map<String, RequestHandler> handlersByPath) {
     // The JDK's server takes its limits from properties. They keep clients from using up the node's
     // descriptors.
     System.setProperty("jdk.httpserver.maxConnections", "64");
@@ -103,6 +107,16 @@ public final class HttpEndpoints {
     }
   }
 
+  /** The server has already refused a request with a malformed escape. */
+  private static Map<String, String> parseQuery(URI uri) {
+    Map<String, String> parameters = new HashMap<>();
+    for (String parameter : Objects.requireNonNullElse(uri.getRawQuery(), "").split("&", -1)) {
+      String[] parts = URLDecoder.decode(parameter, StandardCharsets.UTF_8).split("=", 2);
+      parameters.put(parts[0], parts.length == 2 ? parts[1] : "");
+    }
+    return parameters;
+  }
+
   private Response createResponse(HttpExchange exchange) {
     String host = exchange.getRequestHeaders().getFirst("Host");
     if (isLoopback && host != null && !LOOPBACK_HOST.matcher(host).matches()) {
@@ -113,13 +127,13 @@ public final class HttpEndpoints {
       return Response.ofText(405, "only GET and HEAD are supported");
     }
     String path = exchange.getRequestURI().getPath();
-    Callable<Response> handler = handlersByPath.get(path);
+    RequestHandler handler = handlersByPath.get(path);
     if (handler == null) {
       return Response.ofText(
           404, "unknown path; this node serves " + new TreeSet<>(handlersByPath.keySet()));
     }
     try {
-      return handler.call();
+      return handler.handleRequest(parseQuery(exchange.getRequestURI()));
     } catch (TimeoutException _) {
       return Response.ofText(503, "an event loop of this node does not respond");
     } catch (Exception e) {

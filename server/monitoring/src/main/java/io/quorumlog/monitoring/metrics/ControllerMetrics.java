@@ -2,6 +2,7 @@ package io.quorumlog.monitoring.metrics;
 
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.monitoring.dashboard.ClusterHealth;
+import io.quorumlog.monitoring.dashboard.PartitionCondition;
 import io.quorumlog.raft.QuorumDescription;
 import java.util.HashMap;
 import java.util.Locale;
@@ -37,9 +38,11 @@ public final class ControllerMetrics {
         "Registered brokers, by state.",
         MetricList.labelValues("state", brokerCounts));
     metrics.addGauge("cluster_topics", "The number of topics.", health.topics().size());
+    Map<PartitionCondition, Integer> partitionCounts = new HashMap<>(health.partitionCounts());
+    partitionCounts.keySet().removeIf(PartitionCondition::dependsOnHeartbeats);
     metrics.addGauges(
         "cluster_partitions",
         "Partitions, by their most serious condition.",
-        MetricList.labelValues("condition", health.partitionCounts()));
+        MetricList.labelValues("condition", partitionCounts));
   }
 }

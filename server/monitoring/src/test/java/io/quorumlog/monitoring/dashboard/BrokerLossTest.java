@@ -10,11 +10,13 @@ import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.ClusterImages;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.monitoring.dashboard.BrokerLoss.FencingDecision;
 import io.quorumlog.monitoring.dashboard.Failover.Phase;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class BrokerLossTest {
@@ -22,8 +24,8 @@ class BrokerLossTest {
 
   private ClusterImage image = ClusterImages.createEmpty();
 
-  @Test
-  void endsEachPhaseWithItsOwnMetadataChange() {
+  @BeforeEach
+  void registerBrokers() {
     for (int brokerId = 1; brokerId <= 3; brokerId++) {
       var id = new UUID(1, brokerId);
       var endpoint = new Endpoint("broker", brokerId);
@@ -32,6 +34,10 @@ class BrokerLossTest {
               new BrokerRegistration(
                   brokerId, brokerId, id, id, endpoint, endpoint, "", State.ACTIVE, 0, false)));
     }
+  }
+
+  @Test
+  void endsEachPhaseWithItsOwnMetadataChange() {
     applyRecords(
         new MetadataRecord.CreateTopic(TOPIC_ID, "orders", Map.of()),
         new MetadataRecord.AddPartitions(
@@ -41,30 +47,56 @@ class BrokerLossTest {
         new BrokerLoss(
             applyRecords(changeBroker(State.FENCED), changePartition(0b110, 0b001, 0)),
             1,
-            "was fenced",
+            BrokerLoss.Cause.FENCING,
             new FencingDecision(1, MILLISECONDS.toNanos(350), "silence"),
-            MILLISECONDS.toNanos(360));
+            MILLISECONDS.toNanos(360),
+            0);
     loss.setLastHeartbeatNanos(0);
     loss.handleImage(image, MILLISECONDS.toNanos(360));
-    assertThat(loss.describeFailover(0, 0).currentPhase()).isEqualTo("handover");
+    assertThat(loss.describeFailover().currentPhase()).isEqualTo("handover");
 
     // The confirmation leaves the fenced replica as an unverified candidate, which delays no write.
     loss.handleImage(
         applyRecords(changePartition(0b110, 0, 0b001)).image(), MILLISECONDS.toNanos(380));
     loss.handleImage(applyRecords(changeBroker(State.ACTIVE)).image(), MILLISECONDS.toNanos(5380));
-    assertThat(loss.describeFailover(0, 0).currentPhase()).isEqualTo("catch-up");
+    assertThat(loss.describeFailover().currentPhase()).isEqualTo("catch-up");
     loss.handleImage(
         applyRecords(changePartition(0b111, 0, 0)).image(), MILLISECONDS.toNanos(5880));
 
-    Failover failover = loss.describeFailover(0, 0);
+    Failover failover = loss.describeFailover();
     assertThat(failover.currentPhase()).isNull();
     assertThat(failover.phases())
         .containsExactly(
-            new Phase("detection", 350),
-            new Phase("commit", 10),
-            new Phase("handover", 20),
-            new Phase("outage", 5000),
-            new Phase("catch-up", 500));
+            new Phase("detection", MILLISECONDS.toNanos(350)),
+            new Phase("commit", MILLISECONDS.toNanos(10)),
+            new Phase("handover", MILLISECONDS.toNanos(20)),
+            new Phase("outage", MILLISECONDS.toNanos(5020)),
+            new Phase("catch-up", MILLISECONDS.toNanos(500)));
+  }
+
+  @Test
+  void reportsWholeOutageOfUnreplicatedPartition() {
+    applyRecords(
+        new MetadataRecord.CreateTopic(TOPIC_ID, "orders", Map.of()),
+        new MetadataRecord.AddPartitions(
+            TOPIC_ID, List.of(new MetadataRecord.NewPartition(new int[] {1}, 1, 1))));
+    MetadataDelta fencing =
+        applyRecords(changeBroker(State.FENCED), changeSoleReplica(PartitionState.NO_LEADER, 0, 1));
+    var loss = new BrokerLoss(fencing, 1, BrokerLoss.Cause.FENCING, null, 0, 0);
+    loss.handleImage(image, 0);
+
+    applyRecords(changeBroker(State.ACTIVE), changeSoleReplica(1, 1, 0));
+    loss.handleImage(image, MILLISECONDS.toNanos(22_000));
+
+    assertThat(loss.describeFailover().phases())
+        .contains(new Phase("outage", MILLISECONDS.toNanos(22_000)));
+    assertThat(loss.describeFailover().detail()).endsWith("1 were not writable.");
+  }
+
+  private static MetadataRecord changeSoleReplica(int leaderId, int isrMask, int elrMask) {
+    return new MetadataRecord.ChangePartitions(
+        TOPIC_ID,
+        List.of(new MetadataRecord.PartitionChange(0, leaderId, true, isrMask, elrMask, 0)));
   }
 
   private MetadataDelta applyRecords(MetadataRecord... records) {

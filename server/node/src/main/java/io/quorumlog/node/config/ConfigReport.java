@@ -1,6 +1,5 @@
 package io.quorumlog.node.config;
 
-import io.quorumlog.metadata.TopicDefaults;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.ClientListener;
@@ -8,6 +7,7 @@ import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.metadata.BrokerConfigs;
+import io.quorumlog.metadata.TopicDefaults;
 import io.quorumlog.node.NodeRole;
 import io.quorumlog.node.config.KeyFinding.Outcome;
 import java.nio.file.Path;
@@ -153,7 +153,9 @@ public final class ConfigReport {
               Outcome.REFUSED,
               key,
               "it applies to a controller, not to a broker: move it to the file of every controller"
- + (TopicDefaults.findTopicKey(key) == null ? "" : ", or set it with kafka-configs.sh --entity-type brokers --entity-default"));
+                  + (TopicDefaults.findTopicKey(key) == null
+                      ? ""
+                      : ", or set it with kafka-configs.sh --entity-type brokers --entity-default"));
     }
     if (BrokerConfigs.findSetting(key) != null) {
       return new KeyFinding(

@@ -1,0 +1,205 @@
+// The sections that say whether the cluster is healthy, what is down and what is at risk.
+import {
+  compareValues, createBadge, createElement, createNote, formatByteRate, formatCondition, formatCount, formatDuration,
+  formatIds, formatQuantity, formatTime, nameColumn, numberColumn, renderSection, renderTable, setAttributes, sumValues, textColumn,
+} from "./elements.js";
+
+const NO_LEADER = -1;
+// The phases during which some partitions cannot be written, or no metadata can change.
+const STALL_PHASES = new Set(["detection", "detection and commit", "commit", "handover", "election"]);
+// Each condition of a partition, the worst first, with its severity and its effect.
+const CONDITIONS = {
+  leaderless: ["error", "without a leader: no reads or writes"],
+  leader_unreachable: ["error", "led by a broker that sends no heartbeats"],
+  below_min_isr: ["error", "below min.insync.replicas: no writes"],
+  follower_unreachable: ["error", "waiting for an in-sync replica that sends no heartbeats: no writes"],
+  under_replicated: ["warning", "under-replicated"],
+};
+
+const hasQuorum = (view) => view.quorum.leaderId !== NO_LEADER;
+
+/** Returns a button that lists the partitions of {@code query}. */
+export const createLookupLink = (className, text, query) =>
+  setAttributes(createElement("button", className, text), { "data-query": query });
+
+function classifyBroker(view, broker) {
+  if (broker.state === "FENCED") return "fenced";
+  if (!broker.isReachable) return "unreachable";
+  if (broker.state === "SHUTTING_DOWN") return "shutting_down";
+  if (!hasQuorum(view)) return "unknown";
+  return broker.outOfSyncCount > 0 ? "catching_up" : "healthy";
+}
+
+function listProblems(view) {
+  const { health, controllers } = view;
+  const listBrokerIds = (condition) =>
+    health.brokers.filter((broker) => classifyBroker(view, broker) === condition).map((broker) => broker.id);
+  const describeNodes = (severity, ids, role, state) =>
+    ids.length > 0 && [severity, `${formatQuantity(ids.length, role)} ${state}: ${formatIds(ids)}.`];
+  const blockingIds = Object.keys(health.leaderless.blockedCountsByBrokerId);
+  return [
+    !hasQuorum(view) && ["error", `Controller ${view.nodeId} knows no active controller. Without one, no leader or ISR can change. ` +
+      "This page shows the last known state and the current heartbeats."],
+    ...Object.entries(CONDITIONS).map(([condition, [severity, effect]]) => health.partitionCounts[condition] > 0 &&
+      [severity, `${formatQuantity(health.partitionCounts[condition], "partition")} ${effect}.`]),
+    describeNodes("error", blockingIds, "broker", "must return before leaders can be elected"),
+    describeNodes("error", listBrokerIds("unreachable"), "broker", "without heartbeats, but not fenced"),
+    describeNodes("warning", listBrokerIds("fenced"), "broker", "fenced"),
+    describeNodes("warning", controllers.filter((peer) => peer.metadataOffset === null).map((peer) => peer.id), "controller", "unreachable"),
+    health.brokers.length === 0 && ["warning", "No broker has registered."],
+  ].filter(Boolean);
+}
+
+export function renderStatus(view) {
+  const problems = listProblems(view);
+  renderSection("status", ...(problems.length === 0
+    ? [createElement("p", "healthy", "Healthy: every node runs, and every replica is in sync.")]
+    : ["error", "warning"].map((severity) => {
+      const texts = problems.filter((problem) => problem[0] === severity).map((problem) => problem[1]);
+      return texts.length === 0 ? "" : createElement("p", severity, ...texts.map((text) => createElement("span", "", `${text} `)));
+    })));
+}
+
+export function renderTotals(view, lag) {
+  const { health, controllers, load } = view;
+  const counts = health.partitionCounts;
+  const describeShare = (count, totalCount) => [`${count} of ${totalCount}`, count < totalCount && "warning"];
+  // Without a quorum, a count of 0 proves nothing.
+  const describeFaults = (count, severity) => (count === 0 && !hasQuorum(view) ? ["unknown", "muted"] : [formatCount(count), count > 0 && severity]);
+  const describeRate = (rate) => (load.brokers.length === 0 ? ["unknown", "muted"]
+    : [(load.unreportedBrokerIds.length > 0 ? "≥ " : "") + formatByteRate(rate)]);
+  const totals = {
+    Brokers: describeShare(health.brokers.filter((broker) => broker.state === "ACTIVE" && broker.isReachable).length, health.brokers.length),
+    Controllers: describeShare(controllers.filter((peer) => peer.metadataOffset !== null).length, controllers.length),
+    Topics: [formatCount(health.topics.length)],
+    Partitions: [formatCount(sumValues(Object.values(counts)))],
+    "Not writable": describeFaults(sumValues(Object.values(counts)) - counts.healthy - counts.under_replicated, "error"),
+    "Under-replicated": describeFaults(counts.under_replicated, "warning"),
+    Groups: lag
+      ? [(lag.unavailableOffsetsPartitionCount > 0 ? "≥ " : "") + formatCount(new Set(lag.groups.map((group) => group.groupId)).size)]
+      : ["unknown", "muted"],
+    Produced: describeRate(load.total.bytesIn),
+    Fetched: describeRate(load.total.bytesOut),
+  };
+  renderSection("totals", ...Object.entries(totals).map(([name, [value, severity]]) =>
+    createElement("div", "", createElement("dt", "", name), createElement("dd", severity || "", value))));
+}
+
+function createBrokerTile(view, broker) {
+  const condition = classifyBroker(view, broker);
+  return setAttributes(createLookupLink(`broker ${condition}`, broker.id, `broker ${broker.id}`), {
+    title: `Broker ${broker.id} on ${broker.host}: ${formatCondition(condition)}\n` +
+      `${broker.leaderCount} leaders, ${broker.replicaCount} replicas, ${broker.outOfSyncCount} out of sync`,
+  });
+}
+
+export function renderBrokers(view) {
+  const racks = [...Map.groupBy(view.health.brokers, (broker) => broker.rack)].sort(([first], [second]) => compareValues(first, second));
+  renderSection("brokers", ...racks.map(([rack, brokers]) =>
+    createElement("div", "rack",
+      setAttributes(createElement("h3", "", rack || "no rack"), { title: rack }),
+      createElement("div", "", ...brokers.map((broker) => createBrokerTile(view, broker))))));
+
+  const findLoss = (broker) => view.failovers.find((failover) => failover.nodeId === broker.id && failover.currentPhase);
+  const describeReason = (broker) => (broker.state === "FENCED"
+    ? findLoss(broker)?.reason ?? "unknown: no running controller has recorded it"
+    : "none of the reachable controllers receives its heartbeats");
+  renderTable("down", {
+    rows: view.health.brokers.filter((broker) => ["fenced", "unreachable"].includes(classifyBroker(view, broker))),
+    columns: {
+      Down: textColumn((broker) => broker.id, (broker) => createBrokerTile(view, broker)),
+      Host: nameColumn((broker) => broker.host),
+      Since: numberColumn((broker) => (broker.state === "FENCED" ? findLoss(broker)?.startMillis : null), formatTime),
+      Heartbeats: textColumn((broker) => (broker.isReachable ? "arrive" : "none")),
+      Reason: { ...textColumn(describeReason), className: "prose" },
+    },
+  });
+}
+
+export function renderControllers(view) {
+  const classifyController = (peer) => {
+    if (peer.metadataOffset === null) return "unreachable";
+    if (peer.id === view.quorum.leaderId || (peer.id !== view.nodeId && peer.isActive)) return "active";
+    return hasQuorum(view) ? "standby" : "no_quorum";
+  };
+  renderTable("quorum", {
+    rows: view.controllers,
+    emptyText: "The voters are not known yet.",
+    notes: [`Epoch ${view.quorum.leaderEpoch}.`],
+    columns: {
+      Id: textColumn((peer) => peer.id),
+      Address: nameColumn((peer) => peer.address),
+      Role: textColumn(classifyController, (peer) => createBadge(classifyController(peer))),
+      "Metadata offset": numberColumn((peer) => peer.metadataOffset),
+      "Last contact": numberColumn((peer) => peer.lastContactMillis, (millis, peer) =>
+        (peer.metadataOffset === null ? `${formatDuration(Math.max(0, view.timeMillis - millis))} ago` : "now")),
+    },
+  });
+}
+
+function createPartitionColumns(view) {
+  const brokersById = new Map(view.health.brokers.map((broker) => [broker.id, broker]));
+  const createTiles = (ids) => createElement("span", "tiles", ...ids.map((id) =>
+    (brokersById.has(id) ? createBrokerTile(view, brokersById.get(id)) : `${id} `)));
+  const getCondition = (row) => (row.condition === "healthy" && !hasQuorum(view) ? "unknown" : row.condition);
+  return {
+    Partition: nameColumn((row) => `${row.topic}-${row.index}`),
+    Condition: textColumn((row) => [...Object.keys(CONDITIONS), "healthy"].indexOf(row.condition), (row) => createBadge(getCondition(row))),
+    Leader: textColumn((row) => row.leaderId, (row) => (row.leaderId === NO_LEADER ? "none" : `${row.leaderId}`)),
+    Replicas: textColumn((row) => row.replicas.join(), (row) => createTiles(row.replicas)),
+    ISR: textColumn((row) => row.isr.join(", ") || "none"),
+    Hosts: { ...textColumn((row) => row.replicas.map((id) => brokersById.get(id)?.host ?? "unknown").join(", ")), className: "prose" },
+  };
+}
+
+export function renderPartitionsAtRisk(view) {
+  const counts = view.health.partitionCounts;
+  const { Hosts, ...columns } = createPartitionColumns(view);
+  renderTable("partitions", {
+    rows: view.health.partitionsAtRisk,
+    totalCount: sumValues(Object.values(counts)) - counts.healthy,
+    emptyText: hasQuorum(view) ? "Every replica is in sync." : "Unknown without an active controller.",
+    columns,
+  });
+}
+
+/** {@code lookup} is null without a query or an answer. */
+export function renderLookup(view, lookup, query) {
+  renderTable("lookup", {
+    rows: lookup?.partitions ?? [],
+    totalCount: lookup?.matchCount,
+    emptyText: !query ? "Enter a topic or a partition, or click a broker or a topic." : lookup ? "No partition matches." : "Searching…",
+    columns: createPartitionColumns(view),
+  });
+}
+
+function createFailoverRow(view, failover, longestStallMillis) {
+  const timeline = createElement("div", "timeline");
+  const labels = createElement("p", "legend");
+  for (const phase of failover.phases) {
+    const className = phase.name.split(" ")[0];
+    const label = labels.appendChild(createElement("span", "phase", `${phase.name} ${formatDuration(phase.millis)}`));
+    if (STALL_PHASES.has(phase.name)) {
+      timeline.appendChild(createElement("span", className)).style.width = `${(100 * phase.millis) / longestStallMillis}%`;
+      label.prepend(createElement("span", `swatch ${className}`));
+    }
+  }
+  if (failover.currentPhase) {
+    labels.append(createElement("em", "phase",
+      `${failover.currentPhase} continues, ${formatDuration(Math.max(0, view.timeMillis - failover.startMillis))} after the start`));
+  }
+  return createElement("article", "",
+    createElement("time", "", formatTime(failover.startMillis)),
+    createElement("div", "", createElement("h3", "", failover.title),
+      createNote(failover.detail + (failover.reason ? ` Reason: ${failover.reason}` : ""))),
+    createElement("div", "", timeline, labels));
+}
+
+export function renderFailovers(view) {
+  const longestStallMillis = Math.max(1, ...view.failovers.map((failover) =>
+    sumValues(failover.phases.filter((phase) => STALL_PHASES.has(phase.name)).map((phase) => phase.millis))));
+  renderSection("failovers",
+    createNote(view.failovers.length === 0 ? "The running controllers have seen none."
+      : `The latest ${view.failovers.length} that the running controllers have seen.`),
+    ...view.failovers.map((failover) => createFailoverRow(view, failover, longestStallMillis)));
+}

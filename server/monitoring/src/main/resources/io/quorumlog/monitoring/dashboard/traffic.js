@@ -1,0 +1,89 @@
+// The sections on load, topics and consumer lag.
+import { formatByteRate, formatCount, formatIds, nameColumn, numberColumn, renderTable, textColumn } from "./elements.js";
+import { createLookupLink } from "./health.js";
+
+const RATE_COLUMNS = {
+  "Records/s": numberColumn((row) => row.rates.recordsIn),
+  Produced: numberColumn((row) => row.rates.bytesIn, formatByteRate),
+  Fetched: numberColumn((row) => row.rates.bytesOut, formatByteRate),
+};
+
+const linkColumn = (getQuery) => nameColumn(getQuery, (row) => createLookupLink("link", getQuery(row), getQuery(row)));
+
+function filterRows(inputId, rows, getText) {
+  const query = document.getElementById(inputId).value.trim().toLowerCase();
+  return rows.filter((row) => getText(row).toLowerCase().includes(query));
+}
+
+export function renderLoad({ load, health }) {
+  const hostsById = new Map(health.brokers.map((broker) => [broker.id, broker.host]));
+  const common = {
+    emptyText: load.brokers.length === 0 ? "Unknown: no broker has reported." : "No traffic.",
+    notes: [load.brokers.length > 0 && load.unreportedBrokerIds.length > 0 &&
+      `Without the traffic of brokers ${formatIds(load.unreportedBrokerIds, 4)}, which have not reported.`],
+  };
+  renderTable("busy-topics", {
+    ...common, rows: load.topics, totalCount: load.topicCount,
+    columns: { Topic: linkColumn((row) => row.topic), ...RATE_COLUMNS },
+  });
+  renderTable("busy-partitions", {
+    ...common, rows: load.partitions, totalCount: load.partitionCount,
+    columns: { Partition: linkColumn((row) => `${row.topic}-${row.partition}`), Broker: numberColumn((row) => row.brokerId, String), ...RATE_COLUMNS },
+  });
+  renderTable("busy-brokers", {
+    ...common, rows: load.brokers,
+    columns: {
+      Broker: textColumn((row) => row.brokerId, (row) => createLookupLink("link", row.brokerId, `broker ${row.brokerId}`)),
+      Host: nameColumn((row) => hostsById.get(row.brokerId) ?? "unknown"),
+      "Event loop": numberColumn((row) => row.loopUtilization, (share) => `${formatCount(100 * share)}%`),
+      ...RATE_COLUMNS,
+    },
+  });
+  renderTable("busy-clients", {
+    ...common, rows: load.clients, totalCount: load.clientCount,
+    columns: {
+      Client: nameColumn((row) => row.clientId + (row.groupId ? ` (group ${row.groupId})` : "")),
+      From: nameColumn((row) => `${row.principal.replace(/^User:(ANONYMOUS$)?/, "")}@${row.host}`.replace(/^@/, "")),
+      Produced: numberColumn((row) => row.bytesIn, formatByteRate),
+      Fetched: numberColumn((row) => row.bytesOut, formatByteRate),
+    },
+  });
+}
+
+export function renderTopics({ health }, lag) {
+  const recordCounts = new Map(Object.entries(lag?.endOffsetSumsByTopic ?? {}));
+  renderTable("topics", {
+    rows: filterRows("topic-filter", health.topics, (topic) => topic.name),
+    emptyText: health.topics.length === 0 ? "No topics." : "No topic matches.",
+    columns: {
+      Name: linkColumn((topic) => topic.name),
+      Partitions: numberColumn((topic) => topic.partitionCount),
+      Replicas: numberColumn((topic) => topic.replicationFactor),
+      "At risk": numberColumn((topic) => topic.unhealthyCount),
+      "Records written": numberColumn((topic) => recordCounts.get(topic.name)),
+    },
+  });
+}
+
+function formatLag({ lag, minLag, maxLag }) {
+  if (lag !== null) return formatCount(lag);
+  if (maxLag !== null) return `unknown (${formatCount(minLag)} to ${formatCount(maxLag)})`;
+  return minLag > 0 ? `unknown (at least ${formatCount(minLag)})` : "unknown";
+}
+
+/** {@code lag} is null while it is unknown. */
+export function renderGroups(lag) {
+  const unavailableCount = lag?.unavailableOffsetsPartitionCount;
+  renderTable("groups", {
+    rows: filterRows("group-filter", lag?.groups ?? [], (group) => `${group.groupId} ${group.topic}`),
+    emptyText: !lag ? "Unknown: the brokers have not answered yet." : lag.groups.length > 0 ? "No group matches."
+      : unavailableCount > 0 ? "No group is known." : "No group has committed offsets.",
+    notes: [unavailableCount > 0 && `Groups may be missing: ${unavailableCount} partitions of the offsets topic are unavailable.`],
+    columns: {
+      Group: nameColumn((group) => group.groupId),
+      Topic: linkColumn((group) => group.topic),
+      Lag: numberColumn((group) => group.minLag, (_, group) => formatLag(group)),
+      "Worst partition": numberColumn((group) => (group.lag === null ? null : group.maxPartitionLag)),
+    },
+  });
+}
