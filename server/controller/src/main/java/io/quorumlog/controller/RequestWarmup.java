@@ -48,7 +48,8 @@ final class RequestWarmup {
     decideAdminRequest(
         new AdminRequest.CreateTopics(
             List.of(new AdminRequest.TopicCreation(idHighBits, name, 1, 1, List.of(), List.of())),
-            false));
+            false,
+            ""));
     TopicImage topic = image.getTopic(name);
     if (topic != null) {
       decideIsrProposal(topic);

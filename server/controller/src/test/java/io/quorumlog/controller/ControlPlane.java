@@ -167,7 +167,8 @@ final class ControlPlane {
             List.of());
     topicCount++;
     byte[] request =
-        AdminRequest.CODEC.encodeToBytes(new AdminRequest.CreateTopics(List.of(creation), false));
+        AdminRequest.CODEC.encodeToBytes(
+            new AdminRequest.CreateTopics(List.of(creation), false, ""));
     return broker.startOperation(
         (session, callback) ->
             session.sendAdminRequest(

@@ -52,6 +52,16 @@ public record BrokerConfigs(SortedMap<Integer, Map<String, String>> overridesByB
           true,
           "Whether the broker's replicas are rebuilt elsewhere if it stays down. Disable it during planned maintenance.");
 
+  public static final int NO_CELL = -1;
+
+  public static final Setting<Integer> CELL =
+      Setting.ofInt(
+          "broker.cell",
+          NO_CELL,
+          NO_CELL,
+          Integer.MAX_VALUE,
+          "The broker's cell. The controller sets it once the cluster has two cells, and again if it is deleted.");
+
   /** The keys that can only be set dynamically. */
   public static final List<Setting<?>> ALL =
       List.of(
@@ -59,6 +69,7 @@ public record BrokerConfigs(SortedMap<Integer, Map<String, String>> overridesByB
           FOLLOWER_THROTTLED_RATE,
           REASSIGNMENT_RATE,
           CORDONED,
+          CELL,
           REPAIR_ENABLED,
           defineRate(
               "replica.alter.log.dirs.io.max.bytes.per.second",

@@ -15,14 +15,21 @@ final class ColumnarTopic implements TopicImage, TopicVersion {
   private final UUID id;
   private final String name;
   private final TopicConfig config;
+  private final boolean isPinned;
   private final int partitionCount;
   private final PartitionChunk[][] pages;
 
   ColumnarTopic(
-      UUID id, String name, TopicConfig config, int partitionCount, PartitionChunk[][] pages) {
+      UUID id,
+      String name,
+      TopicConfig config,
+      boolean isPinned,
+      int partitionCount,
+      PartitionChunk[][] pages) {
     this.id = id;
     this.name = name;
     this.config = config;
+    this.isPinned = isPinned;
     this.partitionCount = partitionCount;
     this.pages = pages;
   }
@@ -40,6 +47,11 @@ final class ColumnarTopic implements TopicImage, TopicVersion {
   @Override
   public TopicConfig getConfig() {
     return config;
+  }
+
+  @Override
+  public boolean isPinned() {
+    return isPinned;
   }
 
   @Override
@@ -115,6 +127,7 @@ final class ColumnarTopic implements TopicImage, TopicVersion {
         id.equals(other.id)
             && name.equals(other.name)
             && config.equals(other.config)
+            && isPinned == other.isPinned
             && partitionCount == other.partitionCount;
     for (int chunkIndex = 0; same && chunkIndex < getChunkCount(); chunkIndex++) {
       same = getChunk(chunkIndex).hasSameContents(other.getChunk(chunkIndex));

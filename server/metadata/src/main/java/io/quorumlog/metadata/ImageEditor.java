@@ -120,6 +120,7 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
       case CreateTopic creation -> createTopic(creation);
       case AddPartitions addition -> addPartitions(addition);
       case DeleteTopic(UUID topicId) -> deleteTopic(topicId);
+      case MetadataRecord.PinTopic(UUID topicId) -> editTopic(topicId).editor.pinTopic();
       case SetTopicConfig config -> configureTopic(config.topicId(), config.configOverrides());
       case MetadataRecord.SetBrokerConfig config -> configureBroker(config);
       case MetadataRecord.ChangeReplicas replacement -> {

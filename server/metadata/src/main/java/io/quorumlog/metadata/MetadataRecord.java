@@ -44,6 +44,10 @@ public sealed interface MetadataRecord {
   record SetTopicConfig(UUID topicId, Map<String, String> configOverrides)
       implements MetadataRecord {}
 
+  /** Notes that an operator has chosen replicas of a topic. */
+  @WireTag(27)
+  record PinTopic(UUID topicId) implements MetadataRecord {}
+
   /** Changes the leadership of partitions of one topic. */
   @WireTag(8)
   record ChangePartitions(UUID topicId, List<PartitionChange> changes) implements MetadataRecord {}

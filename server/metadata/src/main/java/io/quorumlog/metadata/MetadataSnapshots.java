@@ -76,6 +76,7 @@ public final class MetadataSnapshots {
       output.writeValue(
           TOPIC_CODEC,
           new TopicHeader(topic.getId(), topic.getName(), topic.getConfig().overrides()));
+      output.writeLong(topic.isPinned() ? 1 : 0);
       output.writeLong(topic.getPartitionCount());
       for (int index = 0; index < topic.getPartitionCount(); index++) {
         writePartition(topic.getPartition(index), output);
@@ -169,6 +170,9 @@ public final class MetadataSnapshots {
             header.topicId(),
             header.name(),
             topicConfigs.getConfig(header.name(), header.configOverrides()));
+    if (format instanceof HeaderV3 && input.readInt() != 0) {
+      editor.pinTopic();
+    }
     List<PartitionState> rows = new ArrayList<>();
     for (int remainingCount = input.readLength(); remainingCount > 0; remainingCount--) {
       rows.add(readPartition(input, format));

@@ -130,6 +130,20 @@ public final class TopicConfigCatalog {
           "\\*|\\d+:\\d+",
           "The replicas, as partition:broker or *, that receive catch-up traffic at follower.replication.throttled.rate.");
 
+  public static final TopicConfigKey<String> PLACEMENT_GROUP =
+      new TopicConfigKey<>(
+          ValueType.STRING,
+          Setting.ofString(
+              "placement.group",
+              "",
+              "Topics that are created with the same value are placed in the same cell while it has room. Give it to topics that the same clients use."));
+
+  public static final TopicConfigKey<String> PLACEMENT_MODE =
+      defineChoice(
+          "placement.mode",
+          List.of("inferred", "automatic", "manual"),
+          "Whether the balancer may move the topic: always (automatic), never (manual), or until an operator has chosen replicas for it at its creation or in a reassignment (inferred).");
+
   private static final SortedMap<String, TopicConfigKey<?>> KEYS =
       indexKeys(
           MIN_IN_SYNC_REPLICAS,
@@ -176,6 +190,8 @@ public final class TopicConfigCatalog {
               describeIgnored("each broker's message.max.decompressed.bytes applies")),
           defineBoolean(
               "errors.deadletterqueue.group.enable", describeIgnored("there are no share groups")),
+          PLACEMENT_GROUP,
+          PLACEMENT_MODE,
           THROTTLED_LEADERS,
           THROTTLED_FOLLOWERS);
 

@@ -69,7 +69,7 @@ public record TopicConfigKey<T>(ValueType type, Setting<T> setting) {
         : Arrays.stream(value.split(",", -1)).map(String::strip).toList();
   }
 
-  T parseValue(Map<String, String> overrides) {
+  public T parseValue(Map<String, String> overrides) {
     return setting.parser().apply(overrides.getOrDefault(getName(), getDefaultValue()).strip());
   }
 }

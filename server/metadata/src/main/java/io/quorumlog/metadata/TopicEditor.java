@@ -15,12 +15,13 @@ final class TopicEditor {
   private final String name;
   private final ColumnarTopic original;
   private TopicConfig config;
+  private boolean isPinned;
   private int partitionCount;
   private PartitionChunk[][] pages;
 
   /** Starts a topic without partitions. */
   TopicEditor(UUID id, String name, TopicConfig config) {
-    this(new ColumnarTopic(id, name, config, 0, new PartitionChunk[0][]));
+    this(new ColumnarTopic(id, name, config, /* isPinned= */ false, 0, new PartitionChunk[0][]));
   }
 
   TopicEditor(ColumnarTopic topic) {
@@ -28,6 +29,7 @@ final class TopicEditor {
     id = topic.getId();
     name = topic.getName();
     config = topic.getConfig();
+    isPinned = topic.isPinned();
     partitionCount = topic.getPartitionCount();
     pages = topic.copyPageTable();
   }
@@ -42,6 +44,10 @@ final class TopicEditor {
 
   void setConfig(TopicConfig newConfig) {
     config = newConfig;
+  }
+
+  void pinTopic() {
+    isPinned = true;
   }
 
   void appendPartitions(List<PartitionState> partitions) {
@@ -93,7 +99,7 @@ final class TopicEditor {
 
   /** Ends the use of this editor, whose arrays the result takes over. */
   ColumnarTopic buildTopic() {
-    return new ColumnarTopic(id, name, config, partitionCount, pages);
+    return new ColumnarTopic(id, name, config, isPinned, partitionCount, pages);
   }
 
   private void checkIndex(PartitionChange change) {

@@ -16,6 +16,9 @@ public interface TopicImage {
 
   TopicConfig getConfig();
 
+  /** Returns whether an operator has ever chosen the replicas of one of its partitions. */
+  boolean isPinned();
+
   int getPartitionCount();
 
   /** Builds the state of an existing partition from the columns. */

@@ -1,6 +1,7 @@
 package io.quorumlog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -23,6 +24,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -83,26 +85,37 @@ class MonitoringTest {
         var producer = Clients.createProducer(cluster, Map.of())) {
       Clients.createTopic(cluster, "measured", 1);
       producer.send(new ProducerRecord<>("measured", "value")).get();
+      assertThatThrownBy(
+              () ->
+                  producer
+                      .send(new ProducerRecord<>("measured", 0, Long.MAX_VALUE, null, "late"))
+                      .get())
+          .hasCauseInstanceOf(InvalidTimestampException.class);
       leaderId = Clients.fetchLeaderId(admin, "measured");
     }
+    Clients.waitUntil(
+        "the write is reported",
+        () -> fetchText(CONTROLLER_ID, "/metrics/load").contains("topic=\"measured\""));
+    String load = fetchText(CONTROLLER_ID, "/metrics/load");
     String broker = fetchText(leaderId, "/metrics");
     String controller = fetchText(CONTROLLER_ID, "/metrics");
     String lag = fetchText(CONTROLLER_ID, "/metrics/lag");
 
-    for (String metrics : List.of(broker, controller, lag)) {
+    for (String metrics : List.of(broker, controller, lag, load)) {
       assertThat(runPromtool(metrics, "check", "metrics")).isZero();
     }
     assertThat(runPromtool("# TYPE unnamed counter\nunnamed 1\n", "check", "metrics")).isNotZero();
     assertThat(runPromtool("", "check", "rules", ALERT_RULES.toString())).isZero();
     assertThat(broker)
         .containsPattern("quorumlog_request_duration_seconds_count\\{api=\"Produce\"} [1-9]")
+        .contains("quorumlog_request_errors_total{api=\"Produce\",error=\"INVALID_TIMESTAMP\"} 1.0")
         .doesNotContain(TOPIC);
     assertThat(controller)
         .contains(
             "quorumlog_controller_active 1.0", "quorumlog_cluster_brokers{state=\"active\"} 3.0");
     assertThat(lag)
         .contains("topic=\"orders\"} 9.0", "quorumlog_topic_records_total{topic=\"orders\"} 20.0");
-    Set<String> exportedNames = findMetricNames(broker + controller + lag);
+    Set<String> exportedNames = findMetricNames(broker + controller + lag + load);
     // Only a node with TLS has it, and CertificateReloadTest checks its values.
     exportedNames.add("quorumlog_certificate_expiry_timestamp_seconds");
     assertThat(exportedNames)

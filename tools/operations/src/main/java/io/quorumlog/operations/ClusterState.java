@@ -1,19 +1,25 @@
 package io.quorumlog.operations;
 
 import io.quorumlog.common.StartupException;
-import io.quorumlog.controller.admin.BrokerLocation;
+import io.quorumlog.controller.placement.BrokerLocation;
+import io.quorumlog.controller.placement.ClusterModel;
+import io.quorumlog.controller.placement.PartitionRates;
+import io.quorumlog.controller.placement.PlacementConfig;
+import io.quorumlog.controller.placement.TopicModel;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.TopicConfigCatalog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
@@ -104,10 +110,33 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
   }
 
   /**
-   * Returns the brokers for a plan, in which those are active that run, are not cordoned and are
-   * not in {@code excludedIds}.
+   * Returns the targets of all partitions, in the order of {@link #partitions}. Those brokers are
+   * active in it that run, are not cordoned and are not in {@code excludedIds}.
    */
-  List<BrokerLocation> readLocations(Admin admin, Set<Integer> excludedIds)
+  ClusterModel readModel(Admin admin, Set<Integer> excludedIds) throws InterruptedException {
+    List<TopicModel> topics = new ArrayList<>();
+    partitions.stream()
+        .collect(
+            Collectors.groupingBy(
+                partition -> partition.id().topic(), LinkedHashMap::new, Collectors.toList()))
+        .forEach(
+            (name, members) -> {
+              int[][] targets =
+                  members.stream()
+                      .map(
+                          partition ->
+                              partition.targetIds().stream().mapToInt(Integer::intValue).toArray())
+                      .toArray(int[][]::new);
+              topics.add(new TopicModel(name, targets, PartitionRates.createIdle(targets.length)));
+            });
+    return new ClusterModel(PlacementConfig.DEFAULT, readLocations(admin, excludedIds), topics);
+  }
+
+  /**
+   * A broker that is down cannot be asked for its cell, and one that has just been added has none
+   * yet. Either receives replicas only if the cells offer no other broker.
+   */
+  private List<BrokerLocation> readLocations(Admin admin, Set<Integer> excludedIds)
       throws InterruptedException {
     Map<ConfigResource, Config> configs =
         AdminCalls.getResult(
@@ -127,15 +156,12 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
               broker.id(),
               Objects.requireNonNullElse(broker.rack(), ""),
               broker.host(),
+              config == null
+                  ? BrokerConfigs.NO_CELL
+                  : Integer.parseInt(config.get(BrokerConfigs.CELL.key()).value()),
               config != null && config.get(BrokerConfigs.CORDONED.key()).value().isEmpty()));
     }
     return locations;
-  }
-
-  List<int[]> listTargets() {
-    return partitions.stream()
-        .map(partition -> partition.targetIds().stream().mapToInt(Integer::intValue).toArray())
-        .toList();
   }
 
   /**

@@ -3,6 +3,7 @@ package io.quorumlog.operations;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterDirectory;
 import io.quorumlog.node.config.PropertiesReader;
+import io.quorumlog.protocol.admin.AdminRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -71,6 +72,8 @@ public final class ConnectionOptions {
     if (commandConfigFile != null) {
       properties.putAll(PropertiesReader.readValues(commandConfigFile));
     }
+    properties.put(
+        AdminClientConfig.CLIENT_ID_CONFIG, AdminRequest.ReassignPartitions.PLANNER_CLIENT_ID);
     if (bootstrapServers != null) {
       properties.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
     }

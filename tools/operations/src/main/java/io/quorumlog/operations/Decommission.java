@@ -1,7 +1,8 @@
 package io.quorumlog.operations;
 
 import io.quorumlog.common.StartupException;
-import io.quorumlog.controller.admin.MovePlanner;
+import io.quorumlog.controller.placement.ClusterModel;
+import io.quorumlog.controller.placement.MovePlanner;
 import io.quorumlog.metadata.BrokerConfigs;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -97,36 +98,35 @@ public record Decommission(
   }
 
   private MovePlan planMoves(ClusterState state) throws InterruptedException {
-    var planner =
-        new MovePlanner(state.readLocations(admin, brokerIds), state.listTargets(), tolerance);
-    brokerIds.forEach(planner::drainBroker);
+    ClusterModel model = state.readModel(admin, brokerIds);
+    new MovePlanner(model).drainBrokers(brokerIds, tolerance);
+    List<int[]> assignments = model.listAssignments();
     Map<Partition, List<Integer>> targets = new LinkedHashMap<>();
     for (int index = 0; index < state.partitions().size(); index++) {
       if (!Collections.disjoint(state.partitions().get(index).targetIds(), brokerIds)) {
         targets.put(
-            state.partitions().get(index),
-            Arrays.stream(planner.getAssignments().get(index)).boxed().toList());
+            state.partitions().get(index), Arrays.stream(assignments.get(index)).boxed().toList());
       }
     }
     Map<String, Integer> minIsrs = ClusterState.readMinIsrs(admin, targets.keySet());
-    Map<String, List<TopicPartition>> partitionsByObstacle = new TreeMap<>();
+    Map<String, List<TopicPartition>> partitionsByRefusal = new TreeMap<>();
     targets.forEach(
         (partition, targetIds) -> {
-          String obstacle =
-              findObstacle(
+          String refusal =
+              findRefusal(
                   state, partition, targetIds, minIsrs.getOrDefault(partition.id().topic(), 1));
-          if (obstacle != null) {
-            partitionsByObstacle
-                .computeIfAbsent(obstacle, _ -> new ArrayList<>())
+          if (refusal != null) {
+            partitionsByRefusal
+                .computeIfAbsent(refusal, _ -> new ArrayList<>())
                 .add(partition.id());
           }
         });
-    if (!partitionsByObstacle.isEmpty()) {
+    if (!partitionsByRefusal.isEmpty()) {
       throw new StartupException(
           "cannot decommission %s:%s"
               .formatted(
                   brokerIds,
-                  partitionsByObstacle.entrySet().stream()
+                  partitionsByRefusal.entrySet().stream()
                       .map(
                           entry ->
                               "%n  %s %s"
@@ -134,10 +134,10 @@ public record Decommission(
                                       Lists.abbreviateList(entry.getValue()), entry.getKey()))
                       .collect(Collectors.joining())));
     }
-    return MovePlan.createPlan(state, planner.getAssignments());
+    return MovePlan.createPlan(state, assignments);
   }
 
-  private @Nullable String findObstacle(
+  private @Nullable String findRefusal(
       ClusterState state, Partition partition, List<Integer> targetIds, int minIsr) {
     if (!Collections.disjoint(targetIds, brokerIds)) {
       return "have more replicas than there are other brokers that run and are not cordoned: add one, or lower the replication factor";

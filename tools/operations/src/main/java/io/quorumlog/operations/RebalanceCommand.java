@@ -1,7 +1,8 @@
 package io.quorumlog.operations;
 
 import io.quorumlog.common.StartupException;
-import io.quorumlog.controller.admin.MovePlanner;
+import io.quorumlog.controller.placement.ClusterModel;
+import io.quorumlog.controller.placement.MovePlanner;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -37,10 +38,9 @@ public final class RebalanceCommand implements Callable<Integer> {
           "brokers %s have replicas and are down: start or decommission them first"
               .formatted(Lists.abbreviateList(downIds)));
     }
-    var planner =
-        new MovePlanner(state.readLocations(admin, Set.of()), state.listTargets(), tolerance);
-    planner.rebalanceBrokers();
-    return MovePlan.createPlan(state, planner.getAssignments());
+    ClusterModel model = state.readModel(admin, Set.of());
+    new MovePlanner(model).rebalanceBrokers(tolerance);
+    return MovePlan.createPlan(state, model.listAssignments());
   }
 
   @Override

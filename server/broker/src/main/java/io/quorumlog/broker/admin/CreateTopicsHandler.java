@@ -51,7 +51,9 @@ final class CreateTopicsHandler {
             topics,
             topic -> convertTopic(topic, access),
             creation -> Math.max(creation.partitionCount(), creation.assignments().size()),
-            creations -> new CreateTopics(creations, request.validateOnly()));
+            creations ->
+                new CreateTopics(
+                    creations, request.validateOnly(), context.getSession().getPrincipal()));
     controller.forwardItems(
         translation,
         request.timeoutMs(),

@@ -157,7 +157,7 @@ final class MetadataHandler {
                   List.of());
             },
             _ -> 1,
-            topics -> new CreateTopics(topics, false));
+            topics -> new CreateTopics(topics, false, context.getSession().getPrincipal()));
     controller.forwardItems(
         translation,
         AUTO_CREATION_TIMEOUT_MILLIS,

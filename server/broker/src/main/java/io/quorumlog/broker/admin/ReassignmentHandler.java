@@ -58,7 +58,12 @@ final class ReassignmentHandler {
             items,
             item -> convertItem(item, allowsFactorChange),
             _ -> 1,
-            AdminRequest.ReassignPartitions::new),
+            partitions ->
+                new AdminRequest.ReassignPartitions(
+                    partitions,
+                    !context
+                        .getClientId()
+                        .equals(AdminRequest.ReassignPartitions.PLANNER_CLIENT_ID))),
         request.timeoutMs(),
         results ->
             worker.sendSizedResponse(

@@ -2,6 +2,8 @@ package io.quorumlog.controller.admin;
 
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.controller.placement.PlacementHints;
+import io.quorumlog.controller.placement.ReplicaPlacer;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.AddPartitions;
@@ -48,7 +50,7 @@ final class OffsetsTopic {
       return List.of();
     }
     // Groups need this topic, so the limits on user topics do not apply.
-    var allocator = new PartitionAllocator(image, placer, PartitionAllocator.Limits.NONE);
+    var allocator = new PartitionAllocator(image, placer, PartitionAllocator.Limits.NONE, 0);
     int brokerCount = placer.getActiveBrokerCount();
     if (brokerCount < initialBrokerCount) {
       return List.of();
@@ -66,8 +68,11 @@ final class OffsetsTopic {
     UUID topicId = Uuids.createRandomUuid(random);
     // The group coordinator trims the log itself, so nothing expires and nothing is compacted.
     Map<String, String> overrides = Map.of(TopicConfigCatalog.RETENTION_MILLIS.getName(), "-1");
-    return List.of(
-        new CreateTopic(topicId, TopicImage.OFFSETS_TOPIC_NAME, overrides),
-        new AddPartitions(topicId, allocator.placePartitions(partitionCount, replicationFactor)));
+    var hints = new PlacementHints(TopicImage.OFFSETS_TOPIC_NAME, "", "");
+    return allocator.addCellRecords(
+        List.of(
+            new CreateTopic(topicId, TopicImage.OFFSETS_TOPIC_NAME, overrides),
+            new AddPartitions(
+                topicId, allocator.placePartitions(hints, partitionCount, replicationFactor))));
   }
 }

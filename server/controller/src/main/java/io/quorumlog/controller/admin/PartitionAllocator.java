@@ -1,8 +1,11 @@
 package io.quorumlog.controller.admin;
 
+import io.quorumlog.controller.placement.PlacementHints;
+import io.quorumlog.controller.placement.ReplicaPlacer;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.NewPartition;
 import io.quorumlog.metadata.PartitionState;
 import java.util.ArrayList;
@@ -10,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -27,14 +31,17 @@ final class PartitionAllocator {
     static final Limits NONE = new Limits(Integer.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE);
   }
 
-  PartitionAllocator(ClusterImage image, ReplicaPlacer placer, Limits limits) {
+  /** {@code requestPartitionCount} estimates how many partitions the request will place. */
+  PartitionAllocator(
+      ClusterImage image, ReplicaPlacer placer, Limits limits, long requestPartitionCount) {
     this.image = image;
     this.placer = placer;
     this.limits = limits;
-    placer.startRequest(image);
+    placer.startRequest(image, Math.min(requestPartitionCount, limits.requestPartitionCount));
   }
 
-  List<NewPartition> placePartitions(int partitionCount, int replicationFactor) {
+  List<NewPartition> placePartitions(
+      PlacementHints topic, int partitionCount, int replicationFactor) {
     if (replicationFactor < 1 || replicationFactor > PartitionState.MAX_REPLICA_COUNT) {
       throw Errors.INVALID_REPLICATION_FACTOR.exception(
           "Replication factor must be from 1 to %d, or -1 for the default, but is %d."
@@ -46,7 +53,7 @@ final class PartitionAllocator {
               .formatted(partitionCount));
     }
     checkLimits(partitionCount);
-    return admitPartitions(placer.placePartitions(partitionCount, replicationFactor));
+    return admitPartitions(placer.placePartitions(topic, partitionCount, replicationFactor));
   }
 
   List<NewPartition> assignPartitions(List<int[]> assignments, int replicationFactor) {
@@ -54,6 +61,13 @@ final class PartitionAllocator {
     assignments.forEach(replicas -> checkAssignment(replicas, replicationFactor));
     assignments.forEach(replicas -> placer.countPartition(replicas, 1));
     return admitPartitions(assignments);
+  }
+
+  /** Adds the records that store the cells to {@code records}, if those create partitions. */
+  List<MetadataRecord> addCellRecords(List<MetadataRecord> records) {
+    return records.isEmpty()
+        ? records
+        : Stream.concat(placer.planCellRecords().stream(), records.stream()).toList();
   }
 
   /** Takes the partitions of a request that was only validated out of the placer's counters. */

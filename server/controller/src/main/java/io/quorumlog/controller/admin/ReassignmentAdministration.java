@@ -3,7 +3,9 @@ package io.quorumlog.controller.admin;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controller.Decision;
 import io.quorumlog.controller.leadership.ReplicaChanges;
+import io.quorumlog.controller.placement.ReplicaPlacer;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.ChangeReplicas;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
@@ -19,7 +21,7 @@ final class ReassignmentAdministration {
   private ReassignmentAdministration() {}
 
   static Decision<TopicResult> reassignPartition(
-      ClusterImage image, ReplicaPlacer placer, PartitionReassignment request) {
+      ClusterImage image, ReplicaPlacer placer, PartitionReassignment request, boolean pinsTopic) {
     PartitionId partitionId = request.partitionId();
     TopicImage topic = image.getTopic(partitionId.topicId());
     PartitionState state = image.getPartition(partitionId);
@@ -35,7 +37,11 @@ final class ReassignmentAdministration {
       return new Decision<>(List.of(), TopicResult.SUCCESS);
     }
     placer.movePartition(state.getTargetReplicas(), request.replicas());
-    return new Decision<>(List.of(change), TopicResult.SUCCESS);
+    return new Decision<>(
+        pinsTopic && !topic.isPinned()
+            ? List.of(change, new MetadataRecord.PinTopic(topic.getId()))
+            : List.of(change),
+        TopicResult.SUCCESS);
   }
 
   private static @Nullable ChangeReplicas planStart(

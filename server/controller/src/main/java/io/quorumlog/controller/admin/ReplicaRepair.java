@@ -3,6 +3,7 @@ package io.quorumlog.controller.admin;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.leadership.ReplicaChanges;
+import io.quorumlog.controller.placement.ReplicaPlacer;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
@@ -129,14 +130,16 @@ final class ReplicaRepair {
     }
     List<MetadataRecord> records = new ArrayList<>();
     if (!states.isEmpty()) {
-      MovePlanner planner =
-          placer.createPlanner(
-              image, states.stream().map(PartitionState::getTargetReplicas).toList(), TOLERANCE);
-      planner.drainBroker(brokerId);
+      List<int[]> targets =
+          placer.drainBroker(
+              image,
+              brokerId,
+              states.stream().map(PartitionState::getTargetReplicas).toList(),
+              TOLERANCE);
       for (int index = 0; index < states.size(); index++) {
         ChangeReplicas change =
             ReplicaChanges.planStart(
-                partitionIds.get(index), states.get(index), planner.getAssignments().get(index));
+                partitionIds.get(index), states.get(index), targets.get(index));
         if (change != null) {
           records.add(change);
         }

@@ -5,6 +5,8 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.AdminOperations;
 import io.quorumlog.controller.Decision;
 import io.quorumlog.controller.ReplicaAnswers;
+import io.quorumlog.controller.placement.PlacementHints;
+import io.quorumlog.controller.placement.ReplicaPlacer;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataBatches;
 import io.quorumlog.metadata.MetadataDelta;
@@ -13,7 +15,9 @@ import io.quorumlog.metadata.MetadataRecord.AddPartitions;
 import io.quorumlog.metadata.MetadataRecord.CreateTopic;
 import io.quorumlog.metadata.MetadataRecord.DeleteTopic;
 import io.quorumlog.metadata.MetadataRecord.NewPartition;
+import io.quorumlog.metadata.TopicConfigCatalog;
 import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.ClientSession;
 import io.quorumlog.protocol.KafkaUuids;
 import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.protocol.admin.AdminRequest.BrokerConfiguration;
@@ -65,7 +69,7 @@ public final class TopicAdministration implements AdminOperations {
 
   public TopicAdministration(Settings settings, RandomGenerator random) {
     this.random = random;
-    placer = new ReplicaPlacer(settings.get(TopicSettings.PEER_COUNT));
+    placer = new ReplicaPlacer(TopicSettings.parsePlacement(settings));
     limits =
         new PartitionAllocator.Limits(
             settings.get(TopicSettings.MAX_REQUEST_PARTITION_COUNT),
@@ -85,22 +89,12 @@ public final class TopicAdministration implements AdminOperations {
     Decision<List<TopicResult>> decision =
         switch (AdminRequest.CODEC.decodeFromBytes(request)) {
           case Synchronize _ -> new Decision<>(List.of(), List.of());
-          case CreateTopics(List<TopicCreation> topics, boolean validateOnly) -> {
-            var allocator = new PartitionAllocator(image, placer, limits);
-            var names = new NewTopicNames(image);
-            yield discardIfValidating(
-                validateOnly,
-                allocator::releasePartitions,
-                decideEach(
-                    topics,
-                    TopicCreation::name,
-                    topic -> createTopic(image, topic, validateOnly, names, allocator)));
-          }
+          case CreateTopics creation -> createTopics(image, creation);
           case GrowTopics(List<TopicGrowth> topics, boolean validateOnly) -> {
-            var allocator = new PartitionAllocator(image, placer, limits);
-            yield discardIfValidating(
+            var allocator = new PartitionAllocator(image, placer, limits, 0);
+            yield finishAllocation(
                 validateOnly,
-                allocator::releasePartitions,
+                allocator,
                 decideEach(
                     topics,
                     TopicGrowth::topicId,
@@ -109,18 +103,20 @@ public final class TopicAdministration implements AdminOperations {
           case ConfigureResources(List<ResourceConfiguration> resources, boolean validateOnly) ->
               discardIfValidating(
                   validateOnly,
-                  () -> {},
                   decideEach(
                       resources,
                       TopicAdministration::getResourceId,
                       changes ->
                           new Decision<>(planConfiguration(image, changes), TopicResult.SUCCESS)));
-          case AdminRequest.ReassignPartitions(List<PartitionReassignment> partitions) ->
+          case AdminRequest.ReassignPartitions(
+                  List<PartitionReassignment> partitions,
+                  boolean pinsTopics) ->
               decideEach(
                   partitions,
                   PartitionReassignment::partitionId,
                   partition ->
-                      ReassignmentAdministration.reassignPartition(image, placer, partition));
+                      ReassignmentAdministration.reassignPartition(
+                          image, placer, partition, pinsTopics));
           case AdminRequest.ChangeSecurity change ->
               security.decideChanges(image.getSecurity(), change);
           case AdminRequest.ElectLeaders election ->
@@ -209,19 +205,38 @@ public final class TopicAdministration implements AdminOperations {
     };
   }
 
-  private static <T> Decision<T> discardIfValidating(
-      boolean validateOnly, Runnable onDiscard, Decision<T> decision) {
-    if (!validateOnly) {
-      return decision;
+  private static <T> Decision<T> discardIfValidating(boolean validateOnly, Decision<T> decision) {
+    return validateOnly ? new Decision<>(List.of(), decision.response()) : decision;
+  }
+
+  private static <T> Decision<T> finishAllocation(
+      boolean validateOnly, PartitionAllocator allocator, Decision<T> decision) {
+    if (validateOnly) {
+      allocator.releasePartitions();
     }
-    onDiscard.run();
-    return new Decision<>(List.of(), decision.response());
+    return discardIfValidating(
+        validateOnly,
+        new Decision<>(allocator.addCellRecords(decision.records()), decision.response()));
+  }
+
+  private Decision<List<TopicResult>> createTopics(ClusterImage image, CreateTopics request) {
+    long partitionCount =
+        request.topics().stream().mapToLong(topic -> Math.max(1, topic.partitionCount())).sum();
+    var allocator = new PartitionAllocator(image, placer, limits, partitionCount);
+    var names = new NewTopicNames(image);
+    return finishAllocation(
+        request.validateOnly(),
+        allocator,
+        decideEach(
+            request.topics(),
+            TopicCreation::name,
+            topic -> createTopic(image, topic, request, names, allocator)));
   }
 
   private Decision<TopicResult> createTopic(
       ClusterImage image,
       TopicCreation creation,
-      boolean validateOnly,
+      CreateTopics request,
       NewTopicNames names,
       PartitionAllocator allocator) {
     TopicImage existing = image.getTopic(creation.name());
@@ -236,26 +251,35 @@ public final class TopicAdministration implements AdminOperations {
     }
     names.checkName(creation.name());
     Map<String, String> overrides = TopicConfigChanges.applyChanges(Map.of(), creation.configs());
-    List<NewPartition> partitions = allocatePartitions(creation, allocator);
+    var hints =
+        new PlacementHints(
+            creation.name(),
+            TopicConfigCatalog.PLACEMENT_GROUP.parseValue(overrides),
+            request.principal().equals(ClientSession.ANONYMOUS_PRINCIPAL)
+                ? ""
+                : request.principal());
+    List<NewPartition> partitions = allocatePartitions(creation, hints, allocator);
     names.addName(creation.name());
     UUID topicId =
-        validateOnly
+        request.validateOnly()
             ? NO_TOPIC_ID
             : new UUID(
                 creation.idHighBits(), Uuids.createRandomUuid(random).getLeastSignificantBits());
+    List<MetadataRecord> records = new ArrayList<>();
+    records.add(new CreateTopic(topicId, creation.name(), overrides));
+    records.addAll(planPartitions(topicId, partitions, !creation.assignments().isEmpty()));
     return new Decision<>(
-        List.of(
-            new CreateTopic(topicId, creation.name(), overrides),
-            new AddPartitions(topicId, partitions)),
+        records,
         describeCreation(topicId, partitions.size(), partitions.getFirst().replicas(), overrides));
   }
 
   private List<NewPartition> allocatePartitions(
-      TopicCreation creation, PartitionAllocator allocator) {
+      TopicCreation creation, PlacementHints hints, PartitionAllocator allocator) {
     boolean usesDefaultCount = creation.partitionCount() == AdminRequest.USE_DEFAULT;
     boolean usesDefaultFactor = creation.replicationFactor() == AdminRequest.USE_DEFAULT;
     if (creation.assignments().isEmpty()) {
       return allocator.placePartitions(
+          hints,
           usesDefaultCount ? defaultPartitionCount : creation.partitionCount(),
           usesDefaultFactor ? defaultReplicationFactor : creation.replicationFactor());
     }
@@ -292,10 +316,18 @@ public final class TopicAdministration implements AdminOperations {
     int replicationFactor = topic.getPartition(0).getTargetReplicas().length;
     List<NewPartition> partitions =
         growth.assignments().isEmpty()
-            ? allocator.placePartitions(addedCount, replicationFactor)
+            ? allocator.placePartitions(
+                new PlacementHints(topic.getName(), "", ""), addedCount, replicationFactor)
             : allocator.assignPartitions(growth.assignments(), replicationFactor);
     return new Decision<>(
-        List.of(new AddPartitions(topic.getId(), partitions)), TopicResult.SUCCESS);
+        planPartitions(topic.getId(), partitions, !growth.assignments().isEmpty()),
+        TopicResult.SUCCESS);
+  }
+
+  private static List<MetadataRecord> planPartitions(
+      UUID topicId, List<NewPartition> partitions, boolean isExplicit) {
+    var addition = new AddPartitions(topicId, partitions);
+    return isExplicit ? List.of(addition, new MetadataRecord.PinTopic(topicId)) : List.of(addition);
   }
 
   private static boolean isGrowthApplied(TopicImage topic, TopicGrowth growth) {

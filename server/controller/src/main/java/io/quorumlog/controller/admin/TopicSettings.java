@@ -1,6 +1,8 @@
 package io.quorumlog.controller.admin;
 
 import io.quorumlog.common.config.Setting;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.controller.placement.PlacementConfig;
 import io.quorumlog.metadata.PartitionState;
 import java.time.Duration;
 import java.util.List;
@@ -51,10 +53,26 @@ public final class TopicSettings {
           Integer.MAX_VALUE,
           "How many brokers must be active before the offsets topic is created, so that it spreads over all of them. At least offsets.topic.replication.factor brokers are always awaited.");
 
+  public static final Setting<Integer> CELL_SIZE =
+      Setting.ofInt(
+          "replica.placement.cell.size",
+          PlacementConfig.DEFAULT.cellSize(),
+          3,
+          100_000,
+          "The usual number of brokers in a cell. The replicas of a partition, and topics that share clients, are placed in one cell. A larger cell spreads a failed broker's load more widely, and makes each client talk to more brokers.");
+
+  public static final Setting<Integer> TOPIC_LEADER_COUNT =
+      Setting.ofInt(
+          "replica.placement.topic.leader.count",
+          PlacementConfig.DEFAULT.topicLeaderCount(),
+          1,
+          100_000,
+          "The number of brokers that lead a topic with little traffic. Each costs every consumer of the topic a connection and its fetch requests. A topic gets more if it has over 64 partitions for each, if its cell has few topics, or once it is hot.");
+
   public static final Setting<Integer> PEER_COUNT =
       Setting.ofInt(
           "replica.placement.peer.count",
-          8,
+          PlacementConfig.DEFAULT.peerCount(),
           1,
           64,
           "The number of brokers with which each broker should share partitions. Fewer peers give larger replication batches and fewer broker sets whose loss destroys a partition; more peers share a failed broker's load more widely. Uneven racks and added brokers can exceed it.");
@@ -78,7 +96,7 @@ public final class TopicSettings {
   public static final Setting<Integer> MAX_BROKER_REPLICA_COUNT =
       Setting.ofInt(
           "max.replicas.per.broker",
-          250_000,
+          PlacementConfig.DEFAULT.maxReplicaCount(),
           1,
           20_000_000,
           "The most replicas that new partitions may bring one broker to. Each needs about 2 KB of the broker's heap. Topics beyond it fail with POLICY_VIOLATION.");
@@ -107,6 +125,8 @@ public final class TopicSettings {
                   OFFSETS_PARTITION_COUNT,
                   OFFSETS_REPLICATION_FACTOR,
                   INITIAL_BROKER_COUNT,
+                  CELL_SIZE,
+                  TOPIC_LEADER_COUNT,
                   PEER_COUNT,
                   MAX_REQUEST_PARTITION_COUNT,
                   MAX_CLUSTER_PARTITION_COUNT,
@@ -114,4 +134,12 @@ public final class TopicSettings {
           .toList();
 
   private TopicSettings() {}
+
+  public static PlacementConfig parsePlacement(Settings settings) {
+    return new PlacementConfig(
+        settings.get(CELL_SIZE),
+        settings.get(TOPIC_LEADER_COUNT),
+        settings.get(PEER_COUNT),
+        settings.get(MAX_BROKER_REPLICA_COUNT));
+  }
 }

@@ -1,9 +1,8 @@
 /**
- * Topic creation, growth, configuration and deletion, and the placement of replicas.
+ * Topic creation, growth, configuration and deletion, reassignment requests and self-repair.
  *
- * <p>Start at {@code TopicAdministration}, which receives every request. {@code ReplicaPlacer}
- * places new partitions in the copysets of {@code CopysetBuilder}, and {@code MovePlanner} moves
- * existing ones.
+ * <p>Start at {@code TopicAdministration}, which receives every request. The package {@code
+ * placement} chooses the replicas.
  *
  * <p>Owns: no durable state. Decisions are records for the metadata log; the placement's counters
  * are a cache that is rebuilt from the image.

@@ -109,7 +109,7 @@ final class AdminFixture {
     assertThat(
             sendForErrors(
                 new CreateTopics(
-                    List.of(describeTopic(name, partitionCount, replicationFactor)), false)))
+                    List.of(describeTopic(name, partitionCount, replicationFactor)), false, "")))
         .containsExactly(Errors.NONE);
     return image.getTopic(name);
   }

@@ -34,6 +34,7 @@ class ReplicaPlacementTest {
     // brokers, racks, hosts, topics, partitions per topic
     "12, 3, 12, 120, 50",
     "13, 1, 13, 6500, 1",
+    "396, 3, 66, 3960, 50",
     "50, 4, 10, 500, 50",
     "400, 3, 1, 4000, 50",
     "400, 10, 50, 1, 200000",
@@ -48,10 +49,12 @@ class ReplicaPlacementTest {
 
     Distribution distribution = measureDistribution(cluster.image);
     assertThat(distribution.leaders.getMax() - distribution.leaders.getMin())
-        .isLessThanOrEqualTo(1);
+        .as("one range, or two where topics fill most of a cell")
+        .isLessThanOrEqualTo(topicCount == 1 ? 1 : Math.min(128, partitionCount));
     assertThat((double) distribution.replicas.getMax())
-        .isLessThan(1.05 * distribution.replicas.getAverage());
-    assertThat(distribution.peers.getMax()).isLessThanOrEqualTo(12);
+        .as("in a cell of 13 brokers, some must be in three copysets instead of two")
+        .isLessThan((brokerCount % 12 == 0 ? 1.05 : 1.4) * distribution.replicas.getAverage());
+    assertThat(distribution.peers.getMax()).isLessThanOrEqualTo(6);
     assertThat(distribution.successors.getMin()).isGreaterThanOrEqualTo(4);
     for (TopicImage topic : cluster.image.getTopics()) {
       for (PartitionState partition : AdminFixture.listPartitions(topic)) {

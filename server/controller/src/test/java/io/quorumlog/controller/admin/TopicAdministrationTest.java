@@ -167,7 +167,7 @@ class TopicAdministrationTest {
 
     for (AdminRequest request :
         List.of(
-            new CreateTopics(List.of(cluster.describeTopic("new", 2, 3)), true),
+            new CreateTopics(List.of(cluster.describeTopic("new", 2, 3)), true, ""),
             new GrowTopics(List.of(new TopicGrowth(topicId, 2, List.of())), true),
             new ConfigureResources(
                 List.of(describeChange(topicId, "retention.ms", OpType.SET, "1")), true))) {
@@ -182,7 +182,7 @@ class TopicAdministrationTest {
 
     for (AdminRequest request :
         List.of(
-            new CreateTopics(List.of(cluster.describeTopic("new", 2, 3)), false),
+            new CreateTopics(List.of(cluster.describeTopic("new", 2, 3)), false, ""),
             new GrowTopics(List.of(new TopicGrowth(topicId, 3, List.of())), false),
             new GrowTopics(List.of(new TopicGrowth(topicId, 4, List.of(new int[] {2, 1}))), false),
             new ConfigureResources(
@@ -297,7 +297,7 @@ class TopicAdministrationTest {
   }
 
   private List<Errors> createTopics(TopicCreation... topics) {
-    return cluster.sendForErrors(new CreateTopics(List.of(topics), false));
+    return cluster.sendForErrors(new CreateTopics(List.of(topics), false, ""));
   }
 
   private Errors configureTopic(UUID topicId, String key, OpType operation, String value) {

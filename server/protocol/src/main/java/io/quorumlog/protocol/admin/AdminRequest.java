@@ -22,9 +22,10 @@ public sealed interface AdminRequest {
   @WireTag(1)
   record Synchronize() implements AdminRequest {}
 
-  /** Creates topics. */
+  /** Creates topics for {@code principal}, whose topics are placed together. */
   @WireTag(2)
-  record CreateTopics(List<TopicCreation> topics, boolean validateOnly) implements AdminRequest {}
+  record CreateTopics(List<TopicCreation> topics, boolean validateOnly, String principal)
+      implements AdminRequest {}
 
   /** Appends partitions to topics. */
   @WireTag(3)
@@ -48,9 +49,17 @@ public sealed interface AdminRequest {
   @WireTag(7)
   record UnregisterBrokers(List<Integer> brokerIds) implements AdminRequest {}
 
-  /** Starts, redirects or cancels reassignments. */
+  /**
+   * Starts, redirects or cancels reassignments.
+   *
+   * @param pinsTopics whether an operator chose the replicas, so that the balancer must keep them
+   */
   @WireTag(8)
-  record ReassignPartitions(List<PartitionReassignment> partitions) implements AdminRequest {}
+  record ReassignPartitions(List<PartitionReassignment> partitions, boolean pinsTopics)
+      implements AdminRequest {
+    /** The client id of {@code rebalance} and {@code decommission}, whose moves pin no topic. */
+    public static final String PLANNER_CLIENT_ID = "quorumlog-operations";
+  }
 
   /**
    * The next replicas of one partition.

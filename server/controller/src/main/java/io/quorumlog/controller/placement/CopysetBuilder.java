@@ -1,37 +1,52 @@
-package io.quorumlog.controller.admin;
+package io.quorumlog.controller.placement;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the sets of brokers that may hold a partition together (Cidon et al., "Copysets", USENIX
  * ATC 2013). Sets that already hold partitions are kept, and new ones are formed only for brokers
- * that have too few, so a change of membership gives few brokers new peers.
+ * that have too few, so a change of membership gives few brokers new peers. A set leaves its cell
+ * only for a rack or host that the cell lacks.
  */
 final class CopysetBuilder {
   /** Sums of the lower penalties stay below the next higher one, which makes the order strict. */
-  private static final long SHARED_RACK_PENALTY = 1L << 20;
+  private static final long SHARED_RACK_PENALTY = 1L << 30;
 
-  private static final long INACTIVE_PENALTY = 1L << 10;
-  private static final long SHARED_HOST_PENALTY = 1;
+  private static final long INACTIVE_PENALTY = 1L << 20;
+  private static final long SHARED_HOST_PENALTY = 1L << 10;
+  private static final long OTHER_CELL_PENALTY = 1;
+
+  /**
+   * The greedy choice can leave a cell's last brokers without fitting partners, so it is retried.
+   */
+  private static final int MAX_ATTEMPT_COUNT = 24;
 
   private final Map<Integer, Member> membersById = new TreeMap<>();
   private final List<Member> members;
+  private final Map<Integer, List<Member>> membersByCell;
   private final int replicationFactor;
   private final int minCopysetCount;
-  private final List<int[]> copysets = new ArrayList<>();
+  private final List<List<Member>> copysets = new ArrayList<>();
+
+  /** Varies the tie breaker between the attempts for one cell. */
+  private int attempt;
 
   private static final class Member {
     final int brokerId;
     final boolean active;
     final int rackIndex;
     final int hostIndex;
+    final int cell;
 
     /** Lists a peer once for each shared copyset. */
     final List<Member> peers = new ArrayList<>();
@@ -46,6 +61,7 @@ final class CopysetBuilder {
       this.active = location.active();
       this.rackIndex = rackIndex;
       this.hostIndex = hostIndex;
+      this.cell = location.cell();
     }
   }
 
@@ -62,6 +78,10 @@ final class CopysetBuilder {
               labelIndexes.getOrDefault(broker.host(), 0)));
     }
     this.members = List.copyOf(membersById.values());
+    this.membersByCell =
+        members.stream()
+            .collect(
+                Collectors.groupingBy(member -> member.cell, TreeMap::new, Collectors.toList()));
     this.replicationFactor = replicationFactor;
     this.minCopysetCount =
         replicationFactor == 1 ? 1 : Math.ceilDiv(peerCount, replicationFactor - 1);
@@ -81,46 +101,89 @@ final class CopysetBuilder {
       List<int[]> usedCopysets) {
     var builder = new CopysetBuilder(brokers, replicationFactor, peerCount);
     builder.keepCopysets(usedCopysets);
-    for (Member first = builder.findLeastCoveredMember();
-        first.copysetCount < builder.minCopysetCount;
-        first = builder.findLeastCoveredMember()) {
-      builder.addCopyset(builder.formCopyset(first));
-    }
-    return builder.copysets;
+    builder.membersByCell.values().forEach(builder::coverCell);
+    return builder.copysets.stream()
+        .map(copyset -> copyset.stream().mapToInt(member -> member.brokerId).toArray())
+        .toList();
   }
 
   /**
    * Skips the sets that are spread less widely than a new one would be, or that no member needs.
    */
   private void keepCopysets(List<int[]> usedCopysets) {
-    long achievablePenalty = computeTotalPenalty(formCopyset(findLeastCoveredMember()));
+    Map<Integer, Long> achievablePenaltiesByCell = new HashMap<>();
+    for (Member member : members) {
+      if (member.active) {
+        achievablePenaltiesByCell.computeIfAbsent(
+            member.cell, _ -> computeTotalPenalty(formCopyset(member)));
+      }
+    }
     for (int[] brokerIds : usedCopysets) {
       List<Member> copyset =
           Arrays.stream(brokerIds).mapToObj(membersById::get).filter(Objects::nonNull).toList();
       if (copyset.size() == replicationFactor
-          && computeTotalPenalty(copyset) <= achievablePenalty
           && copyset.stream()
-              .anyMatch(member -> member.active && member.copysetCount < minCopysetCount)) {
+              .anyMatch(
+                  member ->
+                      member.active
+                          && member.copysetCount < minCopysetCount
+                          && computeTotalPenalty(copyset)
+                              <= achievablePenaltiesByCell.getOrDefault(member.cell, 0L))) {
         addCopyset(copyset);
       }
     }
   }
 
-  private Member findLeastCoveredMember() {
-    Member best = null;
-    for (Member member : members) {
-      if (member.active && (best == null || compareCoverage(member, best) < 0)) {
-        best = member;
+  /** Adds the sets of the best attempt, until each active member of {@code cell} has enough. */
+  private void coverCell(List<Member> cell) {
+    int keptCount = copysets.size();
+    List<List<Member>> best = List.of();
+    int bestWaste = Integer.MAX_VALUE;
+    for (attempt = 0; attempt < MAX_ATTEMPT_COUNT && bestWaste > 0; attempt++) {
+      for (Member first = findUncoveredMember(cell);
+          first != null;
+          first = findUncoveredMember(cell)) {
+        addCopyset(formCopyset(first));
+      }
+      int waste = copysets.size() == keptCount ? 0 : computeWaste(cell);
+      if (waste < bestWaste) {
+        best = List.copyOf(copysets.subList(keptCount, copysets.size()));
+        bestWaste = waste;
+      }
+      while (copysets.size() > keptCount) {
+        removeLastCopyset();
       }
     }
-    return Objects.requireNonNull(best);
+    best.forEach(this::addCopyset);
+  }
+
+  /** Counts the memberships beyond the minimum, which unbalance the load, and repeated peers. */
+  private int computeWaste(List<Member> cell) {
+    int waste = 0;
+    for (Member member : cell) {
+      int excessCount = Math.max(0, member.copysetCount - minCopysetCount);
+      waste +=
+          2 * excessCount * excessCount + member.peers.size() - new HashSet<>(member.peers).size();
+    }
+    return waste;
+  }
+
+  private @Nullable Member findUncoveredMember(List<Member> cell) {
+    return cell.stream()
+        .filter(member -> member.active && member.copysetCount < minCopysetCount)
+        .min(this::compareCoverage)
+        .orElse(null);
   }
 
   private List<Member> formCopyset(Member first) {
     List<Member> copyset = new ArrayList<>(List.of(first));
     while (copyset.size() < replicationFactor) {
       copyset.getLast().peers.forEach(peer -> peer.sharedCopysetCount++);
-      copyset.add(findNextMember(copyset));
+      Member next = findNextMember(copyset, membersByCell.getOrDefault(first.cell, List.of()));
+      if (next == null || computePenalty(next, copyset) > 0) {
+        next = findNextMember(copyset, members);
+      }
+      copyset.add(Objects.requireNonNull(next));
     }
     copyset.forEach(member -> member.peers.forEach(peer -> peer.sharedCopysetCount = 0));
     return copyset;
@@ -129,10 +192,10 @@ final class CopysetBuilder {
   /**
    * Prefers the lowest penalty, then a new peer, then the broker that is in the fewest copysets.
    */
-  private Member findNextMember(List<Member> copyset) {
+  private @Nullable Member findNextMember(List<Member> copyset, List<Member> candidates) {
     Member best = null;
     long bestPenalty = Long.MAX_VALUE;
-    for (Member candidate : members) {
+    for (Member candidate : candidates) {
       long penalty = computePenalty(candidate, copyset);
       if (penalty > bestPenalty || copyset.contains(candidate)) {
         continue;
@@ -146,7 +209,7 @@ final class CopysetBuilder {
         bestPenalty = penalty;
       }
     }
-    return Objects.requireNonNull(best);
+    return best;
   }
 
   /** Ties go by a hash that changes with each copyset, so that peers do not form closed groups. */
@@ -157,7 +220,8 @@ final class CopysetBuilder {
   }
 
   private long computeTieBreaker(Member member) {
-    return HashCommon.murmurHash3(((long) copysets.size() << Integer.SIZE) + member.brokerId);
+    return HashCommon.murmurHash3(
+        ((long) (copysets.size() * MAX_ATTEMPT_COUNT + attempt) << Integer.SIZE) + member.brokerId);
   }
 
   /** As in Kafka, a fenced broker in a new rack is preferred to an active one in a used rack. */
@@ -166,6 +230,7 @@ final class CopysetBuilder {
     for (int index = 0; index < others.size(); index++) {
       penalty += others.get(index).rackIndex == candidate.rackIndex ? SHARED_RACK_PENALTY : 0;
       penalty += others.get(index).hostIndex == candidate.hostIndex ? SHARED_HOST_PENALTY : 0;
+      penalty += others.get(index).cell == candidate.cell ? 0 : OTHER_CELL_PENALTY;
     }
     return penalty;
   }
@@ -184,6 +249,14 @@ final class CopysetBuilder {
       member.peers.addAll(copyset);
       member.peers.remove(member);
     }
-    copysets.add(copyset.stream().mapToInt(member -> member.brokerId).toArray());
+    copysets.add(copyset);
+  }
+
+  private void removeLastCopyset() {
+    List<Member> copyset = copysets.removeLast();
+    for (Member member : copyset) {
+      member.copysetCount--;
+      member.peers.subList(member.peers.size() - copyset.size() + 1, member.peers.size()).clear();
+    }
   }
 }

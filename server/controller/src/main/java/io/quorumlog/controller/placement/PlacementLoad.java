@@ -1,4 +1,4 @@
-package io.quorumlog.controller.admin;
+package io.quorumlog.controller.placement;
 
 import io.quorumlog.metadata.TopicImage;
 import it.unimi.dsi.fastutil.HashCommon;

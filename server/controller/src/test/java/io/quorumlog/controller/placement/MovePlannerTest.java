@@ -1,8 +1,9 @@
-package io.quorumlog.controller.admin;
+package io.quorumlog.controller.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImages;
 import io.quorumlog.metadata.MetadataRecord;
@@ -21,32 +22,36 @@ import org.junit.jupiter.api.Test;
 
 class MovePlannerTest {
   private static final double TOLERANCE = 0.1;
+  private static final int TOPIC_SIZE = 50;
 
   @Test
   void fillsOneNewBrokerOfManyFromFewPeers() {
-    List<int[]> before = placePartitions(createBrokers(400, 3), 200_000);
-    List<BrokerLocation> brokers = createBrokers(401, 3);
+    List<BrokerLocation> brokers = createBrokers(396, 3);
+    List<int[]> before = placePartitions(brokers, 198_000);
+    brokers = addBrokers(brokers, 397, 3);
 
     List<int[]> after = rebalance(brokers, before);
 
     assertBalanced(brokers, after);
     assertRacksDiffer(after, 3);
     assertThat(countCopies(before, after))
-        .isEqualTo(PlacementLoad.countPartitions(after).getReplicaCount(400));
+        .isEqualTo(PlacementLoad.countPartitions(after).getReplicaCount(396));
     assertThat(countMostPeers(after)).isLessThanOrEqualTo(24);
     assertThat(rebalance(brokers, after)).containsExactlyElementsOf(after);
   }
 
   @Test
   void copiesLittleMoreThanTheNewBrokersHoldWhenTheClusterDoubles() {
-    List<int[]> before = placePartitions(createBrokers(200, 3), 200_000);
-    List<BrokerLocation> brokers = createBrokers(400, 3);
+    List<BrokerLocation> brokers = createBrokers(200, 3);
+    List<int[]> before = placePartitions(brokers, 200_000);
+    brokers = addBrokers(brokers, 400, 3);
 
     List<int[]> after = rebalance(brokers, before);
 
     assertBalanced(brokers, after);
     assertRacksDiffer(after, 3);
-    assertThat(countCopies(before, after)).isLessThanOrEqualTo(306_000);
+    assertThat(countCopies(before, after)).isLessThanOrEqualTo(315_000);
+    assertWithinCells(brokers, after);
     assertThat(countMostPeers(after)).isLessThanOrEqualTo(24);
   }
 
@@ -54,22 +59,25 @@ class MovePlannerTest {
   void drainsOnlyTheGivenBroker() {
     List<BrokerLocation> brokers = createBrokers(400, 3);
     List<int[]> before = placePartitions(brokers, 200_000);
-    brokers.set(7, new BrokerLocation(7, "rack-1", "host-7", false));
-    var planner = new MovePlanner(brokers, before, TOLERANCE);
-
-    planner.drainBroker(7);
-
-    List<int[]> after = planner.getAssignments();
+    brokers.set(7, new BrokerLocation(7, "rack-1", "host-7", brokers.get(7).cell(), false));
+    List<int[]> after = drainBroker(brokers, before, 7);
     assertThat(PlacementLoad.countPartitions(after).getReplicaCount(7)).isZero();
     assertThat(countCopies(before, after))
         .isEqualTo(PlacementLoad.countPartitions(before).getReplicaCount(7));
     assertRacksDiffer(after, 3);
-    assertThat(
-            IntStream.range(0, 400)
-                .map(PlacementLoad.countPartitions(after)::getReplicaCount)
-                .max()
-                .orElseThrow())
-        .isLessThanOrEqualTo((int) Math.ceil(200_000 / 132.0 * (1 + TOLERANCE)));
+    assertWithinCells(brokers, after);
+    PlacementLoad load = PlacementLoad.countPartitions(after);
+    List<Integer> successorCounts =
+        brokers.stream()
+            .filter(
+                broker ->
+                    broker.active()
+                        && broker.cell() == brokers.get(7).cell()
+                        && broker.rack().equals("rack-1"))
+            .map(broker -> load.getReplicaCount(broker.brokerId()))
+            .toList();
+    assertThat((double) Collections.max(successorCounts))
+        .isLessThan((1 + TOLERANCE) * Collections.min(successorCounts));
     assertThat(countMostPeers(after)).isLessThanOrEqualTo(16);
   }
 
@@ -77,12 +85,8 @@ class MovePlannerTest {
   void keepsReplicasThatHaveNowhereToGo() {
     List<BrokerLocation> brokers = createBrokers(3, 3);
     List<int[]> before = placePartitions(brokers, 10);
-    brokers.set(0, new BrokerLocation(0, "rack-0", "host-0", false));
-    var planner = new MovePlanner(brokers, before, TOLERANCE);
-
-    planner.drainBroker(0);
-
-    assertThat(planner.getAssignments()).containsExactlyElementsOf(before);
+    brokers.set(0, new BrokerLocation(0, "rack-0", "host-0", 0, false));
+    assertThat(drainBroker(brokers, before, 0)).containsExactlyElementsOf(before);
   }
 
   @Test
@@ -123,9 +127,20 @@ class MovePlannerTest {
   }
 
   private static List<BrokerLocation> createBrokers(int brokerCount, int rackCount) {
-    return IntStream.range(0, brokerCount)
-        .mapToObj(id -> new BrokerLocation(id, "rack-" + id % rackCount, "host-" + id, true))
-        .collect(Collectors.toCollection(ArrayList::new));
+    return addBrokers(List.of(), brokerCount, rackCount);
+  }
+
+  private static List<BrokerLocation> addBrokers(
+      List<BrokerLocation> existing, int brokerCount, int rackCount) {
+    List<BrokerLocation> brokers = new ArrayList<>(existing);
+    for (int id = existing.size(); id < brokerCount; id++) {
+      brokers.add(
+          new BrokerLocation(
+              id, "rack-" + id % rackCount, "host-" + id, BrokerConfigs.NO_CELL, true));
+    }
+    Set<Integer> holderIds =
+        existing.stream().map(BrokerLocation::brokerId).collect(Collectors.toSet());
+    return new ArrayList<>(Cells.assignCells(brokers, () -> holderIds, 12));
   }
 
   private static List<int[]> placePartitions(List<BrokerLocation> brokers, int partitionCount) {
@@ -147,23 +162,73 @@ class MovePlannerTest {
                   0,
                   false)));
     }
-    var placer = new ReplicaPlacer(8);
-    placer.startRequest(ClusterImages.createEmpty().applyRecords(1, registrations).image());
+    var placer = new ReplicaPlacer(PlacementConfig.DEFAULT);
+    placer.startRequest(
+        ClusterImages.createEmpty().applyRecords(1, registrations).image(), partitionCount);
     List<int[]> assignments = new ArrayList<>();
     while (assignments.size() < partitionCount) {
-      assignments.addAll(placer.placePartitions(Math.min(50, partitionCount), 3));
+      // A group for each topic spreads them over all cells.
+      String name = "topic-" + assignments.size();
+      assignments.addAll(
+          placer.placePartitions(
+              new PlacementHints(name, name, ""), Math.min(TOPIC_SIZE, partitionCount), 3));
     }
     return assignments;
   }
 
+  private static ClusterModel createModel(List<BrokerLocation> brokers, List<int[]> assignments) {
+    List<TopicModel> topics = new ArrayList<>();
+    for (int start = 0; start < assignments.size(); start += TOPIC_SIZE) {
+      int[][] replicas =
+          assignments
+              .subList(start, Math.min(assignments.size(), start + TOPIC_SIZE))
+              .toArray(int[][]::new);
+      topics.add(
+          new TopicModel("topic-" + start, replicas, PartitionRates.createIdle(replicas.length)));
+    }
+    return new ClusterModel(PlacementConfig.DEFAULT, brokers, topics);
+  }
+
   private static List<int[]> rebalance(List<BrokerLocation> brokers, List<int[]> assignments) {
-    var planner = new MovePlanner(brokers, assignments, TOLERANCE);
-    planner.rebalanceBrokers();
-    return planner.getAssignments();
+    ClusterModel model = createModel(brokers, assignments);
+    new MovePlanner(model).rebalanceBrokers(TOLERANCE);
+    return model.listAssignments();
+  }
+
+  private static List<int[]> drainBroker(
+      List<BrokerLocation> brokers, List<int[]> assignments, int brokerId) {
+    ClusterModel model = createModel(brokers, assignments);
+    new MovePlanner(model).drainBrokers(List.of(brokerId), TOLERANCE);
+    return model.listAssignments();
+  }
+
+  private static void assertWithinCells(List<BrokerLocation> brokers, List<int[]> assignments) {
+    assertThat(assignments)
+        .allMatch(
+            replicas ->
+                Arrays.stream(replicas).map(id -> brokers.get(id).cell()).distinct().count() == 1);
+  }
+
+  /** Each cell has its share of the partitions, and each broker its share of its cell's. */
+  private static void assertBalanced(List<BrokerLocation> brokers, List<int[]> assignments) {
+    brokers.stream()
+        .collect(Collectors.groupingBy(BrokerLocation::cell))
+        .forEach(
+            (cell, members) -> {
+              List<int[]> partitions =
+                  assignments.stream()
+                      .filter(replicas -> brokers.get(replicas[0]).cell() == cell)
+                      .toList();
+              assertNear(
+                  partitions.size(),
+                  (double) assignments.size() * members.size() / brokers.size(),
+                  members.getFirst());
+              assertCellBalanced(members, partitions);
+            });
   }
 
   /** With three racks, each rack holds one replica of every partition. */
-  private static void assertBalanced(List<BrokerLocation> brokers, List<int[]> assignments) {
+  private static void assertCellBalanced(List<BrokerLocation> brokers, List<int[]> assignments) {
     PlacementLoad load = PlacementLoad.countPartitions(assignments);
     Map<String, Long> rackSizes =
         brokers.stream()

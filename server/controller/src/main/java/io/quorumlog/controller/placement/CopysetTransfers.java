@@ -1,4 +1,4 @@
-package io.quorumlog.controller.admin;
+package io.quorumlog.controller.placement;
 
 import io.quorumlog.metadata.PartitionState;
 import java.util.ArrayList;
@@ -17,13 +17,13 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans which replicas move where, for a rebalance, a decommission or a repair.
+ * Moves replicas to drain a broker or to even out the replica counts.
  *
  * <p>The unit of planning is the copyset. Replacing one member in many of its partitions at once
  * keeps the number of copysets, and with it each broker's number of peers, nearly constant. Moving
  * single partitions to the least loaded broker would soon make every broker a peer of all others.
  */
-public final class MovePlanner {
+final class CopysetTransfers {
   private static final int MAX_PASS_COUNT = 4;
 
   private final List<int[]> assignments;
@@ -42,14 +42,14 @@ public final class MovePlanner {
   private record Transfer(Copyset copyset, int sourceId, int receiverId, int partitionCount) {}
 
   /**
-   * Plans for a whole cluster.
+   * Plans for a whole cluster or cell.
    *
    * @param brokers all known brokers. Only the active ones receive replicas.
    * @param assignments the replicas of every partition
    * @param tolerance the fraction by which a broker may differ from its share without being
    *     corrected
    */
-  public MovePlanner(List<BrokerLocation> brokers, List<int[]> assignments, double tolerance) {
+  CopysetTransfers(List<BrokerLocation> brokers, List<int[]> assignments, double tolerance) {
     this(brokers, assignments, PlacementLoad.countPartitions(assignments), tolerance);
   }
 
@@ -57,7 +57,7 @@ public final class MovePlanner {
    * Moves only {@code assignments}, which {@code load} includes. The moves are applied to {@code
    * load}.
    */
-  MovePlanner(
+  CopysetTransfers(
       List<BrokerLocation> brokers, List<int[]> assignments, PlacementLoad load, double tolerance) {
     this.assignments = new ArrayList<>(assignments);
     this.load = load;
@@ -71,7 +71,7 @@ public final class MovePlanner {
   }
 
   /** Returns the replicas of each partition after the moves planned so far. */
-  public List<int[]> getAssignments() {
+  List<int[]> getAssignments() {
     return Collections.unmodifiableList(assignments);
   }
 
@@ -79,7 +79,7 @@ public final class MovePlanner {
    * Moves all replicas off {@code brokerId}, which must not be active in this plan, to the widest
    * spread of racks and hosts that remains. A partition that has no other broker left stays.
    */
-  public void drainBroker(int brokerId) {
+  void drainBroker(int brokerId) {
     for (Copyset copyset : List.copyOf(listCopysets(brokerId))) {
       boolean hasReceiver = true;
       while (hasReceiver && !copyset.partitionIndexes.isEmpty()) {
@@ -89,12 +89,10 @@ public final class MovePlanner {
   }
 
   /**
-   * Separates replicas that share a rack or host needlessly, and then brings the brokers whose
-   * replica or leader count is outside the tolerance to their share. The others change as little as
-   * possible.
+   * Brings the brokers whose replica or leader count is outside the tolerance to their share. The
+   * others change as little as possible.
    */
-  public void rebalanceBrokers() {
-    separateReplicas();
+  void balanceBrokers() {
     // A corrected broker has the whole tolerance to offer in the next pass.
     for (int pass = 0; pass < MAX_PASS_COUNT; pass++) {
       balanceReplicas();
@@ -118,7 +116,8 @@ public final class MovePlanner {
     }
   }
 
-  private void separateReplicas() {
+  /** Separates replicas that share a rack or host needlessly. */
+  void separateReplicas() {
     long rackCount = receivers.stream().map(BrokerLocation::rack).distinct().count();
     long hostCount = receivers.stream().map(BrokerLocation::host).distinct().count();
     for (boolean hasImproved = true; hasImproved; ) {
@@ -157,6 +156,7 @@ public final class MovePlanner {
             .min(
                 Comparator.<BrokerLocation>comparingLong(
                         broker -> computePenalty(broker, copyset, sourceId))
+                    .thenComparingInt(broker -> countOtherCells(broker, copyset, sourceId))
                     .thenComparing(broker -> getRoom(broker.brokerId()) <= 0)
                     .thenComparingDouble(
                         broker ->
@@ -293,6 +293,16 @@ public final class MovePlanner {
 
   private List<Copyset> listCopysets(int brokerId) {
     return copysetsByBrokerId.getOrDefault(brokerId, List.of());
+  }
+
+  /** Counts the members other than {@code sourceId} that are not in the cell of {@code broker}. */
+  private int countOtherCells(BrokerLocation broker, Copyset copyset, int sourceId) {
+    int otherCount = 0;
+    for (int brokerId : copyset.brokerIds) {
+      BrokerLocation member = brokerId == sourceId ? null : locationsById.get(brokerId);
+      otherCount += member == null || member.cell() == broker.cell() ? 0 : 1;
+    }
+    return otherCount;
   }
 
   private int countNewPeers(int receiverId, Copyset copyset, int sourceId) {

@@ -1,4 +1,4 @@
-package io.quorumlog.controller.admin;
+package io.quorumlog.controller.placement;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;

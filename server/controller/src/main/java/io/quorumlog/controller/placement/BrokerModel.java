@@ -1,0 +1,43 @@
+package io.quorumlog.controller.placement;
+
+/** One broker of a {@link ClusterModel}. Loads are in microseconds of CPU time per second. */
+final class BrokerModel {
+  final BrokerLocation location;
+  final Host host;
+
+  /** The cost of all its replicas. */
+  double load;
+
+  /** The part of {@link #load} that is the cost of the partitions that it leads. */
+  double leaderLoad;
+
+  int leaderCount;
+  int replicaCount;
+  long storedBytes;
+
+  /** How much more it may be given to store. */
+  long availableBytes = Long.MAX_VALUE / 2;
+
+  /** The sums over the brokers of one machine. */
+  static final class Host {
+    int brokerCount;
+    double load;
+  }
+
+  BrokerModel(BrokerLocation location, Host host) {
+    this.location = location;
+    this.host = host;
+  }
+
+  int getId() {
+    return location.brokerId();
+  }
+
+  int getCell() {
+    return location.cell();
+  }
+
+  boolean isActive() {
+    return location.active();
+  }
+}

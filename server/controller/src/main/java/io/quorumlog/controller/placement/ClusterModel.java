@@ -1,0 +1,120 @@
+package io.quorumlog.controller.placement;
+
+import io.quorumlog.metadata.BrokerConfigs;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The brokers and topics on which a {@link MovePlanner} works. Each move updates the loads. */
+public final class ClusterModel {
+  /** A move leaves at least this part of a broker's space for records free. */
+  private static final double MIN_FREE_DISK_SHARE = 0.25;
+
+  final PlacementConfig config;
+  final List<BrokerLocation> locations;
+  final List<TopicModel> topics;
+
+  /** The brokers that may receive replicas, by id. */
+  final List<BrokerModel> activeBrokers;
+
+  private final Int2ObjectMap<BrokerModel> brokersById = new Int2ObjectOpenHashMap<>();
+  private @Nullable Copysets copysets;
+
+  public ClusterModel(
+      PlacementConfig config, List<BrokerLocation> locations, List<TopicModel> topics) {
+    this.config = config;
+    this.locations = locations;
+    this.topics = topics;
+    Map<String, BrokerModel.Host> hosts = new HashMap<>();
+    for (BrokerLocation location : locations) {
+      BrokerModel.Host host = hosts.computeIfAbsent(location.host(), _ -> new BrokerModel.Host());
+      host.brokerCount++;
+      brokersById.put(location.brokerId(), new BrokerModel(location, host));
+    }
+    activeBrokers =
+        locations.stream()
+            .filter(BrokerLocation::active)
+            .map(location -> getBroker(location.brokerId()))
+            .toList();
+    for (TopicModel topic : topics) {
+      for (int index = 0; index < topic.replicas.length; index++) {
+        countPartition(topic, index, 1);
+      }
+    }
+  }
+
+  /** Limits the copies to {@code brokerId}, whose disk has {@code freeBytes} left. */
+  public void setFreeBytes(int brokerId, long freeBytes) {
+    BrokerModel broker = getBroker(brokerId);
+    broker.availableBytes =
+        freeBytes - (long) (MIN_FREE_DISK_SHARE * ((double) freeBytes + broker.storedBytes));
+  }
+
+  /** Returns the replicas of all partitions, topic by topic. */
+  public List<int[]> listAssignments() {
+    return topics.stream().flatMap(topic -> Arrays.stream(topic.replicas)).toList();
+  }
+
+  /** Replaces the replicas of all partitions, in the order of {@link #listAssignments}. */
+  void setAssignments(List<int[]> assignments) {
+    Iterator<int[]> next = assignments.iterator();
+    for (TopicModel topic : topics) {
+      for (int index = 0; index < topic.replicas.length; index++) {
+        setReplicas(topic, index, next.next());
+      }
+    }
+    copysets = null;
+  }
+
+  void setReplicas(TopicModel topic, int partitionIndex, int[] replicas) {
+    countPartition(topic, partitionIndex, -1);
+    topic.replicas[partitionIndex] = replicas;
+    countPartition(topic, partitionIndex, 1);
+  }
+
+  /** A broker that has replicas but no registration is inactive and in no cell. */
+  BrokerModel getBroker(int brokerId) {
+    BrokerModel broker = brokersById.get(brokerId);
+    if (broker == null) {
+      broker =
+          new BrokerModel(
+              new BrokerLocation(brokerId, "", "", BrokerConfigs.NO_CELL, false),
+              new BrokerModel.Host());
+      brokersById.put(brokerId, broker);
+    }
+    return broker;
+  }
+
+  /** Returns the copysets of the active brokers. Only a plan that copies replicas needs them. */
+  Copysets getCopysets() {
+    if (copysets == null) {
+      copysets =
+          new Copysets(
+              activeBrokers.stream().map(broker -> broker.location).toList(),
+              config.peerCount(),
+              PlacementLoad.countPartitions(listAssignments()));
+    }
+    return copysets;
+  }
+
+  private void countPartition(TopicModel topic, int partitionIndex, int sign) {
+    int[] replicas = topic.replicas[partitionIndex];
+    long sizeBytes = topic.traffic.sizeBytes()[partitionIndex];
+    for (int rank = 0; rank < replicas.length; rank++) {
+      BrokerModel broker = getBroker(replicas[rank]);
+      double cost = sign * (rank == 0 ? topic.leaderCosts : topic.followerCosts)[partitionIndex];
+      broker.load += cost;
+      broker.host.load += cost;
+      broker.leaderLoad += rank == 0 ? cost : 0;
+      broker.leaderCount += rank == 0 ? sign : 0;
+      broker.replicaCount += sign;
+      broker.storedBytes += sign * sizeBytes;
+      broker.availableBytes -= sign * sizeBytes;
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package io.quorumlog.controller.placement;
+
+import io.quorumlog.metadata.BrokerConfigs;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Evens out the numbers of replicas and leaders, whatever their traffic. Between cells it moves all
+ * partitions that a broker leads of a topic, so topics stay narrow and copysets inside their cells.
+ * Within a cell it replaces members of copysets.
+ *
+ * <p>Cells that share partitions, as in a cluster that is older than its cells, form one region and
+ * are treated as one cell, because separating them would copy most of their data.
+ */
+final class CountRebalancer {
+  private final ClusterModel model;
+  private final double tolerance;
+
+  /** The active brokers of cells that share partitions. */
+  private static final class Region {
+    final List<BrokerModel> brokers = new ArrayList<>();
+
+    /** The partitions that may move to another region, by topic name. */
+    final ArrayDeque<LedPartitions> movable = new ArrayDeque<>();
+
+    double share;
+    int partitionCount;
+
+    double getExcess() {
+      return partitionCount - share;
+    }
+  }
+
+  private record LedPartitions(TopicModel topic, IntList indexes) {}
+
+  CountRebalancer(ClusterModel model, double tolerance) {
+    this.model = model;
+    this.tolerance = tolerance;
+  }
+
+  void rebalanceBrokers() {
+    var transfers = new CopysetTransfers(model.locations, model.listAssignments(), tolerance);
+    transfers.separateReplicas();
+    model.setAssignments(transfers.getAssignments());
+    Map<Integer, Integer> regionsByCell = findRegions();
+    // Group coordinators must span all cells, so the offsets topic is spread by itself.
+    balanceRegions(regionsByCell, TopicModel::isOffsetsTopic);
+    balanceRegions(regionsByCell, topic -> !topic.isOffsetsTopic());
+    balanceWithinRegions(findRegions());
+  }
+
+  /** Returns the lowest cell of the region of each cell. */
+  private Map<Integer, Integer> findRegions() {
+    Map<Integer, Integer> regionsByCell = new TreeMap<>();
+    model.locations.forEach(broker -> regionsByCell.put(broker.cell(), broker.cell()));
+    for (int[] copyset : PlacementLoad.countPartitions(model.listAssignments()).listCopysets()) {
+      SortedSet<Integer> regions = new TreeSet<>();
+      Arrays.stream(copyset).forEach(brokerId -> regions.add(getRegion(regionsByCell, brokerId)));
+      regionsByCell.replaceAll((_, region) -> regions.contains(region) ? regions.first() : region);
+    }
+    return regionsByCell;
+  }
+
+  private void balanceRegions(
+      Map<Integer, Integer> regionsByCell, Predicate<TopicModel> isSelected) {
+    Map<Integer, Region> regions = new TreeMap<>();
+    for (BrokerModel broker : model.activeBrokers) {
+      regions
+          .computeIfAbsent(getRegion(regionsByCell, broker.getId()), _ -> new Region())
+          .brokers
+          .add(broker);
+    }
+    // Topics with similar names probably share clients, so they leave together.
+    model.topics.stream()
+        .filter(isSelected)
+        .sorted(Comparator.comparing(TopicModel::getName))
+        .forEach(
+            topic ->
+                topic
+                    .groupByLeader()
+                    .forEach(
+                        (leaderId, indexes) -> {
+                          Region region = regions.get(getRegion(regionsByCell, leaderId));
+                          if (region != null) {
+                            region.movable.add(new LedPartitions(topic, indexes));
+                            region.partitionCount += indexes.size();
+                          }
+                        }));
+    double partitionCount =
+        regions.values().stream().mapToInt(region -> region.partitionCount).sum();
+    for (Region region : regions.values()) {
+      region.share = partitionCount * region.brokers.size() / model.activeBrokers.size();
+    }
+    for (Region region : regions.values()) {
+      if (Math.abs(region.getExcess()) > region.share * tolerance) {
+        correctRegion(region, regions.values());
+      }
+    }
+  }
+
+  /** Exchanges partitions with the regions that are furthest off in the other direction. */
+  private void correctRegion(Region region, Collection<Region> regions) {
+    boolean isGiving = region.getExcess() > 0;
+    Comparator<Region> byExcess = Comparator.comparingDouble(Region::getExcess);
+    for (Region partner :
+        regions.stream().sorted(isGiving ? byExcess : byExcess.reversed()).toList()) {
+      Region source = isGiving ? region : partner;
+      Region receiver = isGiving ? partner : region;
+      while (!source.movable.isEmpty()
+          && source.movable.getLast().indexes.size()
+              < 2 * Math.min(source.getExcess(), -receiver.getExcess())) {
+        LedPartitions moved = source.movable.removeLast();
+        var change = new TopicChange(model, moved.topic);
+        BrokerModel leader =
+            Collections.min(
+                receiver.brokers, Comparator.comparingInt(broker -> broker.leaderCount));
+        if (change.movePartitions(moved.indexes, leader)) {
+          source.partitionCount -= moved.indexes.size();
+          receiver.partitionCount += moved.indexes.size();
+        } else {
+          change.revert();
+        }
+      }
+    }
+  }
+
+  private void balanceWithinRegions(Map<Integer, Integer> regionsByCell) {
+    List<int[]> assignments = new ArrayList<>(model.listAssignments());
+    Map<Integer, List<Integer>> indexesByRegion =
+        IntStream.range(0, assignments.size())
+            .boxed()
+            .collect(
+                Collectors.groupingBy(
+                    index -> getRegion(regionsByCell, assignments.get(index)[0])));
+    indexesByRegion.forEach(
+        (region, indexes) -> {
+          var transfers =
+              new CopysetTransfers(
+                  model.locations.stream()
+                      .filter(broker -> getRegion(regionsByCell, broker.brokerId()) == region)
+                      .toList(),
+                  indexes.stream().map(assignments::get).toList(),
+                  tolerance);
+          transfers.balanceBrokers();
+          for (int rank = 0; rank < indexes.size(); rank++) {
+            assignments.set(indexes.get(rank), transfers.getAssignments().get(rank));
+          }
+        });
+    model.setAssignments(assignments);
+  }
+
+  private int getRegion(Map<Integer, Integer> regionsByCell, int brokerId) {
+    return regionsByCell.getOrDefault(model.getBroker(brokerId).getCell(), BrokerConfigs.NO_CELL);
+  }
+}

@@ -1,0 +1,29 @@
+package io.quorumlog.controller.placement;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.stream.IntStream;
+
+/**
+ * The traffic of each partition of a topic. Rates are per second.
+ *
+ * @param readerCount how many connections read from one leader of the topic
+ */
+public record PartitionRates(
+    float[] batchRates,
+    float[] bytesInRates,
+    float[] bytesOutRates,
+    long[] sizeBytes,
+    int readerCount) {
+  public static PartitionRates createIdle(int partitionCount) {
+    float[] zeros = new float[partitionCount];
+    return new PartitionRates(zeros, zeros, zeros, new long[partitionCount], 0);
+  }
+
+  double sumBatchRates() {
+    return IntStream.range(0, batchRates.length).mapToDouble(index -> batchRates[index]).sum();
+  }
+
+  double sumBatchRates(IntList partitionIndexes) {
+    return partitionIndexes.intStream().mapToDouble(index -> batchRates[index]).sum();
+  }
+}

@@ -1,0 +1,70 @@
+package io.quorumlog.controller.placement;
+
+import io.quorumlog.metadata.TopicImage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** One topic of a {@link ClusterModel}: the target replicas of each partition, and its traffic. */
+public final class TopicModel {
+  final String name;
+  final PartitionRates traffic;
+
+  /** The replicas of each partition, preferred leader first. Only the model replaces elements. */
+  final int[][] replicas;
+
+  /** The partitions that must not move in this plan. */
+  final BitSet frozenPartitions = new BitSet();
+
+  final double[] leaderCosts;
+  final double[] followerCosts;
+
+  /** Takes ownership of the outer array of {@code replicas}, and never modifies the inner ones. */
+  public TopicModel(String name, int[][] replicas, PartitionRates traffic) {
+    this.name = name;
+    this.replicas = replicas;
+    this.traffic = traffic;
+    leaderCosts = TrafficCost.computeLeaderCosts(traffic);
+    followerCosts = TrafficCost.computeFollowerCosts(traffic);
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public int getPartitionCount() {
+    return replicas.length;
+  }
+
+  public int[] getReplicas(int partitionIndex) {
+    return replicas[partitionIndex];
+  }
+
+  public void freezePartition(int partitionIndex) {
+    frozenPartitions.set(partitionIndex);
+  }
+
+  boolean isOffsetsTopic() {
+    return name.equals(TopicImage.OFFSETS_TOPIC_NAME);
+  }
+
+  double sumLeaderCosts() {
+    return Arrays.stream(leaderCosts).sum();
+  }
+
+  double sumLeaderCosts(IntList partitionIndexes) {
+    return partitionIndexes.intStream().mapToDouble(index -> leaderCosts[index]).sum();
+  }
+
+  /** Returns the ascending partition indexes of each preferred leader, by broker id. */
+  SortedMap<Integer, IntList> groupByLeader() {
+    SortedMap<Integer, IntList> groups = new TreeMap<>();
+    for (int index = 0; index < replicas.length; index++) {
+      groups.computeIfAbsent(replicas[index][0], _ -> new IntArrayList()).add(index);
+    }
+    return groups;
+  }
+}
