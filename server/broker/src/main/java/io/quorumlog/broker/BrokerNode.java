@@ -5,10 +5,10 @@ import io.quorumlog.broker.admin.AdminSettings;
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.load.LoadReporter;
 import io.quorumlog.broker.request.BrokerServices;
-import io.quorumlog.broker.request.FailoverDelay;
 import io.quorumlog.broker.request.RequestSettings;
 import io.quorumlog.broker.security.ClientSecurity;
 import io.quorumlog.broker.security.SecuritySettings;
+import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.config.ClientListener;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Setting;
@@ -131,17 +131,12 @@ public final class BrokerNode implements Node {
         new BrokerServices(
             runtime, loop, settings, metadata, session, replicas, store, new LoadMeter());
 
-    var failoverDelay =
-        new FailoverDelay(loop, settings, metadata, () -> getServer().getConnectionCount());
-    List<ApiBinding<?>> bindings =
-        new ArrayList<>(PartitionApis.createBindings(services, failoverDelay));
+    List<ApiBinding<?>> bindings = new ArrayList<>(PartitionApis.createBindings(services));
     coordinator = new GroupCoordinator(runtime, loop, settings, metadata, replicas, security);
     coordinator
         .getApiBindings()
         .forEach(binding -> bindings.add(services.loadMeter().observeGroups(binding)));
-    var adminApis =
-        new AdminApis(
-            runtime, loop, settings, metadata, session, replicas, failoverDelay, SETTINGS);
+    var adminApis = new AdminApis(runtime, loop, settings, metadata, session, replicas, SETTINGS);
     bindings.addAll(adminApis.getApiBindings());
     server =
         new KafkaServer(
@@ -223,7 +218,10 @@ public final class BrokerNode implements Node {
   }
 
   private void handOverLeaderships() {
-    LOG.info("Broker {} is handing over its leaderships", brokerId);
+    LOG.info(
+        NodeEvent.HANDOVER_REQUESTED.getMarker(),
+        "Broker {} is handing over its leaderships",
+        brokerId);
     services.session().requestControlledShutdown(this::serveLeaderHints);
   }
 

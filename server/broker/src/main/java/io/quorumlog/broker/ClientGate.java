@@ -3,6 +3,7 @@ package io.quorumlog.broker;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.config.ClientListener;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.controllerclient.ControllerSession;
@@ -84,6 +85,7 @@ final class ClientGate {
       state = State.OPEN;
       listeners.forEach(listener -> server.startListening(listener, sessions));
       LOG.info(
+          NodeEvent.CLIENT_PORTS_OPENED.getMarker(),
           "Broker {} serves clients on {}: brokerEpoch={}, metadataOffset={}",
           brokerId,
           listeners.stream().map(ClientListener::toString).collect(Collectors.joining(",")),

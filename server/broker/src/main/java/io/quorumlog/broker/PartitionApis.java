@@ -7,7 +7,6 @@ import io.quorumlog.broker.offsets.ListOffsetsHandler;
 import io.quorumlog.broker.produce.ProduceHandler;
 import io.quorumlog.broker.produce.ProducerIdHandler;
 import io.quorumlog.broker.request.BrokerServices;
-import io.quorumlog.broker.request.FailoverDelay;
 import io.quorumlog.protocol.ApiBinding;
 import java.util.List;
 
@@ -15,11 +14,11 @@ import java.util.List;
 final class PartitionApis {
   private PartitionApis() {}
 
-  static List<ApiBinding<?>> createBindings(BrokerServices services, FailoverDelay failoverDelay) {
+  static List<ApiBinding<?>> createBindings(BrokerServices services) {
     return List.of(
         new ProduceHandler(services).getApiBinding(),
         new ProducerIdHandler(services).getApiBinding(),
-        new FetchHandler(services, failoverDelay).getApiBinding(),
+        new FetchHandler(services).getApiBinding(),
         new ListOffsetsHandler(services).getApiBinding(),
         new EpochEndHandler(services).getApiBinding(),
         new DeleteRecordsHandler(services).getApiBinding());

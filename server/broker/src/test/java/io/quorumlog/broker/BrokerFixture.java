@@ -2,7 +2,6 @@ package io.quorumlog.broker;
 
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.request.BrokerServices;
-import io.quorumlog.broker.request.FailoverDelay;
 import io.quorumlog.broker.security.ClientSecurity;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.PartitionId;
@@ -116,14 +115,7 @@ final class BrokerFixture {
         new ClientGate(
             services,
             new KafkaServer(
-                runtime,
-                loop,
-                settings,
-                () -> null,
-                PartitionApis.createBindings(
-                    services,
-                    new FailoverDelay(
-                        loop, settings, services.metadata(), () -> Integer.MAX_VALUE))),
+                runtime, loop, settings, () -> null, PartitionApis.createBindings(services)),
             List.of(new ClientListener("PLAINTEXT", SecurityProtocol.PLAINTEXT, ENDPOINT)),
             new ClientSecurity(runtime, loop, settings, services.metadata()));
     applyRecords(

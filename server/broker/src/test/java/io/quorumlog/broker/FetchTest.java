@@ -132,32 +132,6 @@ class FetchTest {
   }
 
   @Test
-  void yieldsToWritesAfterManyLeaderChangesWithinTheMaxWait() {
-    broker.applyRecords(BrokerFixture.createTopicRecords("moved", 40, Map.of()));
-    broker.applyRecords(
-        List.of(
-            new MetadataRecord.ChangePartitions(
-                getTopicId("moved"),
-                IntStream.range(0, 40)
-                    .mapToObj(
-                        index -> new MetadataRecord.PartitionChange(index, 2, true, 0b11, 0, 0))
-                    .toList())));
-    produceValue(broker, "a", 0);
-    var shortFetch = sendFetch(createFetch(TOPIC, createPosition(0, 0)).setMaxWaitMs(50));
-    var longFetch = sendFetch(createFetch(TOPIC, createPosition(0, 0)).setMaxWaitMs(5000));
-    var emptyFetch = sendFetch(createFetch(TOPIC, createPosition(1, 0)).setMaxWaitMs(5000));
-
-    broker.runForMillis(100);
-    assertThat(shortFetch.isAnswered()).isTrue();
-    assertThat(longFetch.isAnswered()).isFalse();
-
-    broker.runForMillis(200);
-    assertThat(emptyFetch.isAnswered()).isTrue();
-    assertThat(longFetch.isAnswered()).isTrue();
-    assertThat(listValues(longFetch.waitForResponse())).containsExactly("0:a");
-  }
-
-  @Test
   void busyBrokerAnswersASessionOncePerTick() {
     openSession(PARTITION_COUNT);
     broker.tickIntervalNanos = 200_000_000;

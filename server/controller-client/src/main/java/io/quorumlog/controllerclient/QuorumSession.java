@@ -1,6 +1,7 @@
 package io.quorumlog.controllerclient;
 
 import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.controllerclient.message.ControllerRequest;
@@ -271,6 +272,7 @@ public final class QuorumSession implements ControllerSession {
           && current.state() == BrokerRegistration.State.FENCED) {
         // One line per entry, however many brokers it fences.
         LOG.info(
+            NodeEvent.FENCING_APPLIED.getMarker(),
             "Applied the fencing of broker {} at metadata offset {}",
             changedId,
             delta.image().getEndOffset());
@@ -291,7 +293,13 @@ public final class QuorumSession implements ControllerSession {
     }
     reportedState = registration.state();
     LOG.info(
-        "Broker {} is {} with brokerEpoch={}", brokerId, reportedState, registration.brokerEpoch());
+        reportedState == BrokerRegistration.State.FENCED
+            ? NodeEvent.OWN_FENCING_APPLIED.getMarker()
+            : null,
+        "Broker {} is {} with brokerEpoch={}",
+        brokerId,
+        reportedState,
+        registration.brokerEpoch());
     return true;
   }
 

@@ -1,6 +1,7 @@
 package io.quorumlog.controller;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.common.config.Settings;
@@ -180,6 +181,7 @@ public final class ControllerNode implements Node {
     if (leaderId == nodeId) {
       leadership = new Leadership(context, leaderEpoch);
       LOG.info(
+          NodeEvent.CONTROLLER_ACTIVATED.getMarker(),
           "Controller {} is active in leaderEpoch={} at endOffset={}",
           nodeId,
           leaderEpoch,

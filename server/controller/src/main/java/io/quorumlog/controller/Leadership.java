@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.common.NodeEvent;
 import io.quorumlog.controller.leadership.BrokerTransitions;
 import io.quorumlog.controller.leadership.IsrChanges;
 import io.quorumlog.controller.leadership.PartitionTracker;
@@ -180,6 +181,7 @@ final class Leadership {
           && broker.state() != State.FENCED
           && brokerCount++ < MAX_BROKERS_PER_BATCH) {
         LOG.warn(
+            NodeEvent.FENCING_DECIDED.getMarker(),
             "Fencing broker {} with brokerEpoch={}: {}",
             broker.brokerId(),
             broker.brokerEpoch(),
@@ -194,7 +196,10 @@ final class Leadership {
           && broker.state() == State.FENCED
           && brokerCount++ < MAX_BROKERS_PER_BATCH) {
         LOG.info(
-            "Unfencing broker {} with brokerEpoch={}", broker.brokerId(), broker.brokerEpoch());
+            NodeEvent.UNFENCING_DECIDED.getMarker(),
+            "Unfencing broker {} with brokerEpoch={}",
+            broker.brokerId(),
+            broker.brokerEpoch());
         context.runtime().countEvent("controller.broker_unfenced");
         transitions.changeState(broker, State.ACTIVE, broker.walPosition());
       }
@@ -203,7 +208,11 @@ final class Leadership {
     pipeline.appendRecords(records);
     BatchSummary summary = BatchSummary.summarizeRecords(records);
     if (summary.changedCount() > 0) {
-      LOG.info("Following the change of {} brokers: {}", brokerCount, summary);
+      LOG.info(
+          NodeEvent.BROKER_CHANGE_APPENDED.getMarker(),
+          "Following the change of {} brokers: {}",
+          brokerCount,
+          summary);
       pipeline.runAfterCommit(Leadership::logCommit);
     }
     context.runtime().countEvent("controller.fencing_batch");
@@ -250,6 +259,7 @@ final class Leadership {
     transitions.changeState(broker, State.SHUTTING_DOWN, broker.walPosition());
     List<MetadataRecord> records = transitions.buildRecords();
     LOG.info(
+        NodeEvent.BROKER_CHANGE_APPENDED.getMarker(),
         "Broker {} is shutting down: {}",
         broker.brokerId(),
         BatchSummary.summarizeRecords(records));
@@ -258,7 +268,7 @@ final class Leadership {
   }
 
   private static void logCommit() {
-    LOG.info("Committed the change of brokers");
+    LOG.info(NodeEvent.BROKER_CHANGE_COMMITTED.getMarker(), "Committed the change of brokers");
   }
 
   private @Nullable BrokerRegistration findIncarnation(int brokerId, long brokerEpoch) {

@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.common.NodeEvent;
 import io.quorumlog.controller.leadership.Failback;
 import io.quorumlog.controller.leadership.PositionCheckpoint;
 import io.quorumlog.controller.leadership.ReassignmentCompletion;
@@ -105,7 +106,9 @@ final class MaintenanceTasks {
             pipeline.getImage(), context.tracker(), healthyHeartbeats::containsKey, nowNanos);
     if (!records.isEmpty()) {
       LOG.info(
-          "Returning leadership to preferred replicas: {}", BatchSummary.summarizeRecords(records));
+          NodeEvent.FAILBACK_APPENDED.getMarker(),
+          "Returning leadership to preferred replicas: {}",
+          BatchSummary.summarizeRecords(records));
       context.runtime().countEvent("controller.failback");
       pipeline.appendRecords(records);
       nextFailbackNanos = nowNanos + Failback.BATCH_INTERVAL_NANOS;

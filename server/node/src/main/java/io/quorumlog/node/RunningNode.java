@@ -1,5 +1,6 @@
 package io.quorumlog.node;
 
+import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.monitoring.NodeMonitor;
@@ -27,6 +28,7 @@ record RunningNode(Node node, SystemRuntime runtime) {
   static RunningNode start(NodeRole role, Settings settings) {
     Path dataDirectory = Path.of(settings.get(NodeSettings.LOG_DIRS));
     LOG.info(
+        NodeEvent.NODE_STARTED.getMarker(),
         "Starting {} {} with data directory {}",
         role,
         settings.get(NodeSettings.NODE_ID),

@@ -13,12 +13,12 @@ final class ClientProfile {
   private final ProducerProfile producerProfile = new ProducerProfile();
   private String clientSoftwareName = "";
   private boolean lastRequestWasEpochQuery;
-  private boolean hasFetched;
+
   private long requestCount;
 
   void recordRequest(ApiKeys apiKey) {
     lastRequestWasEpochQuery = apiKey == ApiKeys.OFFSET_FOR_LEADER_EPOCH;
-    hasFetched |= apiKey == ApiKeys.FETCH;
+
     if (apiKey != ApiKeys.API_VERSIONS
         && apiKey != ApiKeys.SASL_HANDSHAKE
         && apiKey != ApiKeys.SASL_AUTHENTICATE) {
@@ -37,10 +37,6 @@ final class ClientProfile {
   void setClientSoftwareName(String name) {
     clientSoftwareName = name.substring(0, Math.min(name.length(), MAX_SOFTWARE_NAME_LENGTH));
     producerProfile.setClientSoftwareName(name);
-  }
-
-  boolean hasFetched() {
-    return hasFetched;
   }
 
   /** Returns the number of requests, without those of the handshake. */

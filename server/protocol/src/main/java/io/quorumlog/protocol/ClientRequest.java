@@ -200,11 +200,6 @@ final class ClientRequest implements RequestContext {
   }
 
   @Override
-  public boolean isConsumerConnection() {
-    return connection.getProfile().hasFetched();
-  }
-
-  @Override
   public boolean isFirstRequest() {
     return isFirstRequest;
   }

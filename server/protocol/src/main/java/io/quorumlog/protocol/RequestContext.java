@@ -82,11 +82,6 @@ public interface RequestContext {
     return false;
   }
 
-  /** Returns whether the connection has carried a Fetch request. */
-  default boolean isConsumerConnection() {
-    return false;
-  }
-
   /** Returns whether the connection has carried no other request, apart from its handshake. */
   default boolean isFirstRequest() {
     return true;

@@ -6,13 +6,14 @@ import io.quorumlog.bench.cluster.ClusterView;
 import io.quorumlog.bench.cluster.LocalCluster;
 import io.quorumlog.bench.cluster.ProcessUsage;
 import io.quorumlog.bench.fault.IdleFailovers;
-import io.quorumlog.bench.fault.NodeLogMilestones;
+import io.quorumlog.bench.fault.NodeEventLog;
 import io.quorumlog.bench.fault.RecoveryWaiter;
 import io.quorumlog.bench.fleet.SimulatedFleet;
 import io.quorumlog.bench.report.FaultMeasure;
 import io.quorumlog.bench.report.SampleTable;
 import io.quorumlog.bench.workload.TopicSet;
 import io.quorumlog.bench.workload.Workload;
+import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.Directories;
@@ -28,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeoutException;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,12 +36,6 @@ import org.slf4j.LoggerFactory;
 /** The phases of one {@link ControlPlaneCommand}. */
 final class ControlPlaneRun implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ControlPlaneRun.class);
-  private static final Pattern ACTIVATION = Pattern.compile("Controller \\d+ is active");
-  private static final Pattern FENCING = Pattern.compile("Fencing broker");
-  private static final Pattern OWN_FENCING = Pattern.compile("Broker \\d+ is FENCED");
-  private static final Pattern BROKER_START = Pattern.compile("Starting broker");
-  private static final Pattern HANDOVER = Pattern.compile("Proposing .* [1-9]\\d* handovers");
-  private static final Pattern UNFENCING = Pattern.compile("Unfencing broker");
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(50);
   private static final int HEARTBEATS_PER_STATUS = 10;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
@@ -93,12 +87,12 @@ final class ControlPlaneRun implements Closeable {
     if (cluster.getStartSeconds() != null) {
       samples.addSample("start seconds", cluster.getStartSeconds());
     }
-    NodeLogMilestones logs = new NodeLogMilestones(cluster.listLogFiles());
+    NodeEventLog logs = new NodeEventLog(cluster.listLogFiles());
     createTopics(logs);
     boolean isUndisturbed = recordDisturbances("create", logs, 0);
     for (Phase phase : options.phases) {
       LOG.info("Running the phase {}", phase);
-      logs = new NodeLogMilestones(cluster.listLogFiles());
+      logs = new NodeEventLog(cluster.listLogFiles());
       switch (phase) {
         case IDLE -> measureIdleUsage();
         case KILL_BROKER -> killBrokers();
@@ -121,24 +115,24 @@ final class ControlPlaneRun implements Closeable {
     client.close();
   }
 
-  private boolean recordDisturbances(
-      String phaseName, NodeLogMilestones logs, int expectedElectionCount) throws IOException {
-    long electionCount = logs.countMessages(ACTIVATION) - expectedElectionCount;
+  private boolean recordDisturbances(String phaseName, NodeEventLog logs, int expectedElectionCount)
+      throws IOException {
+    long electionCount = logs.countEvents(NodeEvent.CONTROLLER_ACTIVATED) - expectedElectionCount;
     // A killed broker's port may be reused before it is probed. Its successor starts as fenced
     // once.
-    long restartCount = logs.countMessages(BROKER_START);
+    long restartCount = logs.countEvents(NodeEvent.WAL_REPLAYED);
     long fencingCount =
         restartCount == 0
-            ? logs.countMessages(FENCING)
-            : Math.max(0, logs.countMessages(OWN_FENCING) - restartCount);
+            ? logs.countEvents(NodeEvent.FENCING_DECIDED)
+            : Math.max(0, logs.countEvents(NodeEvent.OWN_FENCING_APPLIED) - restartCount);
     samples.addSample(phaseName + " extraElections", (double) electionCount);
     samples.addSample(phaseName + " falseFencings", (double) fencingCount);
-    long handoverCount = logs.countMessages(HANDOVER);
+    long handoverCount = logs.countEvents(NodeEvent.HANDOVER_PROPOSED);
     samples.addSample(phaseName + " handoverRequests", (double) handoverCount);
     return electionCount == 0 && handoverCount == 0 && fencingCount == 0;
   }
 
-  private void createTopics(NodeLogMilestones logs)
+  private void createTopics(NodeEventLog logs)
       throws IOException, InterruptedException, TimeoutException {
     try (var administrator = new TopicAdministrator(metadataLoad.bootstrapServers(), workload)) {
       long startNanos = System.nanoTime();
@@ -155,7 +149,7 @@ final class ControlPlaneRun implements Closeable {
       simulatedFleet.registerBrokers();
       RecoveryWaiter.waitUntil(
           "the simulated brokers were unfenced",
-          () -> logs.countMessages(UNFENCING) >= options.simulatedBrokerCount);
+          () -> logs.countEvents(NodeEvent.UNFENCING_DECIDED) >= options.simulatedBrokerCount);
       metadataLoad.createAssignedTopics(
           simulatedTopicNames, listIds(FIRST_SIMULATED_ID, options.simulatedBrokerCount));
       samples.addSample("simulated brokers", options.simulatedBrokerCount);
@@ -284,7 +278,7 @@ final class ControlPlaneRun implements Closeable {
         Directories.deleteRecursively(Path.of(broker.dataDir(), "metadata"));
       }
     }
-    NodeLogMilestones logs = new NodeLogMilestones(cluster.listLogFiles());
+    NodeEventLog logs = new NodeEventLog(cluster.listLogFiles());
     long startNanos = System.nanoTime();
     cluster.getProcesses().startCluster(START_TIMEOUT);
     samples.addSample(phase + " servingSeconds", getSecondsSince(startNanos));
@@ -292,8 +286,7 @@ final class ControlPlaneRun implements Closeable {
     new RecoveryWaiter(client).waitUntilWritable(fetchView());
     samples.addSample(phase + " recoverySeconds", getSecondsSince(startNanos));
     samples.addSample(
-        phase + " snapshotTransfers",
-        (double) logs.countMessages(Pattern.compile("Received the metadata snapshot")));
+        phase + " snapshotTransfers", (double) logs.countEvents(NodeEvent.SNAPSHOT_RECEIVED));
   }
 
   private void waitUntilStable() throws InterruptedException, TimeoutException {

@@ -1,6 +1,5 @@
 package io.quorumlog.broker.admin;
 
-import io.quorumlog.broker.request.FailoverDelay;
 import io.quorumlog.broker.security.SecuritySettings;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Setting;
@@ -50,7 +49,6 @@ public final class AdminApis {
       MetadataView view,
       ControllerSession session,
       Replicas replicas,
-      FailoverDelay failoverDelay,
       List<Setting<?>> brokerSettings) {
     int brokerId = settings.get(NodeSettings.NODE_ID);
     var controller = new AdminForwarder(runtime, loop, settings, view, session);
@@ -58,14 +56,8 @@ public final class AdminApis {
     var directory = new BrokerDirectory(runtime, brokerId, view, replicas);
     var metadata =
         new MetadataHandler(
-            runtime.getMemoryBudget(),
-            settings,
-            view,
-            controller,
-            directory,
-            worker,
-            failoverDelay,
-            loop);
+            runtime.getMemoryBudget(), settings, view, controller, directory, worker, loop);
+
     var creation = new CreateTopicsHandler(view, controller, worker, loop.getRandom());
     var growth = new CreatePartitionsHandler(controller, worker);
     var elections = new ElectionHandler(view, controller, worker);

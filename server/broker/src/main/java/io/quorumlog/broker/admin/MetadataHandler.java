@@ -6,7 +6,6 @@ import static io.quorumlog.broker.admin.TopicSelection.selectTopics;
 
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.broker.admin.MetadataEncoder.TopicError;
-import io.quorumlog.broker.request.FailoverDelay;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.metadata.ClusterImage;
@@ -46,7 +45,7 @@ final class MetadataHandler {
   private final ResponseWorker worker;
   private final RandomGenerator random;
   private final RefreshBarrier refreshBarrier;
-  private final FailoverDelay failoverDelay;
+
   private final boolean autoCreatesTopics;
   private final int largeResponsePartitionCount;
   private final MetadataEncoder loopEncoder;
@@ -61,13 +60,12 @@ final class MetadataHandler {
       AdminForwarder controller,
       BrokerDirectory directory,
       ResponseWorker worker,
-      FailoverDelay failoverDelay,
       EventLoop loop) {
     this.view = view;
     this.controller = controller;
     this.directory = directory;
     this.worker = worker;
-    this.failoverDelay = failoverDelay;
+
     random = loop.getRandom();
     refreshBarrier =
         new RefreshBarrier(
@@ -91,9 +89,7 @@ final class MetadataHandler {
                   context,
                   selectTopics(
                       view.getImage(), request, context, _ -> Errors.LEADER_NOT_AVAILABLE)));
-    } else if (context.isConsumerConnection()) {
-      controller.waitForCurrentMetadata(
-          current -> failoverDelay.delayMetadata(() -> answerRequest(request, context, current)));
+
     } else {
       controller.waitForCurrentMetadata(current -> answerRequest(request, context, current));
     }

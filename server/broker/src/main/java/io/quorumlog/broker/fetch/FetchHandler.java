@@ -2,7 +2,6 @@ package io.quorumlog.broker.fetch;
 
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.Deadlines;
-import io.quorumlog.broker.request.FailoverDelay;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.broker.request.RequestSettings;
 import io.quorumlog.protocol.ApiBinding;
@@ -27,7 +26,7 @@ public final class FetchHandler {
   private final PendingFetch.Shared shared;
   private final int maxResponseBytes;
 
-  public FetchHandler(BrokerServices services, FailoverDelay failoverDelay) {
+  public FetchHandler(BrokerServices services) {
     EventLoop loop = services.loop();
     sessions = new FetchSessions(services);
     maxResponseBytes = services.settings().get(RequestSettings.MAX_FETCH_BYTES);
@@ -37,7 +36,6 @@ public final class FetchHandler {
             new LeaderLookup(services),
             new Deadlines(loop),
             new DiskReadBudget(loop, services.settings().get(RequestSettings.MAX_DISK_READ_BYTES)),
-            failoverDelay,
             new FetchScheduler(
                 loop,
                 services.replicas()::getTickIntervalNanos,

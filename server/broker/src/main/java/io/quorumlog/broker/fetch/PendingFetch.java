@@ -2,7 +2,6 @@ package io.quorumlog.broker.fetch;
 
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.request.Deadlines;
-import io.quorumlog.broker.request.FailoverDelay;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.runtime.EventLoop;
@@ -17,7 +16,6 @@ final class PendingFetch extends Deadlines.Entry {
       LeaderLookup leaders,
       Deadlines deadlines,
       DiskReadBudget diskReadBudget,
-      FailoverDelay failoverDelay,
       FetchScheduler scheduler,
       LoadMeter loadMeter) {}
 
@@ -29,7 +27,7 @@ final class PendingFetch extends Deadlines.Entry {
   private @Nullable FetchEvidence evidence;
   private boolean wakeUpScheduled;
   private boolean waitsForTick;
-  private boolean waitsForFailover;
+
   private boolean waitEnded;
   private boolean finished;
 
@@ -121,10 +119,7 @@ final class PendingFetch extends Deadlines.Entry {
     if (finished || isGatheringEvidence()) {
       return;
     }
-    if (!waitEnded && shared.failoverDelay().isDelayingFetches()) {
-      waitForFailover();
-      return;
-    }
+
     FetchPass pass = runPass();
     pass.startDiskReads();
     if (evidence != null && evidence.hasStartedDiskReads()) {
@@ -141,14 +136,6 @@ final class PendingFetch extends Deadlines.Entry {
     // Partitions that stay in the queue subscribe only now, so a request that is answered at once
     // registers no listener.
     session.readyPartitions.forEach(SessionPartition::subscribe);
-  }
-
-  /** The response may be empty, so that the consumer adds the partitions that have moved here. */
-  private void waitForFailover() {
-    if (!waitsForFailover) {
-      waitsForFailover = true;
-      shared.failoverDelay().delayFetch(this::endWait);
-    }
   }
 
   private boolean isGatheringEvidence() {

@@ -12,12 +12,6 @@ public final class RequestSettings {
           200,
           1,
           "How long a request that may be ahead of this broker's metadata waits for the metadata to catch up before it is refused.");
-  public static final Setting<Duration> FETCH_FAILOVER_DELAY =
-      Setting.ofMillis(
-          "fetch.failover.delay.ms",
-          250,
-          0,
-          "How long consumers yield to writes when many leaders change at once, on a broker with at least 64 client connections. No fetch exceeds its own maximum wait.");
   public static final Setting<Duration> MAX_FETCH_INTERVAL =
       Setting.ofMillis(
           "fetch.coalescing.max.ms",
@@ -96,7 +90,6 @@ public final class RequestSettings {
       List.of(
           MAX_PRODUCER_IDS,
           METADATA_WAIT,
-          FETCH_FAILOVER_DELAY,
           MAX_FETCH_INTERVAL,
           MAX_DECOMPRESSED_BYTES,
           INLINE_DECOMPRESSION_BYTES,

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.quorumlog.broker.request.FailoverDelay;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -67,8 +66,6 @@ final class AdminApisFixture {
   Runnable duringMetadataWait = () -> {};
   boolean quorumReachable = true;
   boolean isolated;
-  boolean consumerConnection;
-  int connectionCount = 1;
 
   private final Simulator simulator = new Simulator(1);
   private final MetadataLoader loader;
@@ -101,7 +98,6 @@ final class AdminApisFixture {
                 loader,
                 createSession(),
                 replicas,
-                new FailoverDelay(loop, settings, loader, () -> connectionCount),
                 List.of(NodeSettings.NODE_ID, AdminSettings.AUTO_CREATE_TOPICS))
             .getApiBindings();
     for (int brokerId = 1; brokerId <= 3; brokerId++) {
@@ -166,8 +162,6 @@ final class AdminApisFixture {
             Map.of(
                 "isConnected",
                 _ -> true,
-                "isConsumerConnection",
-                _ -> consumerConnection,
                 "getApiVersion",
                 _ -> apiVersion,
                 "getSession",

@@ -11,7 +11,6 @@ import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.KafkaUuids;
 import io.quorumlog.protocol.admin.TopicResult;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +27,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MetadataApiTest {
@@ -39,28 +37,6 @@ class MetadataApiTest {
               "100",
               "metadata.response.cache.bytes",
               "2000"));
-
-  @ParameterizedTest
-  @CsvSource({
-    "true, 64, 100, true",
-    "false, 64, 100, false",
-    "true, 63, 100, false",
-    "true, 64, 10, false"
-  })
-  void delaysOnlyConsumersOfABusyClusterAfterAFencing(
-      boolean isConsumer, int connectionCount, int partitionCount, boolean expectsDelay) {
-    broker.consumerConnection = isConsumer;
-    broker.connectionCount = connectionCount;
-    broker.createTopic(new UUID(7, 7), "moved", partitionCount);
-    broker.duringMetadataWait =
-        () -> broker.applyRecords(new ChangeBroker(3, State.FENCED, 0, false));
-    long startNanos = broker.getNanos();
-
-    broker.sendRequest(new MetadataRequestData(), 12, MetadataResponseData.class);
-
-    assertThat(Duration.ofNanos(broker.getNanos() - startNanos).toMillis() >= 200)
-        .isEqualTo(expectsDelay);
-  }
 
   @ParameterizedTest
   @ValueSource(shorts = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13})

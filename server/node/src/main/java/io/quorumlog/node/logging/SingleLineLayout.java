@@ -27,6 +27,9 @@ final class SingleLineLayout extends LayoutBase<ILoggingEvent> {
         .append(loggerName, loggerName.lastIndexOf('.') + 1, loggerName.length())
         .append(": ");
     appendEscaped(line, String.valueOf(event.getFormattedMessage()));
+    if (event.getMarkerList() != null) {
+      event.getMarkerList().forEach(marker -> line.append(" event=").append(marker.getName()));
+    }
     if (event.getThrowableProxy() != null) {
       ThrowableProxyUtil.asString(event.getThrowableProxy())
           .lines()

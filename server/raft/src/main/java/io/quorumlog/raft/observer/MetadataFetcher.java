@@ -1,6 +1,7 @@
 package io.quorumlog.raft.observer;
 
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -256,6 +257,7 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
       Snapshot snapshot = assembler.addChunk(response.chunk());
       if (snapshot != null) {
         LOG.info(
+            NodeEvent.SNAPSHOT_RECEIVED.getMarker(),
             "Received the metadata snapshot at {} with sizeBytes={} from voterId={}",
             snapshot.position(),
             snapshot.bytes().length,

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.isr;
 
+import io.quorumlog.common.NodeEvent;
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.link.Peers;
@@ -135,9 +136,13 @@ public final class IsrProposer {
       if (proposals.isEmpty()) {
         return;
       }
+      int expansionCount = proposals.size() - shrinkCount - handoverCount - confirmationCount;
       LOG.info(
+          handoverCount > 0
+              ? NodeEvent.HANDOVER_PROPOSED.getMarker()
+              : expansionCount > 0 ? NodeEvent.ISR_EXPANSION_PROPOSED.getMarker() : null,
           "Proposing {} ISR expansions, {} confirmations, {} shrinks and {} handovers; brokers to remove: {}",
-          proposals.size() - shrinkCount - handoverCount - confirmationCount,
+          expansionCount,
           confirmationCount,
           shrinkCount,
           handoverCount,

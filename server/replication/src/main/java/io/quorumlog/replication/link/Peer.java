@@ -1,6 +1,7 @@
 package io.quorumlog.replication.link;
 
 import io.quorumlog.common.DelayHistory;
+import io.quorumlog.common.NodeEvent;
 import io.quorumlog.controllerclient.message.Observation;
 import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -303,7 +304,11 @@ public final class Peer {
   }
 
   void handleConnectionLoss(ConnectionHandler.CloseReason reason) {
-    LOG.info("Lost the replication link to broker {}: {}", brokerId, reason);
+    LOG.info(
+        NodeEvent.LINK_LOST.getMarker(),
+        "Lost the replication link to broker {}: {}",
+        brokerId,
+        reason);
     environment.runtime().countEvent("replication.link_lost");
     hasLostLink = true;
     disconnect();

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.manager;
 
+import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -26,6 +27,7 @@ import io.quorumlog.replication.partition.DivergedRecords;
 import io.quorumlog.replication.partition.LocalSyncQueue;
 import io.quorumlog.replication.partition.PartitionReplica;
 import io.quorumlog.replication.partition.PartitionServices;
+import io.quorumlog.replication.partition.TakeoverLog;
 import io.quorumlog.replication.retention.CompactionSweep;
 import io.quorumlog.replication.retention.RetentionClock;
 import io.quorumlog.replication.retention.RetentionSweep;
@@ -46,6 +48,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -117,7 +120,8 @@ public final class ReplicaManager implements Replicas {
             new IsrProposer(environment, peers),
             confirmations,
             new DivergedRecords(runtime, loop, metadata),
-            new DiskSequenceChecks(runtime.getMemoryBudget()));
+            new DiskSequenceChecks(runtime.getMemoryBudget()),
+            new TakeoverLog(loop));
     unconfirmedPartitions = new UnconfirmedPartitions(metadata, peers, replicas.values());
     metadata.addListener(ListenerStage.REPLICA_ROLES, this::applyDelta);
     new RetentionSweep(environment, settings, peers, replicas, retentionClock).scheduleSweep();
@@ -277,6 +281,8 @@ public final class ReplicaManager implements Replicas {
   }
 
   private void applyPartitions(List<PartitionId> partitionIds, ClusterImage image) {
+    long startNanos = environment.loop().getNanos();
+    long startCpuNanos = environment.loop().getCpuNanos();
     int gainedCount = 0;
     int lostCount = 0;
     int resumedCount = 0;
@@ -294,17 +300,22 @@ public final class ReplicaManager implements Replicas {
     }
     if (resumedCount > 0) {
       LOG.info(
-          "Resumed commits on {} partitions at metadata offset {}",
+          NodeEvent.ELR_RELEASED.getMarker(),
+          "Stopped waiting for ELR members in {} partitions at metadata offset {}",
           resumedCount,
           image.getEndOffset());
     }
     gainedCount += openSlice(image);
     if (gainedCount + lostCount > 0) {
       LOG.info(
-          "Gained {} and lost {} leaderships at metadata offset {}",
+          NodeEvent.LEADERS_CHANGED.getMarker(),
+          "Gained {} and lost {} leaderships at metadata offset {}, with {} changed replicas, in {} us ({} us of CPU)",
           gainedCount,
           lostCount,
-          image.getEndOffset());
+          image.getEndOffset(),
+          partitionIds.size(),
+          TimeUnit.NANOSECONDS.toMicros(environment.loop().getNanos() - startNanos),
+          TimeUnit.NANOSECONDS.toMicros(environment.loop().getCpuNanos() - startCpuNanos));
     }
   }
 

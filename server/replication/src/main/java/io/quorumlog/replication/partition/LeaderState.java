@@ -48,6 +48,9 @@ public final class LeaderState implements PartitionLeader {
   private List<FollowerProgress> followers = List.of();
   private Mode mode = Mode.INCOMPLETE;
 
+  /** Whether an electable replica has yet to acknowledge anything in this epoch. */
+  private boolean isReconciling;
+
   /** The end offset when serving began or resumed. No earlier acknowledgement lies above it. */
   private long takeoverOffset;
 
@@ -84,6 +87,8 @@ public final class LeaderState implements PartitionLeader {
     } else {
       mode = Mode.SERVING;
       takeoverOffset = log.getEndOffset();
+      isReconciling = true;
+      services.takeovers().recordStart();
       log.setCaughtUpEpoch(leaderEpoch);
       services.localSyncs().trackMutation(this);
     }
@@ -289,6 +294,9 @@ public final class LeaderState implements PartitionLeader {
         endOffset = Math.min(endOffset, follower.getSyncedOffset());
       }
     }
+    if (endOffset != NOT_SYNCED) {
+      finishReconciling();
+    }
     if (replica.advanceHighWatermark(endOffset)) {
       for (int index = 0; index < followers.size(); index++) {
         followers.get(index).sendHighWatermark();
@@ -345,6 +353,7 @@ public final class LeaderState implements PartitionLeader {
   public void close() {
     if (mode != Mode.CLOSED) {
       mode = Mode.CLOSED;
+      finishReconciling();
       followers.forEach(FollowerProgress::close);
       waiting.failRequests(Errors.NOT_LEADER_OR_FOLLOWER);
       services.confirmations().completeRequests(this);
@@ -362,6 +371,13 @@ public final class LeaderState implements PartitionLeader {
       return Errors.REQUEST_TIMED_OUT;
     }
     return Errors.NONE;
+  }
+
+  private void finishReconciling() {
+    if (isReconciling) {
+      isReconciling = false;
+      services.takeovers().recordEnd();
+    }
   }
 
   private void appendNewBatch(ByteBuf batch, Replica.AppendCallback callback) {

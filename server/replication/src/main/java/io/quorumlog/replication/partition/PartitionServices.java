@@ -21,4 +21,5 @@ public record PartitionServices(
     IsrProposer proposer,
     LeadershipConfirmations confirmations,
     DivergedRecords divergedRecords,
-    DiskSequenceChecks diskSequenceChecks) {}
+    DiskSequenceChecks diskSequenceChecks,
+    TakeoverLog takeovers) {}

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.Settings;
@@ -145,6 +146,7 @@ public final class WalLogStore implements LogStore {
       Disk disk = runtime.getDisk().openDirectory(FileNames.DIRECTORY);
       Recovery.Result recovered = new Recovery(runtime, disk, settings).recoverStore();
       LOG.info(
+          NodeEvent.WAL_REPLAYED.getMarker(),
           "Recovered {} logs and {} segments in {} ms: replayed the WAL from position={} to position={}",
           recovered.state().logs.size(),
           recovered.checkpoint().segments().size(),

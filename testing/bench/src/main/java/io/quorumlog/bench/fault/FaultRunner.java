@@ -137,7 +137,7 @@ public final class FaultRunner {
       ClusterView probed =
           affected.selectPartitions(
               (name, _) -> losesReplicas && name.topic().startsWith(topicPrefix));
-      NodeLogMilestones milestones = new NodeLogMilestones(cluster.listLogFiles());
+      NodeEventLog events = new NodeEventLog(cluster.listLogFiles());
       long signalNanos;
       try (Probe writability = new WritabilityProbe(probed, targetIds);
           Probe rerouting = createReroutingProbe();
@@ -177,7 +177,7 @@ public final class FaultRunner {
       recordLeanLatencies(FaultMeasure.LEAN_OUTAGE_STALL_MS);
       measurements.put(
           FaultMeasure.OUTAGE_CONSUMER_STALL_MS, measurements.get(FaultMeasure.CONSUMER_STALL_MS));
-      measurements.putAll(milestones.readMilestones(NodeLogMilestones.FAILOVER, signalNanos));
+      measurements.putAll(events.measureStages(NodeEventLog.FAILOVER, signalNanos));
       measurements.put(
           FaultMeasure.ISR_CHANGES,
           (double) view.countIsrChanges(ClusterView.fromMetadata(client.fetchMetadata(null))));
@@ -205,7 +205,7 @@ public final class FaultRunner {
     }
 
     void undoFault() throws IOException, InterruptedException, TimeoutException {
-      NodeLogMilestones milestones = new NodeLogMilestones(cluster.listLogFiles());
+      NodeEventLog events = new NodeEventLog(cluster.listLogFiles());
       timeline.addEvent(Timeline.EventKind.UNDO, kind + " " + targetIds);
       long undoNanos = System.nanoTime();
       if (kind.signal == Signal.STOP) {
@@ -233,7 +233,7 @@ public final class FaultRunner {
       RecoveryWaiter.waitForRecords(stock);
       recordLatencies(FaultMeasure.RECOVERY_STALL_MS);
       recordLeanLatencies(FaultMeasure.LEAN_RECOVERY_STALL_MS);
-      measurements.putAll(milestones.readMilestones(NodeLogMilestones.RETURN, undoNanos));
+      measurements.putAll(events.measureStages(NodeEventLog.RETURN, undoNanos));
 
       ClusterView recovered = ClusterView.fromMetadata(client.fetchMetadata(null));
       measurements.put(

@@ -29,7 +29,7 @@ public final class IdleFailovers {
       throws IOException, InterruptedException, TimeoutException {
     Set<Integer> targetIds = Set.of(node.id());
     boolean isBroker = node.role() == NodeRole.BROKER;
-    NodeLogMilestones milestones = new NodeLogMilestones(cluster.listLogFiles());
+    NodeEventLog events = new NodeEventLog(cluster.listLogFiles());
     long signalNanos;
     double recoveryMillis;
     try (Probe probe =
@@ -43,7 +43,7 @@ public final class IdleFailovers {
     }
     Thread.sleep(OUTAGE);
     Map<FaultMeasure, Double> measurements =
-        milestones.readMilestones(NodeLogMilestones.FAILOVER, signalNanos);
+        events.measureStages(NodeEventLog.FAILOVER, signalNanos);
     measurements.put(
         isBroker ? FaultMeasure.WRITABLE_MS : FaultMeasure.METADATA_CHANGE_MS, recoveryMillis);
     return measurements;

@@ -31,11 +31,12 @@ final class ResultTable {
   private static final List<FaultMeasure> FAILOVER_COLUMNS =
       List.of(
           FaultMeasure.SOCKETS_CLOSED_MS,
-          FaultMeasure.VERDICT_MS,
+          FaultMeasure.DECIDED_MS,
           FaultMeasure.APPENDED_MS,
           FaultMeasure.COMMITTED_MS,
           FaultMeasure.APPLIED_MS,
           FaultMeasure.CONFIRMED_MS,
+          FaultMeasure.RECONCILED_MS,
           FaultMeasure.SPREAD_MS,
           FaultMeasure.WRITABLE_MS,
           FaultMeasure.REROUTED_MS,
