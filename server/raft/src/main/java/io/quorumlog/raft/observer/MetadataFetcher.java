@@ -155,6 +155,7 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
   @Override
   public void markCaughtUp() {
     log.setState(log.getState().withWitnessRole());
+    runtime.countEvent("raft.observer_caught_up");
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.quorumlog.simulation.run;
 
+import java.util.HashMap;
+import java.util.Objects;
+
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.raft.log.QuorumState;
@@ -32,6 +35,7 @@ final class MetadataDurabilityMonitor {
   private final List<NodeState> voters;
   private final List<NodeState> brokers;
   private final List<Integer> initialVoterIds;
+  private final Map<ClusterNode, NodeState> statesByNode = new HashMap<>();
   private long maxAppliedEndOffset;
 
   private MetadataDurabilityMonitor(SimulatedCluster cluster) {
@@ -39,12 +43,14 @@ final class MetadataDurabilityMonitor {
     this.initialVoterIds = cluster.getVoters().stream().map(ClusterNode::getId).toList();
     this.voters = cluster.getControllers().stream().map(NodeState::new).toList();
     this.brokers = cluster.getBrokers().stream().map(NodeState::new).toList();
+    Stream.concat(voters.stream(), brokers.stream()).forEach(state -> statesByNode.put(state.node, state));
   }
 
   static void install(SimulatedCluster cluster) {
     var monitor = new MetadataDurabilityMonitor(cluster);
     cluster.getSimulator().addEventListener(monitor::handleEvent);
-    cluster.getSimulator().addInvariantCheck(monitor::checkNodes);
+    monitor.voters.forEach(monitor::refreshVoter);
+    cluster.addNodeCheck(monitor::checkNode);
   }
 
   private void handleEvent(String eventName) {
@@ -58,38 +64,45 @@ final class MetadataDurabilityMonitor {
     }
   }
 
-  private void checkNodes() {
+  private void checkNode(ClusterNode node) {
+    NodeState state = Objects.requireNonNull(statesByNode.get(node));
     long previousEndOffset = maxAppliedEndOffset;
-    boolean hasVoterSynced = false;
-    for (NodeState broker : brokers) {
-      if (updateAppliedOffset(broker) && !broker.disk.wasCorrupted()) {
-        broker.refreshLog();
-        if (broker.log.getEndOffset() < broker.appliedEndOffset) {
-          throw simulator.createFailure(
-              "%s has applied metadata up to endOffset=%d, but has synced only %s"
-                  .formatted(broker.node, broker.appliedEndOffset, broker.log),
-              null);
-        }
-      }
-    }
-    for (NodeState voter : voters) {
-      updateAppliedOffset(voter);
-      DurableMetadataLog previousLog = voter.log;
-      if (voter.refreshLog()) {
-        voter.log = voter.log.withSnapshotVoters(voter.disk);
-        if (!voter.log.voterIds().equals(previousLog.voterIds())
-            || !voter.log.witnessIds().equals(previousLog.witnessIds())) {
-          voter.logBeforeLastChange = previousLog.voterIds().isEmpty() ? voter.log : previousLog;
-        }
-        hasVoterSynced = true;
-      }
-    }
-    if (hasVoterSynced || maxAppliedEndOffset > previousEndOffset) {
-      checkQuorum();
+    boolean hasApplied = updateAppliedOffset(state);
+    boolean isVoter = voters.contains(state);
+    if (!isVoter && hasApplied && !state.disk.wasCorrupted()) {
+      checkBroker(state);
     }
     if (maxAppliedEndOffset > previousEndOffset) {
+      voters.forEach(this::refreshVoter);
+      checkQuorum();
       checkRollbackTolerance();
+    } else if (isVoter && refreshVoter(state)) {
+      checkQuorum();
     }
+  }
+
+  private void checkBroker(NodeState broker) {
+    broker.refreshLog();
+    if (broker.log.getEndOffset() < broker.appliedEndOffset) {
+      throw simulator.createFailure(
+          "%s has applied metadata up to endOffset=%d, but has synced only %s"
+              .formatted(broker.node, broker.appliedEndOffset, broker.log),
+          null);
+    }
+  }
+
+  /** Returns whether the voter's disk has been synced since the last call. */
+  private boolean refreshVoter(NodeState voter) {
+    DurableMetadataLog previousLog = voter.log;
+    if (!voter.refreshLog()) {
+      return false;
+    }
+    voter.log = voter.log.withSnapshotVoters(voter.disk);
+    if (!voter.log.voterIds().equals(previousLog.voterIds())
+        || !voter.log.witnessIds().equals(previousLog.witnessIds())) {
+      voter.logBeforeLastChange = previousLog.voterIds().isEmpty() ? voter.log : previousLog;
+    }
+    return true;
   }
 
   /**

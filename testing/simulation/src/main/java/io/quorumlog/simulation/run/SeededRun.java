@@ -79,7 +79,12 @@ final class SeededRun {
 
     FaultScheduler faults = new FaultScheduler(cluster, profile, plan);
     ControllerFaultMonitor monitor =
-        new ControllerFaultMonitor(cluster, partitions, faults::isUnderFault);
+        new ControllerFaultMonitor(cluster, partitions);
+    TakeoverMonitor takeoverMonitor = new TakeoverMonitor(cluster, faults::isUnderFault);
+    // The scripted sequences stall controllers without reporting it as a fault.
+    if (profile != FaultProfile.REPLICATION) {
+      takeoverMonitor.start();
+    }
     if (profile == FaultProfile.CONTROLLERS) {
       monitor.start();
     }
@@ -102,6 +107,7 @@ final class SeededRun {
 
     LOG.info("The faults have ended");
     cluster.waitUntilConverged();
+    takeoverMonitor.stop();
     if (profile == FaultProfile.CONTROLLERS) {
       monitor.stop();
     }

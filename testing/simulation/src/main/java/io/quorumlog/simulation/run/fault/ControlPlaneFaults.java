@@ -101,7 +101,8 @@ final class ControlPlaneFaults {
     return () -> {};
   }
 
-  private static void stallEventLoop(ClusterNode node, String loopName, Duration duration) {
+  private void stallEventLoop(ClusterNode node, String loopName, Duration duration) {
+    faultMarker.accept(node, duration);
     if (node.getMachine().isRunning()) {
       LOG.info("Stalling the {} loop of {}", loopName, node);
       node.getMachine().stallEventLoop(loopName, duration);

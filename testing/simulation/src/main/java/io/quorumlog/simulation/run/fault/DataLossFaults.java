@@ -66,8 +66,8 @@ public final class DataLossFaults {
     }
   }
 
-  void beginMetadataFork() {
-    new MetadataForkFault(cluster, supervisor, budget, random).start();
+  void beginBareMajorityRollback() {
+    new BareMajorityRollback(cluster, supervisor, budget, random).start();
   }
 
   /** Wipes the disk, or exchanges it with its copy from the previous rollback. */

@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class FaultInjector {
   static final Duration MAX_THREAD_STALL = Duration.ofMillis(400);
 
+  private static final Duration MAX_DELAY_SPIKE = Duration.ofMillis(500);
   private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
 
   private final SimulatedCluster cluster;
@@ -105,6 +106,7 @@ final class FaultInjector {
       }
       case RACK_ISOLATION -> {
         List<ClusterNode> rack = findGroup(cluster.getTopology().racks(), node);
+        rack.forEach(member -> faultMarker.accept(member, duration));
         yield cutLinks(rack, nodes.stream().filter(other -> !rack.contains(other)).toList(), true);
       }
       case HOST_FAILURE -> stopGroup(findGroup(cluster.getTopology().hosts(), node), duration);
@@ -144,10 +146,12 @@ final class FaultInjector {
       case LEADER_CHURN -> controlPlaneFaults.isolateElectedLeaders();
       case STALLED_COMMITS -> runWithoutRepair(controlPlaneFaults::stallCommits);
       case CONTROLLER_REQUEST_DELAYS -> controlPlaneFaults.delayRequests(duration);
-      case DELAY_SPIKES ->
-          runThen(
-              () -> network.setDelaySpikes(0.05, Duration.ofMillis(500)),
+      case DELAY_SPIKES -> {
+ nodes.forEach(other -> faultMarker.accept(other, duration.plus(MAX_DELAY_SPIKE)));
+ yield           runThen(
+              () -> network.setDelaySpikes(0.05, MAX_DELAY_SPIKE),
               () -> network.setDelaySpikes(0, Duration.ZERO));
+}
       case POWER_LOSS -> stopMachine(machine, duration, machine::losePower);
       case POWER_LOSS_DURING_IO -> interruptDiskOperation(machine, 20);
       case POWER_LOSS_DURING_RECOVERY -> {
@@ -189,7 +193,7 @@ final class FaultInjector {
               () -> dataLossFaults.destroyData(node, duration, fault == Fault.DISK_WIPE));
       case RECENT_ROLLBACK -> runWithoutRepair(dataLossFaults::beginRecentRollback);
       case FORGOTTEN_COMMITS -> runWithoutRepair(dataLossFaults::beginForgottenCommits);
-      case METADATA_FORK -> runWithoutRepair(dataLossFaults::beginMetadataFork);
+      case BARE_MAJORITY_ROLLBACK -> runWithoutRepair(dataLossFaults::beginBareMajorityRollback);
       case DATA_LOSS_OF_MANY ->
           runWithoutRepair(() -> dataLossFaults.destroyDataOfMany(nodes, duration));
       case BIT_FLIP -> runWithoutRepair(() -> dataLossFaults.corruptFile(machine, disk::flipBit));

@@ -41,7 +41,7 @@ public enum FaultProfile {
                       Fault.HOST_FAILURE,
                       Fault.RACK_FAILURE,
                       Fault.RACK_ISOLATION,
-                      Fault.METADATA_FORK,
+                      Fault.BARE_MAJORITY_ROLLBACK,
                       Fault.RECENT_ROLLBACK,
                       Fault.STALLED_COMMITS)));
       case ALL -> List.of(Fault.values());

@@ -14,12 +14,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stages the loss of committed metadata. Entries commit on a bare majority of controllers and reach
- * one broker, which loses a replication link and so proposes ISR changes. Then one of those
+ * Stages what loses committed metadata in plain Raft. Entries reach a bare majority of controllers and one broker, which loses a replication link and so proposes ISR changes. Then one of those
  * controllers is rolled back, and forms a majority with the ones that were down.
  */
-final class MetadataForkFault {
-  private static final Logger LOG = LoggerFactory.getLogger(MetadataForkFault.class);
+final class BareMajorityRollback {
+  private static final Logger LOG = LoggerFactory.getLogger(BareMajorityRollback.class);
 
   private final SimulatedCluster cluster;
   private final Simulator simulator;
@@ -27,7 +26,7 @@ final class MetadataForkFault {
   private final DiskFaultBudget budget;
   private final RandomGenerator random;
 
-  MetadataForkFault(
+  BareMajorityRollback(
       SimulatedCluster cluster,
       Supervisor supervisor,
       DiskFaultBudget budget,
