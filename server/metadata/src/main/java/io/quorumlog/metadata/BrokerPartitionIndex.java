@@ -82,16 +82,8 @@ final class BrokerPartitionIndex {
         || (previousTopic != null && previousTopic.hasReplica(partitionIndex, indexedBrokerId));
   }
 
-  boolean coversBroker(int brokerId) {
+  private boolean coversBroker(int brokerId) {
     return indexedBrokerId == ALL_BROKERS || indexedBrokerId == brokerId;
-  }
-
-  /** Returns a chunk's share of its topic's hosted mask. See {@link TopicIdIndex}. */
-  private long computeHostedMask(ColumnarTopic topic, int chunkIndex) {
-    return indexedBrokerId == ALL_BROKERS
-        ? -1L
-        : Integer.toUnsignedLong(topic.getChunk(chunkIndex).findRowsOfBroker(indexedBrokerId))
-            << (chunkIndex * PartitionChunk.CAPACITY);
   }
 
   private int[] listIndexedBrokerIds(PartitionChunk chunk) {
@@ -192,11 +184,9 @@ final class BrokerPartitionIndex {
     }
 
     /**
-     * Indexes the partitions of {@code topic} from {@code firstPartitionIndex} on, and returns
-     * their hosted mask.
+     * Indexes the partitions of {@code topic} from {@code firstPartitionIndex} on.
      */
-    long addPartitions(ColumnarTopic topic, int topicSlot, int firstPartitionIndex) {
-      long hostedMask = 0;
+    void addPartitions(ColumnarTopic topic, int topicSlot, int firstPartitionIndex) {
       for (int chunkIndex = firstPartitionIndex / PartitionChunk.CAPACITY;
           chunkIndex < topic.getChunkCount();
           chunkIndex++) {
@@ -204,13 +194,10 @@ final class BrokerPartitionIndex {
         for (int brokerId : previous.listIndexedBrokerIds(topic.getChunk(chunkIndex))) {
           addedByBroker.computeIfAbsent(brokerId, (int _) -> new ArrayList<>()).add(chunkId);
         }
-        hostedMask |= previous.computeHostedMask(topic, chunkIndex);
       }
-      return hostedMask;
     }
 
-    /** Returns the hosted mask of the new chunk. */
-    long replaceChunk(
+    void replaceChunk(
         PartitionChunk previousChunk, ColumnarTopic topic, int topicSlot, int chunkIndex) {
       PartitionChunk chunk = topic.getChunk(chunkIndex);
       for (int brokerId : previous.listIndexedBrokerIds(chunk)) {
@@ -225,7 +212,6 @@ final class BrokerPartitionIndex {
           removedCountsByBroker.addTo(brokerId, 1);
         }
       }
-      return previous.computeHostedMask(topic, chunkIndex);
     }
 
     void removeTopic(ColumnarTopic topic) {

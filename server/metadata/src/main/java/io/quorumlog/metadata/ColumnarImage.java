@@ -151,9 +151,7 @@ final class ColumnarImage implements ClusterImage {
 
   @Override
   public MetadataDelta applyBatch(long endOffset, byte[] payload) {
-    var editor = new ImageEditor(this);
-    MetadataBatches.readRecords(payload, editor);
-    return editor.buildDelta(endOffset);
+    return applyRecords(endOffset, MetadataBatches.decode(payload));
   }
 
   /** The snapshot encoding is canonical, so its FNV-1a hash covers exactly the contents. */

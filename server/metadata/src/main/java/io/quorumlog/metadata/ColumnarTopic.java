@@ -9,7 +9,7 @@ import java.util.UUID;
  * A topic as pages of {@link PartitionChunk}s. With two levels, a change to one partition of a
  * 200,000-partition topic copies about 1 KiB.
  */
-final class ColumnarTopic implements TopicImage, TopicVersion {
+final class ColumnarTopic implements TopicImage {
   static final int CHUNKS_PER_PAGE = 64;
 
   private final UUID id;
@@ -94,10 +94,6 @@ final class ColumnarTopic implements TopicImage, TopicVersion {
     return partitionIndexes;
   }
 
-  @Override
-  public ColumnarTopic resolveTopic() {
-    return this;
-  }
 
   int getChunkCount() {
     return Math.ceilDiv(partitionCount, PartitionChunk.CAPACITY);

@@ -30,12 +30,10 @@ import org.jspecify.annotations.Nullable;
  * Applies one batch of records. The previous image is never modified, so a record that violates an
  * invariant leaves nothing half applied.
  */
-final class ImageEditor implements MetadataBatches.RecordHandler {
+final class ImageEditor {
   private final ColumnarImage previous;
   private final TopicCollections topics;
 
-  /** The slots of {@link #editedTopics} and {@link #deletedTopics} in the previous image. */
-  private final BitSet editedSlots = new BitSet();
 
   private final SortedMap<Integer, @Nullable BrokerRegistration> editedBrokers = new TreeMap<>();
   private final Map<UUID, TopicEdit> editedTopics = new LinkedHashMap<>();
@@ -68,23 +66,7 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
     this.lastBrokerEpoch = previous.getLastBrokerEpoch();
   }
 
-  @Override
-  public boolean tryDeferChanges(
-      long topicHighBits, long topicLowBits, long partitionMask, byte[] payload, int position) {
-    int slot =
-        previous
-            .topics
-            .getIdIndex()
-            .findSlotUnlessHosted(topicHighBits, topicLowBits, partitionMask);
-    if (slot == TopicIdIndex.NO_SLOT || editedSlots.get(slot) || recoveryStates.hasCommitBounds()) {
-      return false;
-    }
-    topics.deferChanges(slot, payload, position);
-    return true;
-  }
-
-  @Override
-  public void applyRecord(MetadataRecord record) {
+  void applyRecord(MetadataRecord record) {
     // A pattern switch runs through method handles, which are slow until they are compiled.
     if (record instanceof ChangePartitions changes) {
       changePartitions(changes);
@@ -235,7 +217,7 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
         topicId,
         new TopicEdit(
             topicId,
-            TopicIdIndex.NO_SLOT,
+            TopicTable.NO_SLOT,
             null,
             new TopicEditor(
                 topicId,
@@ -296,7 +278,6 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
       throw createViolation("deletes unknown topicId=" + topicId);
     }
     if (topic != null) {
-      editedSlots.set(previous.topics.findSlot(topicId));
       recoveryStates = recoveryStates.removeTopic(topic);
     }
   }
@@ -305,14 +286,13 @@ final class ImageEditor implements MetadataBatches.RecordHandler {
     TopicEdit edit = editedTopics.get(topicId);
     if (edit == null) {
       int slot = previous.topics.findSlot(topicId);
-      ColumnarTopic topic = slot == TopicIdIndex.NO_SLOT ? null : topics.getTopicInSlot(slot);
+      ColumnarTopic topic = slot == TopicTable.NO_SLOT ? null : previous.topics.getTopicInSlot(slot);
       if (topic == null || deletedTopics.containsKey(topicId)) {
         throw createViolation("names unknown topicId=" + topicId);
       }
       edit =
           new TopicEdit(topicId, slot, topic, new TopicEditor(topic), new BitSet(), new BitSet());
       editedTopics.put(topicId, edit);
-      editedSlots.set(slot);
     }
     return edit;
   }

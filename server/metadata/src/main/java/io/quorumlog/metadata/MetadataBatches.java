@@ -26,25 +26,7 @@ public final class MetadataBatches {
   private static final int CHANGE_BROKER_TAG = getTag(ChangeBroker.class);
   private static final List<BrokerRegistration.State> BROKER_STATES =
       List.of(BrokerRegistration.State.values());
-  private static final int CHANGE_FIELD_COUNT = PartitionChange.class.getRecordComponents().length;
   private static final WireCodec<MetadataRecord> CODEC = WireCodec.forType(MetadataRecord.class);
-
-  /** Receives the records of a batch, in order. */
-  interface RecordHandler {
-    void applyRecord(MetadataRecord record);
-
-    /**
-     * Offers a {@link ChangePartitions} in its encoded form. If it is refused, it is decoded and
-     * passed to {@link #applyRecord}.
-     *
-     * @param partitionMask has the bit {@code 1L << partitionIndex} of each change
-     * @param position where {@link #readChanges} finds the changes in {@code payload}
-     */
-    default boolean tryDeferChanges(
-        long topicHighBits, long topicLowBits, long partitionMask, byte[] payload, int position) {
-      return false;
-    }
-  }
 
   private MetadataBatches() {}
 
@@ -71,14 +53,8 @@ public final class MetadataBatches {
    */
   public static List<MetadataRecord> decode(byte[] payload) {
     List<MetadataRecord> records = new ArrayList<>();
-    readRecords(payload, records::add);
-    return records;
-  }
-
-  /** Like {@link #decode}, but passes the records to {@code handler}. */
-  static void readRecords(byte[] payload, RecordHandler handler) {
     if (payload.length == 0) {
-      return;
+      return records;
     }
     var input = new PayloadReader(payload, 0);
     try {
@@ -89,7 +65,7 @@ public final class MetadataBatches {
                 .formatted(version, FORMAT_VERSION));
       }
       for (int remainingCount = input.readLength(); remainingCount > 0; remainingCount--) {
-        readRecord(input, handler);
+        records.add(readRecord(input));
       }
     } catch (IndexOutOfBoundsException e) {
       throw new MalformedMessageException("truncated metadata batch", e);
@@ -98,22 +74,25 @@ public final class MetadataBatches {
       throw new MalformedMessageException(
           "%d trailing bytes in a metadata batch".formatted(input.getRemainingByteCount()));
     }
+    return records;
   }
 
-  private static void readRecord(PayloadReader input, RecordHandler handler) {
+  private static MetadataRecord readRecord(PayloadReader input) {
     int startPosition = input.getPosition();
     int tag = input.readInt();
     if (tag == CHANGE_PARTITIONS_TAG) {
-      readOrDeferChanges(input, handler);
+      return new ChangePartitions(readTopicId(input), readChanges(input));
     } else if (tag == ADD_PARTITIONS_TAG) {
-      var topicId = new UUID(input.readFixedLong(), input.readFixedLong());
-      handler.applyRecord(new AddPartitions(topicId, readNewPartitions(input)));
+      return new AddPartitions(readTopicId(input), readNewPartitions(input));
     } else if (tag == CHANGE_BROKER_TAG) {
-      handler.applyRecord(readBrokerChange(input));
-    } else {
-      input.setPosition(startPosition);
-      handler.applyRecord(input.readValue(CODEC));
+      return readBrokerChange(input);
     }
+    input.setPosition(startPosition);
+    return input.readValue(CODEC);
+  }
+
+  private static UUID readTopicId(PayloadReader input) {
+    return new UUID(input.readFixedLong(), input.readFixedLong());
   }
 
   private static ChangeBroker readBrokerChange(PayloadReader input) {
@@ -125,22 +104,6 @@ public final class MetadataBatches {
     long walPosition = input.readLong();
     return new ChangeBroker(
         brokerId, BROKER_STATES.get(stateOrdinal), walPosition, input.readBoolean());
-  }
-
-  private static void readOrDeferChanges(PayloadReader input, RecordHandler handler) {
-    long highBits = input.readFixedLong();
-    long lowBits = input.readFixedLong();
-    int listPosition = input.getPosition();
-    long partitionMask = 0;
-    for (int remainingCount = input.readLength(); remainingCount > 0; remainingCount--) {
-      partitionMask |= 1L << input.readInt();
-      input.skipValues(CHANGE_FIELD_COUNT - 1);
-    }
-    if (!handler.tryDeferChanges(
-        highBits, lowBits, partitionMask, input.getBytes(), listPosition)) {
-      input.setPosition(listPosition);
-      handler.applyRecord(new ChangePartitions(new UUID(highBits, lowBits), readChanges(input)));
-    }
   }
 
   private static void writeChanges(ChangePartitions record, PayloadWriter output) {
@@ -155,7 +118,7 @@ public final class MetadataBatches {
     }
   }
 
-  static List<PartitionChange> readChanges(PayloadReader input) {
+  private static List<PartitionChange> readChanges(PayloadReader input) {
     int partitionCount = input.readLength();
     List<PartitionChange> changes = new ArrayList<>(partitionCount);
     while (changes.size() < partitionCount) {

@@ -71,7 +71,12 @@ public final class MetadataLoader implements StateMachine, MetadataView {
 
   @Override
   public void applyEntry(long offset, byte[] payload) {
-    publishDelta(prepareDelta(offset, payload));
+    if (offset != image.getEndOffset()) {
+      throw new InvariantViolationException(
+          "metadata entry at offset=%d does not follow endOffset=%d"
+              .formatted(offset, image.getEndOffset()));
+    }
+    publishDelta(nextDelta == null ? image.applyBatch(offset + 1, payload) : nextDelta);
   }
 
   /**
@@ -82,18 +87,6 @@ public final class MetadataLoader implements StateMachine, MetadataView {
     if (delta.previousImage().equals(image)) {
       nextDelta = delta;
     }
-  }
-
-  private MetadataDelta prepareDelta(long offset, byte[] payload) {
-    if (offset != image.getEndOffset()) {
-      throw new InvariantViolationException(
-          "metadata entry at offset=%d does not follow endOffset=%d"
-              .formatted(offset, image.getEndOffset()));
-    }
-    if (nextDelta == null) {
-      nextDelta = image.applyBatch(offset + 1, payload);
-    }
-    return nextDelta;
   }
 
   @Override

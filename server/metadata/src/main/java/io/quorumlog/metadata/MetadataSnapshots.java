@@ -124,7 +124,7 @@ public final class MetadataSnapshots {
                   && existing.hasSameContents(topic)
               ? existing
               : topic,
-          TopicIdIndex.NO_SLOT,
+          TopicTable.NO_SLOT,
           0);
     }
     SecurityImage security = SecurityImage.convertFromStored(input.readValue(SECURITY_CODEC));

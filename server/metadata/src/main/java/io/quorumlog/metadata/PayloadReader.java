@@ -20,10 +20,6 @@ final class PayloadReader {
     this.position = position;
   }
 
-  byte[] getBytes() {
-    return bytes;
-  }
-
   int getPosition() {
     return position;
   }
@@ -98,15 +94,6 @@ final class PayloadReader {
 
   boolean readBoolean() {
     return bytes[position++] != 0;
-  }
-
-  /** Skips {@code valueCount} varints or booleans. */
-  void skipValues(int valueCount) {
-    int index = position;
-    for (int skippedCount = 0; skippedCount < valueCount; index++) {
-      skippedCount += bytes[index] >= 0 ? 1 : 0;
-    }
-    position = index;
   }
 
   <T> T readValue(WireCodec<T> codec) {

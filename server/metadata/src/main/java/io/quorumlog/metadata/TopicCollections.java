@@ -23,8 +23,7 @@ final class TopicCollections {
     int slot = topics.putTopic(topic, previousSlot);
     if (topic.getPartitionCount() > previousPartitionCount) {
       partitionCount += topic.getPartitionCount() - previousPartitionCount;
-      topics.addHostedMask(
-          topic, slot, brokerIndex.addPartitions(topic, slot, previousPartitionCount));
+      brokerIndex.addPartitions(topic, slot, previousPartitionCount);
     }
     return slot;
   }
@@ -34,18 +33,8 @@ final class TopicCollections {
     for (int index = chunkIndexes.nextSetBit(0);
         index >= 0 && index < previous.getChunkCount();
         index = chunkIndexes.nextSetBit(index + 1)) {
-      topics.addHostedMask(
-          topic, slot, brokerIndex.replaceChunk(previous.getChunk(index), topic, slot, index));
+      brokerIndex.replaceChunk(previous.getChunk(index), topic, slot, index);
     }
-  }
-
-  /** Returns the topic of a used slot, with its deferred changes. */
-  ColumnarTopic getTopicInSlot(int slot) {
-    return topics.getVersion(slot).resolveTopic();
-  }
-
-  void deferChanges(int slot, byte[] payload, int position) {
-    topics.setSlot(slot, new DeferredTopic(topics.getVersion(slot), payload, position));
   }
 
   void removeTopic(ColumnarTopic topic) {

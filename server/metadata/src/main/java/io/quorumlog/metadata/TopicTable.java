@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  * the maps alone. Slots differ between nodes and determine no order.
  */
 final class TopicTable extends AbstractCollection<ColumnarTopic> {
+  static final int NO_SLOT = -1;
   static final TopicTable EMPTY =
       new TopicTable(
-          TopicIdIndex.EMPTY, new HashTrie<>(TopicSlot::name), new TopicVersion[0][], null);
+          new HashTrie<>(TopicSlot::topicId), new HashTrie<>(TopicSlot::name), new ColumnarTopic[0][], null);
 
   private static final int SLOTS_PER_PAGE = 64;
 
@@ -28,15 +29,15 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
    */
   private record FreeSlot(int slot, @Nullable FreeSlot next) {}
 
-  private final TopicIdIndex slotsById;
+  private final HashTrie<UUID, TopicSlot> slotsById;
   private final HashTrie<String, TopicSlot> slotsByName;
-  private final @Nullable TopicVersion[][] pages;
+  private final @Nullable ColumnarTopic[][] pages;
   private final @Nullable FreeSlot freeSlots;
 
   private TopicTable(
-      TopicIdIndex slotsById,
+      HashTrie<UUID, TopicSlot> slotsById,
       HashTrie<String, TopicSlot> slotsByName,
-      @Nullable TopicVersion[][] pages,
+      @Nullable ColumnarTopic[][] pages,
       @Nullable FreeSlot freeSlots) {
     this.slotsById = slotsById;
     this.slotsByName = slotsByName;
@@ -46,7 +47,7 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
 
   @Nullable ColumnarTopic getTopic(UUID topicId) {
     int slot = findSlot(topicId);
-    return slot == TopicIdIndex.NO_SLOT ? null : getTopicInSlot(slot);
+    return slot == NO_SLOT ? null : getTopicInSlot(slot);
   }
 
   @Nullable ColumnarTopic getTopic(String name) {
@@ -54,18 +55,14 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
     return entry == null ? null : getTopicInSlot(entry.slot);
   }
 
-  /** Returns {@link TopicIdIndex#NO_SLOT} for an unknown topic. */
+  /** Returns {@link #NO_SLOT} for an unknown topic. */
   int findSlot(UUID topicId) {
-    return slotsById.findSlot(topicId);
-  }
-
-  TopicIdIndex getIdIndex() {
-    return slotsById;
+    TopicSlot entry = slotsById.get(topicId);
+    return entry == null ? NO_SLOT : entry.slot;
   }
 
   @Nullable ColumnarTopic getTopicInSlot(int slot) {
-    TopicVersion version = pages[slot / SLOTS_PER_PAGE][slot % SLOTS_PER_PAGE];
-    return version == null ? null : version.resolveTopic();
+    return pages[slot / SLOTS_PER_PAGE][slot % SLOTS_PER_PAGE];
   }
 
   @Override
@@ -83,9 +80,9 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
   /** Builds the next version of a table. Each page is copied once, when first changed. */
   static final class Editor {
     private final TopicTable previous;
-    private TopicIdIndex slotsById;
+    private HashTrie<UUID, TopicSlot> slotsById;
     private HashTrie<String, TopicSlot> slotsByName;
-    private @Nullable TopicVersion[][] pages;
+    private @Nullable ColumnarTopic[][] pages;
     private @Nullable FreeSlot freeSlots;
     private final BitSet copiedPages = new BitSet();
 
@@ -99,32 +96,14 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
 
     /** Adds {@code topic} or replaces its version in {@code previousSlot}, and returns its slot. */
     int putTopic(ColumnarTopic topic, int previousSlot) {
-      int slot = previousSlot == TopicIdIndex.NO_SLOT ? allocateSlot(topic) : previousSlot;
+      int slot = previousSlot == NO_SLOT ? allocateSlot(topic) : previousSlot;
       setSlot(slot, topic);
       return slot;
     }
 
-    /** Adds to the topic's hosted mask. See {@link TopicIdIndex}. */
-    void addHostedMask(ColumnarTopic topic, int slot, long hostedMask) {
-      if (hostedMask != 0) {
-        editIdIndex().putTopic(topic.getId(), slot, hostedMask);
-      }
-    }
-
-    /** Returns what a used slot holds. */
-    TopicVersion getVersion(int slot) {
-      // The cast after requireNonNull would load the object into the cache, for each deferred
-      // change.
-      TopicVersion version = pages[slot / SLOTS_PER_PAGE][slot % SLOTS_PER_PAGE];
-      if (version == null) {
-        throw new InvariantViolationException("no topic has slot=" + slot);
-      }
-      return version;
-    }
-
-    void removeTopic(ColumnarTopic topic) {
-      int slot = slotsById.findSlot(topic.getId());
-      editIdIndex().removeTopic(topic.getId());
+      void removeTopic(ColumnarTopic topic) {
+      int slot = Objects.requireNonNull(slotsById.get(topic.getId())).slot;
+      slotsById = slotsById.withoutKey(topic.getId());
       slotsByName = slotsByName.withoutKey(topic.getName());
       freeSlots = new FreeSlot(slot, freeSlots);
       setSlot(slot, null);
@@ -134,13 +113,6 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
       return copiedPages.isEmpty()
           ? previous
           : new TopicTable(slotsById, slotsByName, pages, freeSlots);
-    }
-
-    private TopicIdIndex editIdIndex() {
-      if (slotsById.equals(previous.slotsById)) {
-        slotsById = slotsById.copyForChange();
-      }
-      return slotsById;
     }
 
     private int allocateSlot(ColumnarTopic topic) {
@@ -156,12 +128,12 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
               topic.getName(),
               freeSlots == null ? slotsByName.size() : freeSlots.slot);
       freeSlots = freeSlots == null ? null : freeSlots.next;
-      editIdIndex().putTopic(topic.getId(), entry.slot, 0);
+      slotsById = slotsById.withValue(entry);
       slotsByName = slotsByName.withValue(entry);
       return entry.slot;
     }
 
-    void setSlot(int slot, @Nullable TopicVersion topic) {
+    private void setSlot(int slot, @Nullable ColumnarTopic topic) {
       int pageIndex = slot / SLOTS_PER_PAGE;
       if (copiedPages.isEmpty() || pageIndex == pages.length) {
         pages = Arrays.copyOf(pages, Math.max(pages.length, pageIndex + 1));
@@ -170,7 +142,7 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
         pages[pageIndex] =
             pageIndex < previous.pages.length
                 ? pages[pageIndex].clone()
-                : new TopicVersion[SLOTS_PER_PAGE];
+                : new ColumnarTopic[SLOTS_PER_PAGE];
         copiedPages.set(pageIndex);
       }
       pages[pageIndex][slot % SLOTS_PER_PAGE] = topic;

@@ -9,8 +9,7 @@
  * <ul>
  *   <li>Changes: {@code MetadataLoader} applies each batch of {@code MetadataRecord} with {@code
  *       ImageEditor} and {@code TopicEditor}.
- *   <li>Representation: {@code ColumnarImage} has a {@code TopicTable} of {@code ColumnarTopic} or
- *       {@code DeferredTopic}, partitions in {@code PartitionChunk} arrays, and a {@code
+ *   <li>Representation: {@code ColumnarImage} has a {@code TopicTable} of {@code ColumnarTopic}, partitions in {@code PartitionChunk} arrays, and a {@code
  *       BrokerPartitionIndex}.
  *   <li>Formats: {@code MetadataBatches} and {@code MetadataSnapshots}.
  *   <li>Other contents: {@code BrokerRegistration}, {@code TopicConfig}, {@code BrokerConfigs},

@@ -88,38 +88,6 @@ class ClusterImagePropertiesTest {
     }
   }
 
-  /** No topic is read while the log is applied, so that deferred changes form chains. */
-  @Property(tries = 40, shrinking = ShrinkingMode.OFF)
-  void deferredChangesGiveTheSameImagesInAnyReadOrder(@ForAll long seed) {
-    var history = new RandomHistory(seed);
-    var random = new Random(seed);
-    // The last id hosts nothing.
-    int brokerId = random.nextInt(RandomHistory.BROKER_COUNT + 1);
-    List<ClusterImage> expected = new ArrayList<>(List.of(ClusterImages.createEmpty()));
-    List<ClusterImage> images =
-        new ArrayList<>(List.of(ClusterImages.createEmptyForBroker(brokerId)));
-    for (int offset = 0; offset < 2 * BATCH_COUNT; offset++) {
-      List<MetadataRecord> records = history.generateBatch();
-      MetadataDelta fullDelta = expected.getLast().applyRecords(offset + 1L, records);
-      MetadataDelta delta = applyPayload(images.getLast(), MetadataBatches.encode(records));
-      Set<PartitionId> ownPartitions =
-          new HashSet<>(fullDelta.image().listPartitionsOfBroker(brokerId));
-      ownPartitions.addAll(fullDelta.previousImage().listPartitionsOfBroker(brokerId));
-      assertThat(delta.changedPartitions())
-          .isEqualTo(
-              fullDelta.changedPartitions().stream().filter(ownPartitions::contains).toList());
-      expected.add(fullDelta.image());
-      images.add(delta.image());
-    }
-
-    Collections.shuffle(images, random);
-    assertThat(images.parallelStream().map(ClusterImage::computeHash).toList())
-        .isEqualTo(
-            images.stream()
-                .map(image -> expected.get((int) image.getEndOffset()).computeHash())
-                .toList());
-  }
-
   /**
    * A node that resumes from any snapshot, over any older state, ends up like one that replayed.
    */
