@@ -41,7 +41,7 @@ public record IsrProposal(
    * be, past the proposal's.
    */
   public enum Outcome {
-    /** The change is committed and stable. */
+    /** The change is committed. */
     COMMITTED,
     /** The partition has changed since, possibly by an earlier attempt of this proposal. */
     SUPERSEDED,

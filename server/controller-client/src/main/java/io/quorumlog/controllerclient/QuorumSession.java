@@ -141,6 +141,9 @@ public final class QuorumSession implements ControllerSession {
   public void proposeRemovals(int[] peerIds) {
     unsentRemovalIds = peerIds;
     sendRemovals();
+    if (peerIds.length > 0) {
+      observer.prioritizeFetch();
+    }
   }
 
   /** One request at a time keeps the proposals in order, and bounds them during an outage. */

@@ -48,7 +48,7 @@ final class Registrar {
   private long previousBrokerEpoch;
   private int duplicateIdResponseCount;
 
-  /** An image with this end offset must contain the registration. Known once it is stable. */
+  /** An image with this end offset must contain the registration. Known once it has committed. */
   private long registeredOffset = Long.MAX_VALUE;
 
   Registrar(

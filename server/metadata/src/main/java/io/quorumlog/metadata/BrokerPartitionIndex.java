@@ -183,9 +183,7 @@ final class BrokerPartitionIndex {
       this.previous = previous;
     }
 
-    /**
-     * Indexes the partitions of {@code topic} from {@code firstPartitionIndex} on.
-     */
+    /** Indexes the partitions of {@code topic} from {@code firstPartitionIndex} on. */
     void addPartitions(ColumnarTopic topic, int topicSlot, int firstPartitionIndex) {
       for (int chunkIndex = firstPartitionIndex / PartitionChunk.CAPACITY;
           chunkIndex < topic.getChunkCount();

@@ -94,7 +94,6 @@ final class ColumnarTopic implements TopicImage {
     return partitionIndexes;
   }
 
-
   int getChunkCount() {
     return Math.ceilDiv(partitionCount, PartitionChunk.CAPACITY);
   }

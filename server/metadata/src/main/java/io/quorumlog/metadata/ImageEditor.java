@@ -34,7 +34,6 @@ final class ImageEditor {
   private final ColumnarImage previous;
   private final TopicCollections topics;
 
-
   private final SortedMap<Integer, @Nullable BrokerRegistration> editedBrokers = new TreeMap<>();
   private final Map<UUID, TopicEdit> editedTopics = new LinkedHashMap<>();
   private final SortedMap<UUID, ColumnarTopic> deletedTopics = new TreeMap<>();
@@ -286,7 +285,8 @@ final class ImageEditor {
     TopicEdit edit = editedTopics.get(topicId);
     if (edit == null) {
       int slot = previous.topics.findSlot(topicId);
-      ColumnarTopic topic = slot == TopicTable.NO_SLOT ? null : previous.topics.getTopicInSlot(slot);
+      ColumnarTopic topic =
+          slot == TopicTable.NO_SLOT ? null : previous.topics.getTopicInSlot(slot);
       if (topic == null || deletedTopics.containsKey(topicId)) {
         throw createViolation("names unknown topicId=" + topicId);
       }

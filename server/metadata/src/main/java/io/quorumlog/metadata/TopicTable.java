@@ -18,7 +18,10 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
   static final int NO_SLOT = -1;
   static final TopicTable EMPTY =
       new TopicTable(
-          new HashTrie<>(TopicSlot::topicId), new HashTrie<>(TopicSlot::name), new ColumnarTopic[0][], null);
+          new HashTrie<>(TopicSlot::topicId),
+          new HashTrie<>(TopicSlot::name),
+          new ColumnarTopic[0][],
+          null);
 
   private static final int SLOTS_PER_PAGE = 64;
 
@@ -101,7 +104,7 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
       return slot;
     }
 
-      void removeTopic(ColumnarTopic topic) {
+    void removeTopic(ColumnarTopic topic) {
       int slot = Objects.requireNonNull(slotsById.get(topic.getId())).slot;
       slotsById = slotsById.withoutKey(topic.getId());
       slotsByName = slotsByName.withoutKey(topic.getName());

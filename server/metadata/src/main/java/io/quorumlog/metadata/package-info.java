@@ -9,8 +9,8 @@
  * <ul>
  *   <li>Changes: {@code MetadataLoader} applies each batch of {@code MetadataRecord} with {@code
  *       ImageEditor} and {@code TopicEditor}.
- *   <li>Representation: {@code ColumnarImage} has a {@code TopicTable} of {@code ColumnarTopic}, partitions in {@code PartitionChunk} arrays, and a {@code
- *       BrokerPartitionIndex}.
+ *   <li>Representation: {@code ColumnarImage} has a {@code TopicTable} of {@code ColumnarTopic},
+ *       partitions in {@code PartitionChunk} arrays, and a {@code BrokerPartitionIndex}.
  *   <li>Formats: {@code MetadataBatches} and {@code MetadataSnapshots}.
  *   <li>Other contents: {@code BrokerRegistration}, {@code TopicConfig}, {@code BrokerConfigs},
  *       {@code SecurityImage} and {@code FeatureImage}.

@@ -15,6 +15,9 @@ public interface Observer {
    */
   void handleCommitHint(int voterId, long commitOffset);
 
+  /** Asks for the next entries before the other observers, because writes wait for them. */
+  void prioritizeFetch();
+
   /**
    * Reports that an entry has been applied which was appended after this process started. Until
    * then an observer whose disk was empty or damaged counts toward no quorum as a witness.

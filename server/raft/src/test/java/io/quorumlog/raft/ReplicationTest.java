@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commitment, snapshots and observers. */
 class ReplicationTest {
@@ -109,6 +111,25 @@ class ReplicationTest {
     quorum.waitForConvergence();
     assertThat(quorum.getEventCount("snapshot_installed")).isEqualTo(13);
     assertThat(quorum.getEventCount("snapshot_transfer_deferred")).isPositive();
+  }
+
+  /** One snapshot is sent at a time, which makes the order of the waiting fetches visible. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 17})
+  void answersPrioritizedObserverFirst(int observerIndex) {
+    var quorum = startQuorum(1, 1, 20, SMALL_LIMITS);
+    quorum.observers.forEach(node -> node.machine.crash());
+    quorum.commitEntries(100);
+    quorum.simulator.getNetwork().setDelay(Duration.ofMillis(1), Duration.ofMillis(1));
+    quorum.observers.forEach(SimulatedNode::startProcess);
+    quorum.simulator.waitUntil(
+        "the other fetches wait", () -> quorum.getEventCount("snapshot_transfer_deferred") >= 19);
+    SimulatedNode prioritized = quorum.observers.get(observerIndex);
+
+    prioritized.execute(prioritized.observer::prioritizeFetch);
+    quorum.simulator.waitUntil("it has the snapshot", () -> prioritized.state.endOffset > 50);
+
+    assertThat(quorum.getEventCount("snapshot_installed")).isLessThanOrEqualTo(2);
   }
 
   @Test

@@ -357,7 +357,7 @@ public final class MetadataLog {
 
   public InvariantViolationException createLossException(LogPosition quorumPosition) {
     return new InvariantViolationException(
-        "the quorum's log at %s does not contain %s, which this node has committed: the controllers have lost committed metadata. See docs/guarantees.md before changing %s"
+        "the quorum's log at %s does not contain %s, which this node has committed: the controllers have lost committed metadata. See docs/emergencies.md before changing %s"
             .formatted(quorumPosition, entries.getPosition(commitOffset), disk.getPath()));
   }
 }

@@ -86,6 +86,10 @@ public sealed interface FetchMessage {
   record WitnessAppendResponse(int epoch, LogPosition syncedPosition, boolean hasLostData)
       implements FetchMessage {}
 
+  /** Moves the observer's waiting fetch ahead of the others. */
+  @WireTag(11)
+  record PrioritizeFetch() implements FetchMessage {}
+
   /**
    * The latest voter set that the controller knows, which may be uncommitted. Sent before the first
    * status and after each change.

@@ -26,6 +26,7 @@ import io.quorumlog.runtime.Service;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -76,8 +77,8 @@ public final class FetchServer implements CommitListener {
   private final EntryBuffer entries = new EntryBuffer(LogPosition.EMPTY);
   private final Set<Session> sessions = new LinkedHashSet<>();
 
-  /** The sessions with an unanswered fetch, oldest first. */
-  private final Set<Session> waitingSessions = new LinkedHashSet<>();
+  /** The sessions with an unanswered fetch, in the order in which they are answered. */
+  private final SequencedSet<Session> waitingSessions = new LinkedHashSet<>();
 
   private @Nullable UUID clusterId;
   private Snapshot snapshot = Snapshot.EMPTY;
@@ -250,6 +251,11 @@ public final class FetchServer implements CommitListener {
       switch (FetchMessage.CODEC.decodeFully(frame)) {
         case ObserverStatus status -> handleStatus(status);
         case Fetch request when isSameCluster() -> handleFetch(request);
+        case FetchMessage.PrioritizeFetch _ -> {
+          if (waitingSessions.contains(this)) {
+            waitingSessions.addFirst(this);
+          }
+        }
         case FetchMessage.WitnessVoteResponse response when isSameCluster() ->
             notifyListener(witnessId -> listener.handleWitnessVote(witnessId, response));
         case FetchMessage.WitnessAppendResponse response when isSameCluster() ->

@@ -153,6 +153,11 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
   }
 
   @Override
+  public void prioritizeFetch() {
+    sendMessage(selector.getSourceId(), new FetchMessage.PrioritizeFetch());
+  }
+
+  @Override
   public void markCaughtUp() {
     log.setState(log.getState().withWitnessRole());
     runtime.countEvent("raft.observer_caught_up");
@@ -178,9 +183,9 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
       case Entries response when isUsableSource(voterId) -> handleEntries(voterId, response);
       case Chunk response when isUsableSource(voterId) -> handleChunk(voterId, response);
       case FetchMessage.WitnessVoteRequest request when isUsableSource(voterId) ->
-          witness.handleVoteRequest(request, response -> sendResponse(voterId, response));
+          witness.handleVoteRequest(request, response -> sendMessage(voterId, response));
       case FetchMessage.WitnessAppendRequest request when isUsableSource(voterId) ->
-          witness.handleAppendRequest(request, response -> sendResponse(voterId, response));
+          witness.handleAppendRequest(request, response -> sendMessage(voterId, response));
       case FetchMessage other ->
           throw new MalformedMessageException(
               "unexpected %s from voterId=%d".formatted(other.getClass().getSimpleName(), voterId));
@@ -327,10 +332,10 @@ public final class MetadataFetcher implements Observer, VoterLink.Listener<Fetch
     }
   }
 
-  private void sendResponse(int voterId, FetchMessage response) {
+  private void sendMessage(int voterId, FetchMessage message) {
     VoterLink<FetchMessage> link = links.findLink(voterId);
     if (link != null && isUsableSource(voterId)) {
-      link.sendMessage(response);
+      link.sendMessage(message);
     }
   }
 }

@@ -203,7 +203,7 @@ final class ElectionDriver {
     }
     nextWarningNanos = context.clock().getNanos() + WARNING_INTERVAL_NANOS;
     LogPosition endPosition = log.getEntries().getEndPosition();
-    if (observedPosition.compareTo(endPosition) > 0) {
+    if (getObservedPosition().compareTo(endPosition) > 0) {
       context.runtime().countEvent("raft.observer_veto");
       LOG.warn(
           "The quorum has no leader. This controller's log ends at {}, but a broker has committed entries up to {}",
@@ -218,6 +218,14 @@ final class ElectionDriver {
               : "An election needs one more than a majority of the voters %s, or a majority of them without lost data and a majority of the witness brokers %s"
                   .formatted(context.getVoters().getIds(), log.listWitnessSets()));
     }
+  }
+
+  /**
+   * A verified voter has lost nothing, so it ignores the observers. Otherwise a broker of a
+   * restored copy of the cluster could block a healthy quorum.
+   */
+  private LogPosition getObservedPosition() {
+    return context.verification().isVerified() ? LogPosition.EMPTY : observedPosition;
   }
 
   /** Returns whether this voter follows a leader, and its deadline is over two idle ticks away. */
@@ -236,7 +244,7 @@ final class ElectionDriver {
         context.loop().getRandom().nextLong(),
         context.getQuorumRule(),
         log.getEntries().getEndPosition(),
-        observedPosition,
+        getObservedPosition(),
         context.verification().getTrust(),
         log.getState().clusterId() == null,
         genesisGuard.mayVoteForGenesis(),

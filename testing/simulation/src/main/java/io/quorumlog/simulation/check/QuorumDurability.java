@@ -39,16 +39,17 @@ public final class QuorumDurability {
 
   /**
    * Returns whether a committed prefix would survive the rollback of any one voter of {@code
-   * members}: a majority of the others has it, or half of the witnesses have stored its position.
-   * Fewer than three voters tolerate no rollback, and without witnesses only verified voters form a
-   * bare majority.
+   * members}: the voters that lack it are no majority even with that one, or half of the witnesses
+   * have stored its position. Fewer than three voters tolerate no rollback, and without witnesses
+   * only verified voters form a bare majority.
    *
    * @param hasStoredPrefix whether the controller or broker with that id has stored the prefix
    */
   public static boolean survivesRollback(DurableMetadataLog members, IntPredicate hasStoredPrefix) {
     int voterCount = members.voterIds().size();
     return voterCount < 3
-        || members.voterIds().stream().filter(hasStoredPrefix::test).count() > voterCount / 2 + 1
+        || voterCount - members.voterIds().stream().filter(hasStoredPrefix::test).count() + 1
+            <= voterCount / 2
         || 2 * members.witnessIds().stream().filter(hasStoredPrefix::test).count()
             >= members.witnessIds().size();
   }

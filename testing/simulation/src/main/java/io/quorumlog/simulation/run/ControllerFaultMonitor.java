@@ -1,25 +1,20 @@
 package io.quorumlog.simulation.run;
 
-import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
-import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.client.Acks;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.ProducerBatch;
 import io.quorumlog.simulation.client.SimulatedClient;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Checks the promises of a run whose faults hit controllers alone: no partition leader moves, and every leader keeps serving. {@link TakeoverMonitor} checks the quorum.
+ * Checks the promises of a run whose faults hit controllers alone: no partition leader moves, and
+ * every leader keeps serving. {@link TakeoverMonitor} checks the quorum.
  */
 final class ControllerFaultMonitor {
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
@@ -30,9 +25,7 @@ final class ControllerFaultMonitor {
   private final Map<TopicPartition, Integer> leaderEpochs = new LinkedHashMap<>();
   private boolean stopped;
 
-  ControllerFaultMonitor(
-      SimulatedCluster cluster,
-      List<TopicPartition> partitions) {
+  ControllerFaultMonitor(SimulatedCluster cluster, List<TopicPartition> partitions) {
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.client = cluster.createClient(Duration.ofSeconds(2));

@@ -1,8 +1,5 @@
 package io.quorumlog.simulation.run;
 
-import java.util.HashMap;
-import java.util.Objects;
-
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.raft.log.QuorumState;
@@ -12,8 +9,10 @@ import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.DurableMetadataLog;
 import io.quorumlog.simulation.check.QuorumDurability;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -43,7 +42,8 @@ final class MetadataDurabilityMonitor {
     this.initialVoterIds = cluster.getVoters().stream().map(ClusterNode::getId).toList();
     this.voters = cluster.getControllers().stream().map(NodeState::new).toList();
     this.brokers = cluster.getBrokers().stream().map(NodeState::new).toList();
-    Stream.concat(voters.stream(), brokers.stream()).forEach(state -> statesByNode.put(state.node, state));
+    Stream.concat(voters.stream(), brokers.stream())
+        .forEach(state -> statesByNode.put(state.node, state));
   }
 
   static void install(SimulatedCluster cluster) {

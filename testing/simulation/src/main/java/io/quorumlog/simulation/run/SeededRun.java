@@ -78,8 +78,7 @@ final class SeededRun {
     workloads.start();
 
     FaultScheduler faults = new FaultScheduler(cluster, profile, plan);
-    ControllerFaultMonitor monitor =
-        new ControllerFaultMonitor(cluster, partitions);
+    ControllerFaultMonitor monitor = new ControllerFaultMonitor(cluster, partitions);
     TakeoverMonitor takeoverMonitor = new TakeoverMonitor(cluster, faults::isUnderFault);
     // The scripted sequences stall controllers without reporting it as a fault.
     if (profile != FaultProfile.REPLICATION) {

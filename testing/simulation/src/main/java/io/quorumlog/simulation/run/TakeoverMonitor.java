@@ -1,25 +1,25 @@
 package io.quorumlog.simulation.run;
 
-import java.util.ArrayList;
+import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.DurableMetadataLog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.Set;
-import io.quorumlog.simulation.SimulatedCluster;
-import io.quorumlog.simulated.SimulatedMachine;
-import io.quorumlog.simulated.Simulator;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
- * Checks that a majority of controllers that is free of faults is never without an active controller
- * for more than a second. The bound holds while the faulty brokers are all in one of at least three
- * racks, or are a minority of the witnesses. While the controllers' logs name different voters or
- * witnesses, the conditions must hold for each.
+ * Checks that a majority of controllers that is free of faults is never without an active
+ * controller for more than a second. The bound holds while the faulty brokers are all in one of at
+ * least three racks, or are a minority of the witnesses. While the controllers' logs name different
+ * voters or witnesses, the conditions must hold for each.
  */
 final class TakeoverMonitor {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(10);
@@ -93,7 +93,8 @@ final class TakeoverMonitor {
       List<DurableMetadataLog> logs = cluster.listVoterLogs();
       if (!logs.isEmpty() && logs.stream().allMatch(log -> mustElect(log, healthyIds))) {
         throw simulator.createFailure(
-            "no active controller for 1 s, although nodeIds=%s were connected".formatted(healthyIds),
+            "no active controller for 1 s, although nodeIds=%s were connected"
+                .formatted(healthyIds),
             null);
       }
     }
@@ -106,7 +107,8 @@ final class TakeoverMonitor {
         cluster.getBrokers().stream().filter(node -> !healthyIds.contains(node.getId())).toList();
     return isMajority(log.voterIds(), healthyIds)
         && (faultyBrokers.isEmpty()
-            || (racks.size() >= 3 && racks.stream().anyMatch(rack -> rack.containsAll(faultyBrokers)))
+            || (racks.size() >= 3
+                && racks.stream().anyMatch(rack -> rack.containsAll(faultyBrokers)))
             || isMajority(log.witnessIds(), healthyIds));
   }
 
@@ -120,7 +122,10 @@ final class TakeoverMonitor {
     List<ClusterNode> remaining = new ArrayList<>();
     for (ClusterNode node : nodes) {
       SimulatedMachine machine = node.getMachine();
-      if (!machine.isRunning() || machine.isPaused() || isUnderFault.test(node) || hasDiskFault(node)) {
+      if (!machine.isRunning()
+          || machine.isPaused()
+          || isUnderFault.test(node)
+          || hasDiskFault(node)) {
         // What was sent to a machine without power reaches it only with a retransmission.
         recordFault(node, machine.isPowered() ? 0 : retransmissionNanos);
       } else {

@@ -14,7 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stages what loses committed metadata in plain Raft. Entries reach a bare majority of controllers and one broker, which loses a replication link and so proposes ISR changes. Then one of those
+ * Stages what loses committed metadata in plain Raft. Entries reach a bare majority of controllers
+ * and one broker, which loses a replication link and so proposes ISR changes. Then one of those
  * controllers is rolled back, and forms a majority with the ones that were down.
  */
 final class BareMajorityRollback {

@@ -147,11 +147,11 @@ final class FaultInjector {
       case STALLED_COMMITS -> runWithoutRepair(controlPlaneFaults::stallCommits);
       case CONTROLLER_REQUEST_DELAYS -> controlPlaneFaults.delayRequests(duration);
       case DELAY_SPIKES -> {
- nodes.forEach(other -> faultMarker.accept(other, duration.plus(MAX_DELAY_SPIKE)));
- yield           runThen(
-              () -> network.setDelaySpikes(0.05, MAX_DELAY_SPIKE),
-              () -> network.setDelaySpikes(0, Duration.ZERO));
-}
+        nodes.forEach(other -> faultMarker.accept(other, duration.plus(MAX_DELAY_SPIKE)));
+        yield runThen(
+            () -> network.setDelaySpikes(0.05, MAX_DELAY_SPIKE),
+            () -> network.setDelaySpikes(0, Duration.ZERO));
+      }
       case POWER_LOSS -> stopMachine(machine, duration, machine::losePower);
       case POWER_LOSS_DURING_IO -> interruptDiskOperation(machine, 20);
       case POWER_LOSS_DURING_RECOVERY -> {
