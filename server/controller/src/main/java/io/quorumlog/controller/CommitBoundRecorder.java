@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records the high watermark of each leader whose ISR has fallen below its minimum. Nothing commits
@@ -43,8 +44,7 @@ final class CommitBoundRecorder {
       if (state.elrMask() != 0
           && state.leaderId() != PartitionState.NO_LEADER
           && Integer.bitCount(state.isrMask()) < topic.getConfig().getEffectiveMinIsr(state)
-          && delta.previousImage().getPartition(partitionId) instanceof PartitionState previous
-          && previous.leaderEpoch() == state.leaderEpoch()
+          && hadLeaderEpoch(delta.previousImage().getPartition(partitionId), state.leaderEpoch())
           && image.getRecoveryStates().getState(partitionId).commitBound() == null) {
         partitionsByLeaderId
             .computeIfAbsent(state.leaderId(), _ -> new ArrayList<>())
@@ -53,6 +53,10 @@ final class CommitBoundRecorder {
     }
     partitionsByLeaderId.forEach(
         (leaderId, partitionIds) -> probeLeader(image, leaderId, partitionIds));
+  }
+
+  private static boolean hadLeaderEpoch(@Nullable PartitionState previous, int leaderEpoch) {
+    return previous != null && previous.leaderEpoch() == leaderEpoch;
   }
 
   private void probeLeader(ClusterImage image, int leaderId, List<PartitionId> partitionIds) {

@@ -1,6 +1,7 @@
 package io.quorumlog.launcher;
 
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import io.quorumlog.runtime.system.SystemSharedMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -82,6 +83,7 @@ public final class TemporaryCluster implements AutoCloseable {
         processes.killNodes(directory.readManifest().nodes());
       }
       Directories.deleteRecursively(directory.path());
+      SystemSharedMemory.deleteOrphanedFiles();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {

@@ -13,12 +13,14 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.UUID;
+import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,10 +34,12 @@ import org.slf4j.LoggerFactory;
  * its file for its successor. If its data directory is deleted or emptied instead, the next broker
  * that starts on the machine deletes the file.
  */
-final class SystemSharedMemory implements SharedMemory {
+public final class SystemSharedMemory implements SharedMemory {
   private static final Logger LOG = LoggerFactory.getLogger(SystemSharedMemory.class);
   private static final String FILE_PREFIX = "quorumlog-";
   private static final int FORMAT_VERSION = 1;
+  private static final int MAX_FILE_BYTES = 8192;
+  private static final Path MEMORY_DIRECTORY = Path.of("/dev/shm");
   private static final VarHandle VALUE_HANDLE =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
@@ -51,7 +55,7 @@ final class SystemSharedMemory implements SharedMemory {
   private final Path dataDirectory;
 
   SystemSharedMemory(Path dataDirectory) {
-    this(Path.of("/dev/shm"), Path.of("/proc/sys/kernel/random/boot_id"), dataDirectory);
+    this(MEMORY_DIRECTORY, Path.of("/proc/sys/kernel/random/boot_id"), dataDirectory);
   }
 
   SystemSharedMemory(Path memoryDirectory, Path bootIdFile, Path dataDirectory) {
@@ -60,10 +64,19 @@ final class SystemSharedMemory implements SharedMemory {
     this.dataDirectory = dataDirectory.toAbsolutePath().normalize();
   }
 
+  /** Deletes the files whose data directories no longer exist. */
+  public static void deleteOrphanedFiles() {
+    deleteFiles(MEMORY_DIRECTORY, (_, dataPath) -> Files.notExists(dataPath));
+  }
+
   @Override
   public @Nullable Entry readEntry(UUID directoryId) {
+    Path path = getPath(directoryId);
     try {
-      Contents contents = readFile(getPath(directoryId));
+      // Any user can create a file with this name.
+      UserPrincipal user = Files.getOwner(dataDirectory.resolve(DataDirectoryLock.FILE_NAME));
+      Contents contents =
+          Files.getOwner(path, LinkOption.NOFOLLOW_LINKS).equals(user) ? readFile(path) : null;
       return contents != null && contents.header().bootId().equals(Files.readString(bootIdFile))
           ? new Entry(contents.header().writerId(), contents.value())
           : null;
@@ -77,7 +90,10 @@ final class SystemSharedMemory implements SharedMemory {
     Path path = getPath(directoryId);
     try {
       ByteBuffer mapping = createFile(path, entry);
-      deleteOrphanedFiles(path);
+      deleteFiles(
+          memoryDirectory,
+          (file, dataPath) ->
+              dataPath.equals(dataDirectory) ? !file.equals(path) : Files.notExists(dataPath));
       return value -> VALUE_HANDLE.setVolatile(mapping, 0, value);
     } catch (IOException e) {
       LOG.warn(
@@ -123,29 +139,26 @@ final class SystemSharedMemory implements SharedMemory {
     }
   }
 
-  /** A file is orphaned if its data directory is gone, or has become this one under another id. */
-  private void deleteOrphanedFiles(Path ownPath) {
+  /** {@code isOrphaned} receives a file and the path of its data directory. */
+  private static void deleteFiles(Path memoryDirectory, BiPredicate<Path, Path> isOrphaned) {
     try (DirectoryStream<Path> paths =
         Files.newDirectoryStream(memoryDirectory, FILE_PREFIX + "*")) {
       for (Path path : paths) {
-        Contents contents = path.equals(ownPath) ? null : readFile(path);
-        if (contents != null
-            && (Path.of(contents.header().dataPath()).equals(dataDirectory)
-                || Files.notExists(Path.of(contents.header().dataPath())))) {
+        Contents contents = readFile(path);
+        if (contents != null && isOrphaned.test(path, Path.of(contents.header().dataPath()))) {
           Files.deleteIfExists(path);
         }
       }
-    } catch (IOException e) {
-      LOG.warn("Cannot delete the orphaned files in {}: {}", memoryDirectory, e.toString());
+    } catch (IOException | InvalidPathException e) {
+      LOG.debug("Cannot delete the orphaned files in {}: {}", memoryDirectory, e.toString());
     }
   }
 
-  /** Returns null for a file that is absent, invalid or another user's. Any user can create one. */
-  private @Nullable Contents readFile(Path path) {
+  /** Returns null for a file that is absent, unreadable or invalid. */
+  private static @Nullable Contents readFile(Path path) {
     try {
-      UserPrincipal user = Files.getOwner(dataDirectory.resolve(DataDirectoryLock.FILE_NAME));
       if (!Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)
-          || !Files.getOwner(path, LinkOption.NOFOLLOW_LINKS).equals(user)) {
+          || Files.size(path) > MAX_FILE_BYTES) {
         return null;
       }
       var bytes = Unpooled.wrappedBuffer(Files.readAllBytes(path));

@@ -33,6 +33,8 @@ public final class ReplicaReader {
 
   /** Adds the log of each replica of {@code partition} to the history. Writes must have ended. */
   public void recordReplicas(TopicPartition partition) {
+    // A follower that is still being repaired has an undamaged log that lacks the last records.
+    cluster.waitUntilConverged();
     for (int brokerId : cluster.getState(partition).replicas()) {
       cluster.getHistory().recordObservation(readSnapshot(partition, brokerId));
     }

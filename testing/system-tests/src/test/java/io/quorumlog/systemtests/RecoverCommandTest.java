@@ -1,0 +1,178 @@
+package io.quorumlog.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.launcher.Directories;
+import io.quorumlog.launcher.TemporaryCluster;
+import io.quorumlog.launcher.Topology;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Real processes after all replicas have stopped: the proofs, the wait, and the way out of it. */
+class RecoverCommandTest {
+  private static final String TOPIC = "orders";
+  private static final int CONTROLLER_ID = Topology.FIRST_CONTROLLER_ID;
+
+  @TempDir Path imageDirectory = Path.of("");
+  private TemporaryCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    cluster = TemporaryCluster.start(1, 3, Map.of());
+    try (Admin admin = Clients.createAdmin(cluster)) {
+      admin.createTopics(List.of(new NewTopic(TOPIC, Map.of(0, List.of(1, 2, 3))))).all().get();
+    }
+    produceValue("first");
+  }
+
+  @AfterEach
+  void destroyCluster() throws Exception {
+    cluster.close();
+    assertThat(listSharedMemoryFiles()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void servesWithoutLastBrokerToStop(boolean stopsCleanly) throws Exception {
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      if (stopsCleanly) {
+        runClusterCommand("stop-node", brokerId).getSuccessfulOutput();
+      } else {
+        cluster.killNode(brokerId);
+        Thread.sleep(1000);
+      }
+    }
+    assertThat(listSharedMemoryFiles()).hasSize(stopsCleanly ? 0 : 3);
+
+    startNodes(1, 2);
+
+    produceValue("second");
+    assertThat(Clients.readValues(cluster, TOPIC)).containsExactly("first", "second");
+  }
+
+  @Test
+  void losesNothingIfIntactBrokerReturnsLate() throws Exception {
+    rollBackTwoBrokersInPowerLoss();
+
+    startNodes(3);
+
+    produceValue("third");
+    assertThat(Clients.readValues(cluster, TOPIC)).containsExactly("first", "second", "third");
+  }
+
+  @Test
+  void goesOnWithoutMissingBrokerWhichThenSavesItsRecords() throws Exception {
+    rollBackTwoBrokersInPowerLoss();
+    assertThat(runRecover("--dry-run").output()).contains("Brokers [3] are down");
+
+    assertThat(runRecover().getSuccessfulOutput()).contains("Every partition has a leader");
+
+    produceValue("third");
+    startNodes(3);
+    Path dataDirectory = cluster.getDirectory().getDataDirectory(3);
+    Clients.waitUntil(
+        "broker 3 reports the saved records",
+        () -> readLog(3).contains("orders-0 was elected without this replica"));
+    assertThat(Commands.runQuorumlog("dump", "diverged", dataDirectory).getSuccessfulOutput())
+        .contains("topic=\"orders\"", "value=\"second\"")
+        .doesNotContain("first");
+    cluster.killNode(1);
+    produceValue("fourth");
+    assertThat(Clients.readValues(cluster, TOPIC)).containsExactly("first", "third", "fourth");
+  }
+
+  /** Leaves brokers 1 and 2 running without the value "second", and waits for the diagnosis. */
+  private void rollBackTwoBrokersInPowerLoss() throws Exception {
+    // No WAL position is recorded without a controller, so the rollbacks go unnoticed.
+    cluster.killNode(CONTROLLER_ID);
+    for (int brokerId : List.of(1, 2)) {
+      Commands.runProgram(
+              "",
+              List.of("cp", "-a"),
+              cluster.getDirectory().getDataDirectory(brokerId),
+              imageDirectory.resolve("broker-" + brokerId))
+          .getSuccessfulOutput();
+    }
+    produceValue("second");
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      cluster.killNode(brokerId);
+    }
+    for (Path file : listSharedMemoryFiles()) {
+      Files.delete(file);
+    }
+    for (int brokerId : List.of(1, 2)) {
+      Path dataDirectory = cluster.getDirectory().getDataDirectory(brokerId);
+      Directories.deleteRecursively(dataDirectory);
+      Files.move(imageDirectory.resolve("broker-" + brokerId), dataDirectory);
+    }
+    startNodes(CONTROLLER_ID, 1, 2);
+    Clients.waitUntil(
+        "the controller names the missing broker",
+        () -> readLog(CONTROLLER_ID).contains("wait for brokers [3]"));
+    assertThat(runClusterCommand("status").output()).contains("wait for brokers [3]");
+  }
+
+  /** Returns the files of this cluster's brokers, each of which names its data directory. */
+  private List<Path> listSharedMemoryFiles() throws Exception {
+    List<Path> files = new ArrayList<>();
+    try (DirectoryStream<Path> paths =
+        Files.newDirectoryStream(Path.of("/dev/shm"), "quorumlog-*")) {
+      for (Path path : paths) {
+        try {
+          if (Files.readString(path, StandardCharsets.ISO_8859_1)
+              .contains(cluster.getDirectory().path() + "/")) {
+            files.add(path);
+          }
+        } catch (IOException _) {
+          // The file belongs to another user, or another cluster has just deleted it.
+        }
+      }
+    }
+    return files;
+  }
+
+  private void produceValue(String value) throws Exception {
+    try (var producer = Clients.createProducer(cluster, Map.of())) {
+      producer.send(new ProducerRecord<>(TOPIC, value)).get();
+    }
+  }
+
+  private void startNodes(int... nodeIds) throws Exception {
+    for (int nodeId : nodeIds) {
+      runClusterCommand("start-node", nodeId).getSuccessfulOutput();
+    }
+  }
+
+  private Commands.Result runClusterCommand(String name, Object... arguments) throws Exception {
+    List<Object> all =
+        new ArrayList<>(List.of("cluster", name, "--dir", cluster.getDirectory().path()));
+    all.addAll(List.of(arguments));
+    return Commands.runQuorumlog(all.toArray());
+  }
+
+  private Commands.Result runRecover(String... options) throws Exception {
+    List<Object> all =
+        new ArrayList<>(List.of("recover", "--bootstrap-server", cluster.getBootstrapServers()));
+    all.addAll(List.of(options));
+    return Commands.runQuorumlog(all.toArray());
+  }
+
+  private String readLog(int nodeId) throws Exception {
+    return Files.readString(cluster.getDirectory().getLogFile(nodeId));
+  }
+}
