@@ -98,6 +98,8 @@ final class ImageEditor {
       case ChangeBroker change -> changeBroker(change);
       case MetadataRecord.SetRecoveryStates(List<RecoveryState> states) ->
           recoveryStates = recoveryStates.replaceStates(states);
+      case MetadataRecord.SetWalPositions(Map<Integer, Long> positionsByBrokerId) ->
+          positionsByBrokerId.forEach(this::setWalPosition);
       case CreateTopic creation -> createTopic(creation);
       case AddPartitions addition -> addPartitions(addition);
       case DeleteTopic(UUID topicId) -> deleteTopic(topicId);
@@ -205,6 +207,12 @@ final class ImageEditor {
     editedBrokers.put(
         broker.brokerId(),
         broker.withMutablePart(change.state(), change.walPosition(), change.rolledBack()));
+  }
+
+  private void setWalPosition(int brokerId, long walPosition) {
+    BrokerRegistration broker = getBroker(brokerId);
+    editedBrokers.put(
+        brokerId, broker.withMutablePart(broker.state(), walPosition, broker.rolledBack()));
   }
 
   private void createTopic(CreateTopic creation) {

@@ -56,6 +56,10 @@ public sealed interface MetadataRecord {
   @WireTag(15)
   record SetRecoveryStates(List<RecoveryState> states) implements MetadataRecord {}
 
+  /** Records the synced WAL positions of registered brokers. */
+  @WireTag(16)
+  record SetWalPositions(Map<Integer, Long> positionsByBrokerId) implements MetadataRecord {}
+
   /** Changes credentials, ACLs and quotas. */
   @WireTag(40)
   record ChangeSecurity(List<SecurityChange> changes) implements MetadataRecord {}

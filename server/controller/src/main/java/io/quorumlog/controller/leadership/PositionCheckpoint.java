@@ -1,5 +1,6 @@
 package io.quorumlog.controller.leadership;
 
+import java.util.TreeMap;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
@@ -13,7 +14,7 @@ import java.util.Map;
 /**
  * Records the brokers' WAL positions, by which a later registration reveals a rollback.
  *
- * <p>The same batch forgets former ISR members once the remaining members have outlived their
+ * <p>The same batch forgets former ISR members once all ISR members have applied their
  * removal. From then on the recorded positions are later than every record that a former member
  * acknowledged, so a rollback that loses such a record is detected without it.
  */
@@ -33,6 +34,7 @@ public final class PositionCheckpoint {
       long changedBeforeNanos) {
     ChangeBatch batch = new ChangeBatch(image);
     Map<Integer, Long> appliedOffsets = new HashMap<>();
+    Map<Integer, Long> walPositions = new TreeMap<>();
     for (BrokerRegistration broker : image.getBrokers()) {
       Heartbeat heartbeat = heartbeats.get(broker.brokerId());
       if (heartbeat != null
@@ -40,11 +42,12 @@ public final class PositionCheckpoint {
           && broker.state() != BrokerRegistration.State.FENCED) {
         appliedOffsets.put(broker.brokerId(), heartbeat.appliedOffset());
         if (heartbeat.walPosition() > broker.walPosition()) {
-          batch.addBrokerRecord(
-              new MetadataRecord.ChangeBroker(
-                  broker.brokerId(), broker.state(), heartbeat.walPosition(), broker.rolledBack()));
+          walPositions.put(broker.brokerId(), heartbeat.walPosition());
         }
       }
+    }
+    if (!walPositions.isEmpty()) {
+      batch.addBrokerRecord(new MetadataRecord.SetWalPositions(walPositions));
     }
     tracker
         .getPartitionsWithFormerMembers()

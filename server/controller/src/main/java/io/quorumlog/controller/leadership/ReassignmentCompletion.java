@@ -40,7 +40,7 @@ public final class ReassignmentCompletion {
   public static List<MetadataRecord> planBatch(
       ClusterImage image, PartitionTracker tracker, Map<Integer, Heartbeat> heartbeats) {
     List<MetadataRecord> records = new ArrayList<>();
-    Map<Integer, MetadataRecord> positionsByBrokerId = new TreeMap<>();
+    Map<Integer, Long> positionsByBrokerId = new TreeMap<>();
     for (var entry : tracker.getCompletableReassignments().entrySet()) {
       if (records.size() == MAX_COMPLETION_COUNT) {
         break;
@@ -68,15 +68,14 @@ public final class ReassignmentCompletion {
           BrokerRegistration broker = Objects.requireNonNull(image.getBroker(brokerId));
           long walPosition = Objects.requireNonNull(heartbeats.get(brokerId)).walPosition();
           if (walPosition > broker.walPosition()) {
-            positionsByBrokerId.put(
-                brokerId,
-                new MetadataRecord.ChangeBroker(
-                    brokerId, broker.state(), walPosition, broker.rolledBack()));
+            positionsByBrokerId.put(brokerId, walPosition);
           }
         }
       }
     }
-    records.addAll(positionsByBrokerId.values());
+    if (!positionsByBrokerId.isEmpty()) {
+      records.add(new MetadataRecord.SetWalPositions(positionsByBrokerId));
+    }
     return records;
   }
 
