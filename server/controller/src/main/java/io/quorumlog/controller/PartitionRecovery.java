@@ -199,19 +199,19 @@ final class PartitionRecovery implements ReplicaAnswers {
                     ? existing
                     : new Recovery(state.leaderEpoch()));
     Outcome outcome = RecoveryRule.evaluateAnswers(image, partitionId, state, this);
-    if (outcome instanceof Outcome.Electable(int leaderId)) {
-      round.elections().add(new Election(partitionId, leaderId));
+    if (outcome instanceof Outcome.Electable(Election election)) {
+      round.elections().add(election);
       return;
     }
     requestMissingPositions(image, partitionId, state);
     if (waitNanos >= 0
-        && outcome instanceof Outcome.AwaitsBrokers(int bestReplicaId, int intactElrCount)
+        && outcome instanceof Outcome.AwaitsBrokers(Election election, int intactElrCount)
         && intactElrCount >= MIN_ELR_COUNT_AFTER_TIMEOUT) {
       if (recovery.deadlineNanos == Long.MAX_VALUE) {
         recovery.deadlineNanos = loop.getNanos() + waitNanos;
         round.waitingPartitions().add(partitionId);
       } else if (loop.getNanos() >= recovery.deadlineNanos) {
-        round.uncleanElections().add(new Election(partitionId, bestReplicaId));
+        round.uncleanElections().add(election);
       }
     }
   }

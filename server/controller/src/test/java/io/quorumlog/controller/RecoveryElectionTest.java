@@ -156,6 +156,16 @@ class RecoveryElectionTest {
   }
 
   @Test
+  void startsWithEveryReplicaInIsrThatIsNotBehindTheLeader() {
+    crashBrokers(3, 2, 1);
+    cluster.getBroker(1).position = new ReplicaPosition(0, 99, false);
+    startBrokers(1, 2, 3);
+
+    assertThat(waitForElection(300)).isEqualTo(2);
+    assertThat(cluster.getPartition(partitionId).isrMask()).isEqualTo(0b110);
+  }
+
+  @Test
   void skipsDamagedReplica() {
     crashBrokers(3, 2, 1);
     cluster.getBroker(1).position = new ReplicaPosition(0, 101, true);

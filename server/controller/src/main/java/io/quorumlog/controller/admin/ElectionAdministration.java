@@ -84,15 +84,14 @@ final class ElectionAdministration {
       throw Errors.ELECTION_NOT_NEEDED.exception();
     }
     return switch (RecoveryRule.evaluateAnswers(image, partitionId, state, answers)) {
-      case Outcome.Electable(int leaderId) ->
-          RecoveryRule.planElections(image, List.of(new Election(partitionId, leaderId)));
-      case Outcome.AwaitsBrokers(int bestReplicaId, _) -> {
+      case Outcome.Electable(Election election) ->
+          RecoveryRule.planElections(image, List.of(election));
+      case Outcome.AwaitsBrokers(Election election, _) -> {
         LOG.warn(
             "Electing broker {} for partition {} at the operator's request, without the brokers that are down",
-            bestReplicaId,
+            election.leaderId(),
             partitionId);
-        yield OperatorElections.planUncleanElections(
-            image, List.of(new Election(partitionId, bestReplicaId)));
+        yield OperatorElections.planUncleanElections(image, List.of(election));
       }
       case Outcome.AwaitsAnswers _, Outcome.NoCompleteReplica _ ->
           electBestIncompleteLog(image, answers, partitionId, state);
@@ -124,6 +123,6 @@ final class ElectionAdministration {
         partitionId,
         positionsByBrokerId);
     return OperatorElections.planUncleanElections(
-        image, List.of(new Election(partitionId, leaderId)));
+        image, List.of(new Election(partitionId, leaderId, state.getReplicaBit(leaderId))));
   }
 }

@@ -47,22 +47,21 @@ public final class OperatorElections {
   }
 
   /**
-   * Makes each chosen replica the leader and only candidate, so that it serves even without its
-   * tail. The other replicas keep any records that it lacks.
+   * Makes each chosen ISR the only candidates, so that a single member serves even without its
+   * tail. The other replicas keep any records that the leader lacks.
    */
   public static List<MetadataRecord> planUncleanElections(
       ClusterImage image, List<Election> elections) {
     ChangeBatch batch = new ChangeBatch(image);
     for (Election election : elections) {
       PartitionId partitionId = election.partitionId();
-      PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
       batch.addChange(
           partitionId,
           new MetadataRecord.PartitionChange(
               partitionId.partitionIndex(),
               election.leaderId(),
               /* startsLeaderEpoch= */ true,
-              state.getReplicaBit(election.leaderId()),
+              election.isrMask(),
               0,
               0));
     }

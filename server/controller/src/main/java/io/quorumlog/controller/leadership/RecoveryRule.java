@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * is complete. An ELR member's log is complete unless its disk was rolled back. It leads at once if
  * there is a proof that it is complete: it is verified, or it reaches the partition's commit bound.
  * Without a proof, any number of disks may have been rolled back, so every candidate must answer,
- * and the best log leads.
+ * and the best log leads. Every log that is not behind the leader's starts in the ISR, so most
+ * partitions are writable without a further commit.
  */
 public final class RecoveryRule {
   private static final Comparator<ReplicaPosition> COMPLETENESS =
@@ -31,8 +32,8 @@ public final class RecoveryRule {
 
   /** What the answers so far permit. */
   public sealed interface Outcome {
-    /** {@code leaderId} has every acknowledged record that any intact disk holds. */
-    record Electable(int leaderId) implements Outcome {}
+    /** The elected ISR has every acknowledged record that any intact disk holds. */
+    record Electable(Election election) implements Outcome {}
 
     /** An active broker that is a candidate has yet to answer. */
     record AwaitsAnswers() implements Outcome {}
@@ -40,17 +41,17 @@ public final class RecoveryRule {
     /**
      * Only candidates on inactive brokers are missing.
      *
-     * @param bestReplicaId is complete unless all {@code intactElrCount} undamaged ELR members that
+     * @param election loses nothing unless all {@code intactElrCount} undamaged ELR members that
      *     have answered were rolled back
      */
-    record AwaitsBrokers(int bestReplicaId, int intactElrCount) implements Outcome {}
+    record AwaitsBrokers(Election election, int intactElrCount) implements Outcome {}
 
     /** No ELR member has answered with an undamaged log, so any leader may lack records. */
     record NoCompleteReplica() implements Outcome {}
   }
 
-  /** The chosen leader of a partition. */
-  public record Election(PartitionId partitionId, int leaderId) {}
+  /** The chosen leader and ISR of a partition. */
+  public record Election(PartitionId partitionId, int leaderId, int isrMask) {}
 
   private RecoveryRule() {}
 
@@ -76,7 +77,7 @@ public final class RecoveryRule {
         }
       } else if (!position.damaged()) {
         if (isInElr && (!isUnverified || reachesBound(position, bound))) {
-          return new Outcome.Electable(brokerId);
+          return new Outcome.Electable(createElection(partitionId, state, brokerId, answers));
         }
         intactElrCount += isInElr ? 1 : 0;
         // A tie goes to the earlier replica, which is the preferred one.
@@ -92,15 +93,13 @@ public final class RecoveryRule {
     if (intactElrCount == 0) {
       return new Outcome.NoCompleteReplica();
     }
+    Election election = createElection(partitionId, state, bestId, answers);
     return missesInactiveBroker
-        ? new Outcome.AwaitsBrokers(bestId, intactElrCount)
-        : new Outcome.Electable(bestId);
+        ? new Outcome.AwaitsBrokers(election, intactElrCount)
+        : new Outcome.Electable(election);
   }
 
-  /**
-   * Returns the batch that makes each chosen replica the leader and only ISR member of its
-   * partition.
-   */
+  /** Returns the batch that holds {@code elections}. The other ELR members remain in the ELR. */
   public static List<MetadataRecord> planElections(ClusterImage image, List<Election> elections) {
     ChangeBatch batch = new ChangeBatch(image);
     for (Election election : elections) {
@@ -109,7 +108,7 @@ public final class RecoveryRule {
           election.partitionId(),
           state,
           election.leaderId(),
-          state.getReplicaBit(election.leaderId()));
+          election.isrMask());
     }
     return batch.buildRecords();
   }
@@ -123,6 +122,19 @@ public final class RecoveryRule {
             positionsByBrokerId.entrySet(),
             Map.Entry.comparingByValue(COMPLETENESS.thenComparing(position -> !position.damaged())))
         .getKey();
+  }
+
+  private static Election createElection(
+      PartitionId partitionId, PartitionState state, int leaderId, ReplicaAnswers answers) {
+    ReplicaPosition leader = Objects.requireNonNull(answers.findPosition(partitionId, leaderId));
+    int isrMask = 0;
+    for (int brokerId : state.replicas()) {
+      ReplicaPosition position = answers.findPosition(partitionId, brokerId);
+      if (position != null && !position.damaged() && COMPLETENESS.compare(position, leader) >= 0) {
+        isrMask |= state.getReplicaBit(brokerId);
+      }
+    }
+    return new Election(partitionId, leaderId, isrMask);
   }
 
   private static boolean reachesBound(ReplicaPosition position, @Nullable CommitBound bound) {

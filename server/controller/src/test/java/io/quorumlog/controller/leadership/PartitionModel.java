@@ -304,19 +304,17 @@ final class PartitionModel {
     if (getState().leaderId() != PartitionState.NO_LEADER) {
       return;
     }
-    int leaderId =
+    RecoveryRule.Election election =
         switch (RecoveryRule.evaluateAnswers(image, PARTITION_ID, getState(), this::findPosition)) {
-          case Outcome.Electable electable -> electable.leaderId();
+          case Outcome.Electable electable -> electable.election();
           case Outcome.AwaitsBrokers waiting
               when electsWithMissingReplicas && waiting.intactElrCount() >= 2 ->
-              waiting.bestReplicaId();
-          default -> PartitionState.NO_LEADER;
+              waiting.election();
+          default -> null;
         };
-    if (leaderId != PartitionState.NO_LEADER) {
+    if (election != null) {
       recoveryCount++;
-      applyRecords(
-          RecoveryRule.planElections(
-              image, List.of(new RecoveryRule.Election(PARTITION_ID, leaderId))));
+      applyRecords(RecoveryRule.planElections(image, List.of(election)));
     }
   }
 

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class ClusterPowerLossTest {
   private static final int BROKER_COUNT = Integer.getInteger("scenario.brokers", 6);
   private static final int PARTITIONS_PER_BROKER = 500;
-  private static final int MAX_ENTRIES_PER_BROKER = 12;
+  private static final int MAX_ENTRIES_PER_BROKER = 5;
 
   private final Scenario scenario =
       new Scenario(Scenario.createBuilder().brokerCount(BROKER_COUNT).rackCount(3));
@@ -66,7 +66,6 @@ class ClusterPowerLossTest {
       assertThat(Duration.ofNanos(scenario.simulator.getNanos() - startNanos))
           .isLessThan(Duration.ofSeconds(5));
     }
-    System.out.println("S7 ms=" + (scenario.simulator.getNanos() - startNanos) / 1000000 + " entries=" + (scenario.cluster.getImage().getEndOffset() - startOffset));
     assertThat(scenario.cluster.getImage().getEndOffset() - startOffset)
         .as("metadata entries")
         .isLessThan(MAX_ENTRIES_PER_BROKER * BROKER_COUNT);
