@@ -80,6 +80,8 @@ class RecoveryStatesTest {
 
   private void applyRecords(MetadataRecord... records) {
     image =
-        image.applyBatch(image.getEndOffset() + 1, MetadataBatches.encode(List.of(records))).image();
+        image
+            .applyBatch(image.getEndOffset() + 1, MetadataBatches.encode(List.of(records)))
+            .image();
   }
 }

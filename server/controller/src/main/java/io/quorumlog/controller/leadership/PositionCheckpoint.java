@@ -1,6 +1,5 @@
 package io.quorumlog.controller.leadership;
 
-import java.util.TreeMap;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
@@ -10,12 +9,13 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Records the brokers' WAL positions, by which a later registration reveals a rollback.
  *
- * <p>The same batch forgets former ISR members once all ISR members have applied their
- * removal. From then on the recorded positions are later than every record that a former member
+ * <p>The same batch forgets former ISR members once all ISR members have applied their removal.
+ * From then on the recorded positions are later than every record that a former member
  * acknowledged, so a rollback that loses such a record is detected without it.
  */
 public final class PositionCheckpoint {

@@ -104,11 +104,7 @@ public final class RecoveryRule {
     ChangeBatch batch = new ChangeBatch(image);
     for (Election election : elections) {
       PartitionState state = Objects.requireNonNull(image.getPartition(election.partitionId()));
-      batch.addIsrChange(
-          election.partitionId(),
-          state,
-          election.leaderId(),
-          election.isrMask());
+      batch.addIsrChange(election.partitionId(), state, election.leaderId(), election.isrMask());
     }
     return batch.buildRecords();
   }

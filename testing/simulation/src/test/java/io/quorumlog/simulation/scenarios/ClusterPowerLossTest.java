@@ -1,14 +1,13 @@
 package io.quorumlog.simulation.scenarios;
 
-import io.quorumlog.broker.BrokerNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.simulation.ClusterNode;
 import java.time.Duration;
-import java.util.function.Predicate;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
