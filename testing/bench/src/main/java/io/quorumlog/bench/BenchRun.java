@@ -132,7 +132,11 @@ final class BenchRun {
         if (!clusterOptions.isAttached()) {
           waitUntilStable(client);
         }
-        result = measureCluster(stockDriver, client, administrator, creationSeconds);
+        if (cluster != null) {
+// The first scrape loads a broker's metrics library.
+ MessageCounts.readCounts(cluster.listBrokerMetricsAddresses());
+}
+result = measureCluster(stockDriver, client, administrator, creationSeconds);
       }
       // The topics of a failed run stay for inspection, and scattered ones for the other shards.
       if (clusterOptions.isAttached() && !workload.scattered() && result.violationCount() == 0) {
@@ -244,10 +248,7 @@ final class BenchRun {
       throws IOException, InterruptedException, TimeoutException {
     LOG.info("Warming up for {} s", workload.warmupSeconds());
     setRate(workload.recordsPerSecond());
-    if (cluster != null) {
-      // The first scrape loads a broker's metrics library.
-      MessageCounts.readCounts(cluster.listBrokerMetricsAddresses());
-    }
+    
     ClusterView initialView = fetchWholeView(client);
     if (isFirstShard() && options.getShard().count() > 1) {
       LOG.info(
