@@ -97,7 +97,7 @@ final class BrokerFixture {
                     _ -> new ClockRange(loop.getWallClockMillis(), loop.getWallClockMillis()),
                     "getAppendTimeMillis",
                     arguments -> arguments[0],
-                    "getTickIntervalNanos",
+                    "getNextInputNanos", _ -> 0L, "getTickIntervalNanos",
                     _ -> tickIntervalNanos,
                     "getReplica",
                     arguments -> replicas.get((PartitionId) arguments[0]))),

@@ -251,7 +251,11 @@ final class ClientConnection implements ConnectionHandler {
     }
   }
 
-  void addReadSuspension() {
+  void deferInput(long deadlineNanos) {
+ transport.deferInput(deadlineNanos);
+ }
+
+ void addReadSuspension() {
     readSuspensionCount++;
     updateReadEnabled();
   }

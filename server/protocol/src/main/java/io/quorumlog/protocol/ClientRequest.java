@@ -117,6 +117,11 @@ final class ClientRequest implements RequestContext {
   }
 
   @Override
+  public void deferInput(long deadlineNanos) {
+    connection.deferInput(deadlineNanos);
+  }
+
+  @Override
   public boolean isConnected() {
     return connection.isOpen();
   }

@@ -56,6 +56,9 @@ public interface RequestContext {
   /** Stops reading from the connection for {@code throttleMillis}, which may be 0 (KIP-219). */
   default void throttleConnection(int throttleMillis) {}
 
+  /** Declares that the connection's next requests need not be read before {@code deadlineNanos}. */
+  default void deferInput(long deadlineNanos) {}
+
   boolean isConnected();
 
   /**

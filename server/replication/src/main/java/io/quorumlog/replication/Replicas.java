@@ -53,4 +53,9 @@ public interface Replicas extends LocalReplicas {
   default long getTickIntervalNanos() {
     return 0;
   }
+
+  /** Returns until when a request can stay unread without missing a tick, or 0 if it cannot. */
+  default long getNextInputNanos() {
+    return 0;
+  }
 }

@@ -51,6 +51,12 @@ public interface Connection {
   void setReadEnabled(boolean enabled);
 
   /**
+ * Permits leaving further input in the socket until {@code deadlineNanos}, so that it wakes nobody.
+ * It is then delivered before any timer that has expired by that time runs.
+ */
+  default void deferInput(long deadlineNanos) {}
+
+  /**
    * Closes after a best-effort flush. No callback follows, not even {@link
    * ConnectionHandler#handleClose}.
    */

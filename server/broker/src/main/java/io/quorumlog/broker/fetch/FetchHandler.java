@@ -38,7 +38,7 @@ public final class FetchHandler {
             new DiskReadBudget(loop, services.settings().get(RequestSettings.MAX_DISK_READ_BYTES)),
             new FetchScheduler(
                 loop,
-                services.replicas()::getTickIntervalNanos,
+                services.replicas(),
                 services.settings().get(RequestSettings.MAX_FETCH_INTERVAL).toNanos()),
             services.loadMeter());
   }

@@ -1,5 +1,7 @@
 package io.quorumlog.broker.fetch;
 
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Timer;
 import java.util.ArrayDeque;
@@ -19,9 +21,9 @@ final class FetchScheduler {
 
   /**
    * Each small response of a run postpones the next run by up to this time, about 15 times what it
-   * costs.
+ * costs the broker, the consumer and the network between them.
    */
-  private static final long INTERVAL_PER_RESPONSE_NANOS = 500_000;
+  private static final long INTERVAL_PER_RESPONSE_NANOS = 2_000_000;
 
   /** The records of a larger response cost more than its round trip, so waiting saves little. */
   private static final int MAX_SMALL_RESPONSE_BYTES = 16 << 10;
@@ -29,9 +31,12 @@ final class FetchScheduler {
   /** The tick is short under light load, so this keeps the interval short too. */
   private static final int MAX_TICKS_PER_RUN = 4;
 
-  private final EventLoop loop;
+  /** Bounds the responses of one loop iteration, which other input waits for. */
+ private static final int FETCHES_PER_SLICE = 128;
+
+ private final EventLoop loop;
   private final long maxIntervalNanos;
-  private final LongSupplier tickIntervalNanos;
+  private final Replicas replicas;
   private final ArrayDeque<PendingFetch> wokenFetches = new ArrayDeque<>();
   private final Runnable runTask = this::runWokenFetches;
   private long earliestRunNanos;
@@ -43,18 +48,21 @@ final class FetchScheduler {
   /** Whether the time of the next run is final. */
   private boolean runScheduled;
 
-  FetchScheduler(EventLoop loop, LongSupplier tickIntervalNanos, long maxIntervalNanos) {
+  FetchScheduler(EventLoop loop, Replicas replicas, long maxIntervalNanos) {
     this.loop = loop;
-    this.tickIntervalNanos = tickIntervalNanos;
+    this.replicas = replicas;
     this.maxIntervalNanos = maxIntervalNanos;
   }
 
   void enqueueFetch(PendingFetch fetch) {
     wokenFetches.add(fetch);
-    if (runScheduled) {
-      return;
-    }
-    long tickNanos = tickIntervalNanos.getAsLong();
+ if (!runScheduled) {
+ scheduleFetches();
+ }
+ }
+
+ private void scheduleFetches() {
+    long tickNanos = replicas.getTickIntervalNanos();
     if (tickNanos == 0) {
       runScheduled = true;
       loop.execute(runTask);
@@ -72,9 +80,16 @@ final class FetchScheduler {
     }
   }
 
-  void recordResponse(FetchSession session, int recordBytes) {
+  /** The request that follows a small response would wait for a tick, so it is read with that. */
+  void recordResponse(FetchSession session, RequestContext context, FetchPass pass) {
     session.answeredRunNanos = lastRunNanos;
-    smallResponseCount += recordBytes <= MAX_SMALL_RESPONSE_BYTES ? 1 : 0;
+    if (pass.getRecordBytes() <= MAX_SMALL_RESPONSE_BYTES) {
+      smallResponseCount++;
+      long inputNanos = replicas.getNextInputNanos();
+      if (inputNanos != 0 && !pass.isUrgent()) {
+        context.deferInput(inputNanos);
+      }
+    }
   }
 
   /** Returns whether {@code session} has had its response of the current interval. */
@@ -96,24 +111,37 @@ final class FetchScheduler {
 
   private void runWokenFetches() {
     cancelTimer();
-    runScheduled = false;
+ runScheduled = true;
     lastRunNanos = loop.getNanos();
     smallResponseCount = 0;
-    for (int remainingCount = wokenFetches.size(); remainingCount > 0; remainingCount--) {
+    runSlice(wokenFetches.size());
+  }
+
+  private void runSlice(int remainingCount) {
+    for (int count = Math.min(remainingCount, FETCHES_PER_SLICE); count > 0; count--) {
       wokenFetches.remove().handleTick();
     }
-    planNextRun();
+    runScheduled = remainingCount > FETCHES_PER_SLICE;
+    if (runScheduled) {
+      loop.execute(() -> runSlice(remainingCount - FETCHES_PER_SLICE));
+    } else {
+      planNextRun();
+      if (!wokenFetches.isEmpty()) {
+        scheduleFetches();
+      }
+    }
   }
 
   private void planNextRun() {
-    long tickNanos = tickIntervalNanos.getAsLong();
+    long tickNanos = replicas.getTickIntervalNanos();
     long limitNanos =
         Math.min(smallResponseCount * INTERVAL_PER_RESPONSE_NANOS, MAX_TICKS_PER_RUN * tickNanos);
     long intervalNanos = maxIntervalNanos;
     while (intervalNanos > limitNanos) {
       intervalNanos /= 2;
     }
-    skipsTicks = intervalNanos > tickNanos;
+    
+ skipsTicks = intervalNanos > tickNanos;
     if (skipsTicks) {
       // Other brokers choose the same multiples, so a consumer wakes once for all their responses.
       earliestRunNanos = (lastRunNanos / intervalNanos + 1) * intervalNanos;

@@ -158,7 +158,7 @@ final class PendingFetch extends Deadlines.Entry {
     finished = true;
     cancelTimeout();
     session.pendingFetch = null;
-    shared.scheduler().recordResponse(session, pass.getRecordBytes());
+    shared.scheduler().recordResponse(session, context, pass);
     pass.results.forEach(result -> result.recordTraffic(context, shared.loadMeter()));
     int throttleMillis =
         context.getSession().chargeFetchedBytes(context.getClientId(), pass.getRecordBytes());

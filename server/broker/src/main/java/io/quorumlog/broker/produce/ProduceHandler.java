@@ -1,5 +1,6 @@
 package io.quorumlog.broker.produce;
 
+import io.quorumlog.replication.Replicas;
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.produce.Validation.Invalid;
 import io.quorumlog.broker.produce.Validation.Valid;
@@ -46,7 +47,11 @@ public final class ProduceHandler {
    */
   private static final int EXPECTED_COMPRESSION_RATIO = 4;
 
-  private final EventLoop loop;
+  /** The requests that follow a larger one could not all be read just before a tick. */
+ private static final int MAX_SMALL_REQUEST_BYTES = 16 << 10;
+
+ private final Replicas replicas;
+ private final EventLoop loop;
   private final LogStore store;
   private final LoadMeter loadMeter;
   private final RefusalLog refusalLog;
@@ -70,7 +75,8 @@ public final class ProduceHandler {
   private int loadedCodecMask;
 
   public ProduceHandler(BrokerServices services) {
-    loop = services.loop();
+    replicas = services.replicas();
+ loop = services.loop();
     store = services.store();
     loadMeter = services.loadMeter();
     refusalLog = new RefusalLog(loop);
@@ -117,6 +123,10 @@ public final class ProduceHandler {
       }
     }
     pending.chargeQuota(recordBytes);
+    long inputNanos = replicas.getNextInputNanos();
+    if (inputNanos != 0 && recordBytes <= MAX_SMALL_REQUEST_BYTES) {
+      context.deferInput(inputNanos);
+    }
     pending.finishSubmission(
         deadlines,
         request.acks() == ACKS_ALL

@@ -186,9 +186,7 @@ public final class Peers {
     return !peersById.isEmpty() && peersById.values().stream().allMatch(Peer::isSilent);
   }
 
-  public int getPeerCount() {
-    return peersById.size();
-  }
+  
 
   public List<PeerObservation> listObservations() {
     return peersById.values().stream().map(Peer::getObservation).toList();

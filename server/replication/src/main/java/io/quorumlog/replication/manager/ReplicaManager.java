@@ -166,7 +166,12 @@ public final class ReplicaManager implements Replicas {
   }
 
   @Override
-  public long getTickIntervalNanos() {
+  public long getNextInputNanos() {
+ return services.scheduler().getNextInputNanos();
+ }
+
+ @Override
+ public long getTickIntervalNanos() {
     return services.tickInterval().getNanos();
   }
 
@@ -420,7 +425,7 @@ public final class ReplicaManager implements Replicas {
         .scheduleAligned(environment.config().getMonitorIntervalNanos(), this::runMonitor);
     environment.clock().recordTick(environment.config().getMonitorIntervalNanos());
     unconfirmedPartitions.invalidate();
-    services.tickInterval().adaptToLoad(environment.loop().getNanos(), peers.getPeerCount());
+    services.tickInterval().adaptToLoad(environment.loop().getNanos());
     peers.checkPeers();
 
     services.proposer().reviewLeaders();

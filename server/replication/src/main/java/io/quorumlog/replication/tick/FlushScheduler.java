@@ -18,7 +18,10 @@ public final class FlushScheduler {
   /** The sync waits for the peers' frames for at most the interval divided by this. */
   private static final int SYNC_DELAY_DIVISOR = 4;
 
-  private final EventLoop loop;
+  /** Keeps a rounding or an adjustment of the clock from putting the input after its tick. */
+ private static final long INPUT_LEAD_NANOS = 100_000;
+
+ private final EventLoop loop;
   private final LogStore store;
   private final TickInterval interval;
   private final TickClock clock;
@@ -82,6 +85,15 @@ public final class FlushScheduler {
     return startNanos;
   }
 
+  /** Returns when input for a tick is next due, on the loop's clock, or 0 if nothing waits for ticks. */
+  public long getNextInputNanos() {
+    if (interval.getNanos() == 0 ) {
+      return 0;
+    }
+    long nowNanos = clock.getNanos() + INPUT_LEAD_NANOS;
+    return loop.getNanos() + interval.roundDown(nowNanos) + interval.getNanos() - nowNanos;
+  }
+
   private void beginTick(long startNanos) {
     tickStartNanos = startNanos;
     expectedLinkCount = Math.max(heardLinkCount, previousHeardLinkCount);
@@ -101,6 +113,10 @@ public final class FlushScheduler {
       startSync();
     } else {
       scheduleSync();
+      if (store.getSyncedPosition() < store.getAppendedPosition()) {
+        // Deferred requests are read just before the next tick, too late to request it.
+        requestSync();
+      }
     }
   }
 

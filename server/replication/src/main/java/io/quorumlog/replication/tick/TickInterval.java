@@ -10,12 +10,11 @@ public final class TickInterval {
   /** The share of the busy rate below which the interval is 0. */
   private static final double LIGHT_LOAD = 0.15;
 
-  /** A tick costs four messages per peer, so with more peers than this the interval is doubled. */
-  private static final int MAX_NOMINAL_PEER_COUNT = 4;
+  
 
   private static final int MAX_HALVING_COUNT = 6;
 
-  private final long nominalNanos;
+  private final long maxNanos;
   private final int busyAppendsPerSecond;
   private long intervalNanos;
   private long appendCount;
@@ -23,7 +22,7 @@ public final class TickInterval {
   private double appendsPerSecond;
 
   public TickInterval(ReplicationConfig config, long nowNanos) {
-    this.nominalNanos = config.maxTickNanos();
+    this.maxNanos = config.maxTickNanos();
     this.busyAppendsPerSecond = config.busyAppendsPerSecond();
     this.sampleStartNanos = nowNanos;
   }
@@ -43,7 +42,7 @@ public final class TickInterval {
   }
 
   /** Derives the interval from the load since the previous call. */
-  public void adaptToLoad(long nowNanos, int peerCount) {
+  public void adaptToLoad(long nowNanos) {
     double sampleRate = appendCount * 1e9 / Math.max(1, nowNanos - sampleStartNanos);
     appendsPerSecond = (appendsPerSecond + sampleRate) / 2;
     appendCount = 0;
@@ -53,7 +52,6 @@ public final class TickInterval {
             (appendsPerSecond / busyAppendsPerSecond - LIGHT_LOAD) / (1 - LIGHT_LOAD), 0.0, 1.0);
     // The square keeps the interval short for a lone producer, whose rate the round trip limits.
     long halvingCount = Math.round(-Math.log(load * load) / Math.log(2));
-    long fullNanos = peerCount > MAX_NOMINAL_PEER_COUNT ? 2 * nominalNanos : nominalNanos;
-    intervalNanos = halvingCount > MAX_HALVING_COUNT ? 0 : fullNanos >> halvingCount;
+    intervalNanos = halvingCount > MAX_HALVING_COUNT ? 0 : maxNanos >> halvingCount;
   }
 }

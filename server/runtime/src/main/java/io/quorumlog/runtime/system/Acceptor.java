@@ -43,7 +43,8 @@ final class Acceptor {
   record Binding(
       SystemEventLoop loop,
       int maxFrameBytes,
-      Function<Connection, ConnectionHandler> handlerFactory) {
+ boolean isClient,
+ Function<Connection, ConnectionHandler> handlerFactory) {
     /** Must be called on {@code loop}, with which {@code channel} is registered. */
     @Nullable SystemConnection adoptChannel(Channel channel) {
       if (!channel.isActive() || !(channel.remoteAddress() instanceof InetSocketAddress peer)) {
@@ -51,7 +52,7 @@ final class Acceptor {
         return null;
       }
       SystemConnection connection =
-          new SystemConnection(loop, peer.getAddress().getHostAddress(), maxFrameBytes);
+          new SystemConnection(loop, peer.getAddress().getHostAddress(), maxFrameBytes, isClient);
       connection.attachChannel(channel);
       connection.setHandler(handlerFactory.apply(connection));
       return connection;

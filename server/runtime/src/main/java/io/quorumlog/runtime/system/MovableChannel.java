@@ -46,7 +46,11 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
     return moving;
   }
 
-  boolean isWritable() {
+  boolean isOnOwnerLoop() {
+ return !moving && socketLoop.equals(owner);
+ }
+
+ boolean isWritable() {
     return channel.isWritable();
   }
 

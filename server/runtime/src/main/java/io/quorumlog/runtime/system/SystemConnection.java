@@ -40,10 +40,13 @@ final class SystemConnection implements Connection {
 
   private final SystemEventLoop loop;
   private final String remoteHost;
-  private final FrameReader reader;
+  private final boolean isClient;
+ private final FrameReader reader;
   private final Runnable flushTask = this::flushOutput;
   private final Runnable deliveryTask = this::deliverInput;
-  private @Nullable ConnectionHandler handler;
+  private final Runnable postponedDeliveryTask = this::deliverPostponedInput;
+ private final Runnable resumeTask = this::resumeInput;
+ private @Nullable ConnectionHandler handler;
   private @Nullable ChannelFuture connectAttempt;
   private @Nullable MovableChannel channel;
 
@@ -56,13 +59,16 @@ final class SystemConnection implements Connection {
   private boolean flushScheduled;
   private boolean writable = true;
   private boolean readEnabled = true;
-  private boolean delivering;
+  private boolean inputDeferred;
+ private boolean deliveryPostponed;
+ private boolean delivering;
   private boolean closedByPeer;
 
   /** Also read by the name resolver's thread. */
   private volatile boolean open = true;
 
-  SystemConnection(SystemEventLoop loop, String remoteHost, int maxFrameBytes) {
+  SystemConnection(SystemEventLoop loop, String remoteHost, int maxFrameBytes, boolean isClient) {
+ this.isClient = isClient;
     this.loop = loop;
     this.remoteHost = remoteHost;
     this.reader = new FrameReader(loop.getAllocator(), maxFrameBytes);
@@ -111,7 +117,41 @@ final class SystemConnection implements Connection {
   /** Takes ownership of {@code input}, and delivers the frames that it completes. */
   void receiveInput(ByteBuf input) {
     reader.append(input, readEnabled);
-    loop.runFailStop(deliveryTask);
+    if (!isClient) {
+      loop.runFailStop(deliveryTask);
+    } else if (!deliveryPostponed && !loop.tryDeliverClientInput(deliveryTask)) {
+      deliveryPostponed = true;
+      loop.postponeDelivery(postponedDeliveryTask);
+      reader.trim();
+      updateReadRequested();
+    }
+  }
+
+  /** A socket on a network thread is not deferred, because each change would be a hand-off. */
+  @Override
+  public void deferInput(long deadlineNanos) {
+    if (!inputDeferred && channel != null && channel.isOnOwnerLoop()) {
+      inputDeferred = true;
+      loop.deferInput(deadlineNanos, resumeTask);
+      updateReadRequested();
+    }
+  }
+
+  private void resumeInput() {
+    inputDeferred = false;
+    updateReadRequested();
+  }
+
+  private void deliverPostponedInput() {
+    deliveryPostponed = false;
+    deliverInput();
+  }
+
+  private void updateReadRequested() {
+    if (open && channel != null) {
+      channel.setReadRequested(
+          !inputDeferred && !deliveryPostponed && (readEnabled || reader.getBufferedBytes() < READ_BUFFER_BYTES));
+    }
   }
 
   @Override
@@ -278,8 +318,8 @@ final class SystemConnection implements Connection {
     }
     if (open && channel != null) {
       reader.trim();
-      channel.setReadRequested(readEnabled || reader.getBufferedBytes() < READ_BUFFER_BYTES);
-      channel.updatePlacement();
+      updateReadRequested();
+ channel.updatePlacement();
       getHandler().handleBufferChange();
     } else {
       reader.release();
@@ -299,7 +339,7 @@ final class SystemConnection implements Connection {
   void scheduleFlush() {
     if (!flushScheduled) {
       flushScheduled = true;
-      loop.scheduleFlush(flushTask);
+      loop.scheduleFlush(flushTask, isClient);
     }
   }
 

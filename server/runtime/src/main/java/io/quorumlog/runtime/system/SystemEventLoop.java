@@ -20,6 +20,9 @@ import java.util.random.RandomGenerator;
  * A thread whose iteration handles the available input, then the expired timers, then the queued
  * tasks, and finally flushes each connection that was written to. Input precedes timers so that a
  * process that was paused sees the waiting heartbeats before its timeouts.
+ *
+ * <p>Nodes go before clients: their input is always handled at once and their output is flushed
+ * first, while the input of clients gets a limited time in each iteration.
  */
 final class SystemEventLoop implements EventLoop {
   private static final long MAX_DELAY_NANOS = 1L << 60;
@@ -29,6 +32,9 @@ final class SystemEventLoop implements EventLoop {
    * The loops that share the budget for free buffers: a broker's main loop and its network loops.
    */
   private static final int MAX_BUSY_LOOP_COUNT = 4;
+
+  /** The time per iteration after which further client input waits for the next one. */
+  private static final long CLIENT_INPUT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   /** Bounds the time per iteration for shared frames. */
   private static final int MAX_SHARED_CHUNKS_PER_ITERATION = 8;
@@ -48,7 +54,10 @@ final class SystemEventLoop implements EventLoop {
   private final RandomGenerator random;
   private final Network network;
   private final TimerQueue timers = new TimerQueue();
-  private final ArrayDeque<Runnable> pendingFlushes = new ArrayDeque<>();
+  private final TimerQueue deferredInputs = new TimerQueue();
+  private final ArrayDeque<Runnable> postponedDeliveries = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> nodeFlushes = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> clientFlushes = new ArrayDeque<>();
   private final ArrayDeque<Runnable> sharedChunkWrites = new ArrayDeque<>();
   private final AtomicBoolean started = new AtomicBoolean();
 
@@ -59,6 +68,7 @@ final class SystemEventLoop implements EventLoop {
   private ArrayDeque<Runnable> queuedTasks = new ArrayDeque<>();
   private ArrayDeque<Runnable> runningTasks = new ArrayDeque<>();
   private volatile boolean hasQueuedTasks;
+ private long clientInputNanos;
   private SocketPlacement socketPlacement = currentLoop -> currentLoop;
 
   SystemEventLoop(SystemRuntime runtime, Transport transport, String name, RandomGenerator random) {
@@ -79,7 +89,7 @@ final class SystemEventLoop implements EventLoop {
           // missed.
           @Override
           protected boolean canBlock() {
-            return !hasQueuedTasks && pendingFlushes.isEmpty() && sharedChunkWrites.isEmpty();
+            return !hasQueuedTasks && nodeFlushes.isEmpty() && clientFlushes.isEmpty() && postponedDeliveries.isEmpty() && sharedChunkWrites.isEmpty();
           }
         };
   }
@@ -180,21 +190,46 @@ final class SystemEventLoop implements EventLoop {
   }
 
   /** Runs {@code flush} at the end of this iteration. */
-  void scheduleFlush(Runnable flush) {
-    pendingFlushes.add(flush);
+  void scheduleFlush(Runnable flush, boolean isClient) {
+    (isClient ? clientFlushes : nodeFlushes).add(flush);
   }
 
-  /** Runs {@code callback} unless the node has halted, and halts the node if it throws. */
-  void runFailStop(Runnable callback) {
-    if (!runtime.isHalted()) {
-      try {
-        long startNanos = getNanos();
-        callback.run();
-        taskMonitor.recordTask(callback, startNanos, getNanos());
-      } catch (Throwable cause) {
-        runtime.halt(cause);
-      }
+  /** Runs {@code resume} at {@code deadlineNanos}, and then polls the sockets before other timers. */
+  void deferInput(long deadlineNanos, Runnable resume) {
+    deferredInputs.add(deadlineNanos, resume);
+  }
+
+  /** Runs a client's {@code delivery} now, or returns false if this iteration has no time for it. */
+  boolean tryDeliverClientInput(Runnable delivery) {
+    if (clientInputNanos >= CLIENT_INPUT_NANOS || !postponedDeliveries.isEmpty()) {
+      return false;
     }
+    clientInputNanos += runFailStop(delivery);
+    return true;
+  }
+
+  void postponeDelivery(Runnable delivery) {
+    postponedDeliveries.add(delivery);
+  }
+
+  /**
+   * Runs {@code callback} unless the node has halted, and halts the node if it throws.
+   *
+   * @return how long it took
+   */
+  long runFailStop(Runnable callback) {
+    if (runtime.isHalted()) {
+      return 0;
+    }
+    long startNanos = getNanos();
+    try {
+      callback.run();
+    } catch (Throwable cause) {
+      runtime.halt(cause);
+    }
+    long endNanos = getNanos();
+    taskMonitor.recordTask(callback, startNanos, endNanos);
+    return endNanos - startNanos;
   }
 
   void start() {
@@ -221,17 +256,7 @@ final class SystemEventLoop implements EventLoop {
   private void runLoop() {
     try {
       while (!runtime.isStopped()) {
-        nettyLoop.run(computeWaitNanos());
-        runExpiredTimers();
-        runQueuedTasks();
-        for (int count = pendingFlushes.size(); count > 0; count--) {
-          runFailStop(pendingFlushes.remove());
-        }
-        for (int count = 0;
-            count < MAX_SHARED_CHUNKS_PER_ITERATION && !sharedChunkWrites.isEmpty();
-            count++) {
-          runFailStop(sharedChunkWrites.removeFirst());
-        }
+        runIteration();
       }
     } catch (Throwable cause) {
       runtime.halt(cause);
@@ -243,8 +268,34 @@ final class SystemEventLoop implements EventLoop {
     runtime.handleLoopExit();
   }
 
+  private void runIteration() {
+    clientInputNanos = 0;
+    nettyLoop.run(computeWaitNanos());
+    long nowNanos = getNanos();
+    if (runExpired(deferredInputs, nowNanos)) {
+      nettyLoop.runNow();
+      nowNanos = getNanos();
+    }
+    runExpired(timers, nowNanos);
+    runQueuedTasks();
+    runFlushes(nodeFlushes);
+    while (clientInputNanos < CLIENT_INPUT_NANOS && !postponedDeliveries.isEmpty()) {
+      clientInputNanos += runFailStop(postponedDeliveries.remove());
+    }
+    runFlushes(clientFlushes);
+    for (int count = 0; count < MAX_SHARED_CHUNKS_PER_ITERATION && !sharedChunkWrites.isEmpty(); count++) {
+      runFailStop(sharedChunkWrites.removeFirst());
+    }
+  }
+
+  private void runFlushes(ArrayDeque<Runnable> flushes) {
+    for (int count = flushes.size(); count > 0; count--) {
+      runFailStop(flushes.remove());
+    }
+  }
+
   private long computeWaitNanos() {
-    long deadlineNanos = timers.getNextDeadlineNanos();
+    long deadlineNanos = Math.min(timers.getNextDeadlineNanos(), deferredInputs.getNextDeadlineNanos());
     if (deadlineNanos == Long.MAX_VALUE) {
       return WAIT_FOREVER;
     }
@@ -252,13 +303,14 @@ final class SystemEventLoop implements EventLoop {
     return remainingNanos > 0 ? remainingNanos : DO_NOT_WAIT;
   }
 
-  private void runExpiredTimers() {
-    long nowNanos = getNanos();
-    for (Runnable task = timers.pollExpired(nowNanos);
-        task != null;
-        task = timers.pollExpired(nowNanos)) {
+  /** Returns whether {@code queue} had an expired task. */
+  private boolean runExpired(TimerQueue queue, long nowNanos) {
+    boolean hadExpiredTask = false;
+    for (Runnable task = queue.pollExpired(nowNanos); task != null; task = queue.pollExpired(nowNanos)) {
+      hadExpiredTask = true;
       runFailStop(task);
     }
+    return hadExpiredTask;
   }
 
   /**

@@ -1,0 +1,136 @@
+package io.quorumlog.runtime.system;
+
+import static io.quorumlog.runtime.system.SystemRuntimeTest.connect;
+import static io.quorumlog.runtime.system.SystemRuntimeTest.findFreeEndpoint;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.EventLoop;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** When an event loop handles the input of clients, relative to its other work. */
+class ClientInputTest {
+  private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+  private final List<Socket> sockets = new ArrayList<>();
+  private volatile Consumer<Connection> frameAction = _ -> {};
+  private SystemRuntime runtime;
+  private EventLoop loop;
+  private Endpoint endpoint;
+
+  @BeforeEach
+  void startServer(@TempDir Path directory) throws IOException {
+    runtime = SystemRuntime.open(directory, findFreeEndpoint(), cause -> events.add("halt: " + cause));
+    loop = runtime.createEventLoop("owner");
+    endpoint = findFreeEndpoint();
+    loop.getNetwork()
+        .listenForClients(
+            endpoint,
+            1024,
+            connection ->
+                new ConnectionHandler() {
+                  @Override
+                  public void handleFrame(ByteBuf frame) {
+                    frameAction.accept(connection);
+                    events.add("frame");
+                  }
+
+                  @Override
+                  public void handleClose(CloseReason reason) {}
+                });
+    runtime.startLoops();
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+    runtime.close();
+  }
+
+  @Test
+  void deliversDeferredInputAtItsDeadlineAndBeforeTimersOfThatTime() throws Exception {
+    Socket socket = connectClient();
+    var deadlineNanos = new CompletableFuture<Long>();
+    frameAction =
+        connection -> {
+          if (deadlineNanos.complete(loop.getNanos() + TimeUnit.SECONDS.toNanos(1))) {
+            connection.deferInput(deadlineNanos.join());
+            loop.schedule(deadlineNanos.join() - loop.getNanos(), () -> events.add("timer"));
+          } else {
+            events.add(loop.getNanos() < deadlineNanos.join() ? "early" : "due");
+          }
+        };
+    sendFrame(socket);
+    assertThat(takeEvents(1)).containsExactly("frame");
+    sendFrame(socket);
+
+    assertThat(takeEvents(3)).containsExactly("due", "frame", "timer");
+  }
+
+  @Test
+  void runsOtherWorkBetweenTheRequestsOfManyReadyClients() throws Exception {
+    int clientCount = 20;
+    for (int index = 0; index < clientCount; index++) {
+      connectClient();
+    }
+    var allSent = new CompletableFuture<Void>();
+    var blocked = new CompletableFuture<Void>();
+    loop.execute(
+        () -> {
+          blocked.complete(null);
+          allSent.join();
+        });
+    blocked.join();
+    frameAction =
+        _ -> {
+          loop.execute(() -> events.add("task"));
+          long endNanos = loop.getNanos() + TimeUnit.MILLISECONDS.toNanos(5);
+          while (loop.getNanos() < endNanos) {
+            Thread.onSpinWait();
+          }
+        };
+    for (Socket socket : sockets) {
+      sendFrame(socket);
+    }
+    allSent.complete(null);
+
+    assertThat(String.join(" ", takeEvents(2 * clientCount))).isEqualTo("frame task ".repeat(clientCount).strip());
+  }
+
+  /** Returns a connection that the loop has accepted. */
+  private Socket connectClient() throws Exception {
+    sockets.add(connect(endpoint));
+    sendFrame(sockets.getLast());
+    assertThat(takeEvents(1)).containsExactly("frame");
+    return sockets.getLast();
+  }
+
+  private static void sendFrame(Socket socket) throws IOException {
+    socket.getOutputStream().write(new byte[] {0, 0, 0, 1, 7});
+  }
+
+  private List<String> takeEvents(int eventCount) throws InterruptedException {
+    List<String> taken = new ArrayList<>();
+    while (taken.size() < eventCount) {
+      taken.add(events.poll(20, TimeUnit.SECONDS));
+    }
+    return taken;
+  }
+}
