@@ -19,6 +19,9 @@ final class PendingProduce extends Deadlines.Entry {
   private static final int FIRST_LEADER_HINT_VERSION = 10;
   private static final int CURRENT_LEADER_TAG = 0;
 
+ /** A producer sends nothing for this long after a response (KIP-219), so it batches more. */
+ private static final int PACING_MILLIS = 20;
+
   final SequenceGaps sequenceGaps;
   final RequestContext context;
   private final LeaderLookup leaders;
@@ -164,7 +167,7 @@ final class PendingProduce extends Deadlines.Entry {
       }
       writer.writeNoTaggedFields();
     }
-    output.writeInt(throttleMillis);
+    output.writeInt(Math.max(throttleMillis, PACING_MILLIS));
     writer.writeNodeEndpoints(context.getSession().getListenerName());
   }
 

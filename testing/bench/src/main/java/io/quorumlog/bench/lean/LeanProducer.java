@@ -59,7 +59,8 @@ final class LeanProducer {
     final int brokerId;
     final LeanConnection connection;
     final ArrayDeque<Partition> queue = new ArrayDeque<>();
-    boolean isLingering;
+    long throttleEndNanos = System.nanoTime();
+ boolean isLingering;
     long lingerEndNanos;
 
     Destination(int brokerId, LeanConnection connection) {
@@ -148,6 +149,9 @@ final class LeanProducer {
   }
 
   private void sendRequests(Destination destination) {
+    if (System.nanoTime() - destination.throttleEndNanos < 0) {
+      return;
+    }
     while (!destination.queue.isEmpty()
         && destination.connection.getOutstandingCount() < MAX_OUTSTANDING_REQUEST_COUNT) {
       ProduceRequestData request = ProduceRequests.createRequest();
@@ -213,6 +217,10 @@ final class LeanProducer {
     response
         .nodeEndpoints()
         .forEach(node -> loop.leaders().putEndpoint(node.nodeId(), node.host(), node.port()));
+    if (response.throttleTimeMs() > 0) {
+      destination.throttleEndNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(response.throttleTimeMs());
+      loop.scheduleTask(response.throttleTimeMs(), () -> sendRequests(destination));
+    }
     List<Partition> refused = new ArrayList<>();
     boolean hasFullBatch = false;
     for (var topic : response.responses()) {
