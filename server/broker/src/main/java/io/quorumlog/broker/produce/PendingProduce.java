@@ -19,9 +19,6 @@ final class PendingProduce extends Deadlines.Entry {
   private static final int FIRST_LEADER_HINT_VERSION = 10;
   private static final int CURRENT_LEADER_TAG = 0;
 
- /** A producer sends nothing for this long after a response (KIP-219), so it batches more. */
- private static final int PACING_MILLIS = 20;
-
   final SequenceGaps sequenceGaps;
   final RequestContext context;
   private final LeaderLookup leaders;
@@ -167,7 +164,7 @@ final class PendingProduce extends Deadlines.Entry {
       }
       writer.writeNoTaggedFields();
     }
-    output.writeInt(Math.max(throttleMillis, PACING_MILLIS));
+    output.writeInt(throttleMillis);
     writer.writeNodeEndpoints(context.getSession().getListenerName());
   }
 

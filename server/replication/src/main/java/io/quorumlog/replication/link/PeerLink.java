@@ -214,7 +214,6 @@ public final class PeerLink {
    * due.
    */
   public void checkTimeouts() {
-    pushStream.runSweeps();
     // The interval is rounded to the nearest run of the monitor.
     long keepAliveNanos =
         peer.getKeepAliveIntervalNanos() - environment.config().getMonitorIntervalNanos() / 2;

@@ -1,6 +1,5 @@
 package io.quorumlog.replication.link;
 
-import java.util.function.BooleanSupplier;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -227,11 +226,4 @@ public final class PushStream {
         && unackedFrames.size() < AckQueue.MAX_FRAME_COUNT
         && link.isWritable();
   }
-
-private final ArrayDeque<BooleanSupplier> sweeps = new ArrayDeque<>();
-
-public void addSweep(BooleanSupplier sweep) { sweeps.add(sweep); }
-
-/** Runs a tenth of the sweeps, and keeps those that return true. */
-void runSweeps() { for (int count = Math.ceilDiv(sweeps.size(), 10); count > 0; count--) { var sweep = sweeps.remove(); if (sweep.getAsBoolean()) { sweeps.add(sweep); } } }
 }

@@ -50,8 +50,6 @@ final class PushSession implements SendSession, CatchUpSession {
   private long sentStartOffset;
   private int unackedEntryCount;
   private boolean queued;
- private int highWatermarkAge;
- private boolean isHighWatermarkUnsent;
 
   /** Whether the next live entry must be acknowledged even if it carries nothing new. */
   private boolean ackNeeded;
@@ -141,24 +139,8 @@ final class PushSession implements SendSession, CatchUpSession {
    */
   void sendHighWatermark() {
     if (state == State.LIVE) {
-      if (highWatermarkAge == 0) {
-        link.getPushStream().addSweep(this::sweepHighWatermark);
-      }
-      highWatermarkAge = 1;
-      isHighWatermarkUnsent = true;
-    }
-  }
-
-  /** Sends a high watermark that no batch has carried for two sweeps. Returns whether it still waits. */
-  private boolean sweepHighWatermark() {
-    if (isHighWatermarkUnsent && ++highWatermarkAge <= 2) {
-      return true;
-    }
-    highWatermarkAge = 0;
-    if (isHighWatermarkUnsent) {
       enqueueEntry();
     }
-    return false;
   }
 
   @Override
@@ -239,7 +221,8 @@ final class PushSession implements SendSession, CatchUpSession {
         follower.handleCatchUpStart();
       }
     }
-    isHighWatermarkUnsent = false; AppendEntry.writeEntry(output, id, sentOffset, log, slice); if (slice != null) {
+    AppendEntry.writeEntry(output, id, sentOffset, log, slice);
+    if (slice != null) {
       sentOffset = slice.getEndOffset();
     }
     if (ackNeeded || slice != null || sentStartOffset != log.getStartOffset()) {

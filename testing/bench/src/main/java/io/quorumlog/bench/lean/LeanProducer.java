@@ -59,8 +59,7 @@ final class LeanProducer {
     final int brokerId;
     final LeanConnection connection;
     final ArrayDeque<Partition> queue = new ArrayDeque<>();
-    long throttleEndNanos = System.nanoTime();
- boolean isLingering;
+    boolean isLingering;
     long lingerEndNanos;
 
     Destination(int brokerId, LeanConnection connection) {
@@ -149,9 +148,6 @@ final class LeanProducer {
   }
 
   private void sendRequests(Destination destination) {
-    if (System.nanoTime() - destination.throttleEndNanos < 0) {
-      return;
-    }
     while (!destination.queue.isEmpty()
         && destination.connection.getOutstandingCount() < MAX_OUTSTANDING_REQUEST_COUNT) {
       ProduceRequestData request = ProduceRequests.createRequest();
@@ -217,10 +213,6 @@ final class LeanProducer {
     response
         .nodeEndpoints()
         .forEach(node -> loop.leaders().putEndpoint(node.nodeId(), node.host(), node.port()));
-    if (response.throttleTimeMs() > 0) {
-      destination.throttleEndNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(response.throttleTimeMs());
-      loop.scheduleTask(response.throttleTimeMs(), () -> sendRequests(destination));
-    }
     List<Partition> refused = new ArrayList<>();
     boolean hasFullBatch = false;
     for (var topic : response.responses()) {
