@@ -252,10 +252,10 @@ final class ClientConnection implements ConnectionHandler {
   }
 
   void deferInput(long deadlineNanos) {
- transport.deferInput(deadlineNanos);
- }
+    transport.deferInput(deadlineNanos);
+  }
 
- void addReadSuspension() {
+  void addReadSuspension() {
     readSuspensionCount++;
     updateReadEnabled();
   }

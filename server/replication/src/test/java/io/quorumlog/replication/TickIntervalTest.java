@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TickIntervalTest {
   @ParameterizedTest
   @CsvSource({"0, 0", "1200, 0", "3000, 1000", "5000, 4000", "6500, 8000", "100000, 8000"})
- void growsInPowersOfTwoWithLoad(int appendsPerSecond, long expectedMicros) {
+  void growsInPowersOfTwoWithLoad(int appendsPerSecond, long expectedMicros) {
     var interval = new TickInterval(ReplicationConfig.parseSettings(new Settings(Map.of())), 0);
 
     for (long second = 1; second <= 10; second++) {

@@ -51,9 +51,9 @@ public interface Connection {
   void setReadEnabled(boolean enabled);
 
   /**
- * Permits leaving further input in the socket until {@code deadlineNanos}, so that it wakes nobody.
- * It is then delivered before any timer that has expired by that time runs.
- */
+   * Permits leaving further input in the socket until {@code deadlineNanos}, so that it wakes
+   * nobody. It is then delivered before any timer that has expired by that time runs.
+   */
   default void deferInput(long deadlineNanos) {}
 
   /**

@@ -133,10 +133,10 @@ final class BenchRun {
           waitUntilStable(client);
         }
         if (cluster != null) {
-// The first scrape loads a broker's metrics library.
- MessageCounts.readCounts(cluster.listBrokerMetricsAddresses());
-}
-result = measureCluster(stockDriver, client, administrator, creationSeconds);
+          // The first scrape loads a broker's metrics library.
+          MessageCounts.readCounts(cluster.listBrokerMetricsAddresses());
+        }
+        result = measureCluster(stockDriver, client, administrator, creationSeconds);
       }
       // The topics of a failed run stay for inspection, and scattered ones for the other shards.
       if (clusterOptions.isAttached() && !workload.scattered() && result.violationCount() == 0) {
@@ -248,7 +248,7 @@ result = measureCluster(stockDriver, client, administrator, creationSeconds);
       throws IOException, InterruptedException, TimeoutException {
     LOG.info("Warming up for {} s", workload.warmupSeconds());
     setRate(workload.recordsPerSecond());
-    
+
     ClusterView initialView = fetchWholeView(client);
     if (isFirstShard() && options.getShard().count() > 1) {
       LOG.info(

@@ -5,7 +5,6 @@ import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Timer;
 import java.util.ArrayDeque;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,7 @@ final class FetchScheduler {
 
   /**
    * Each small response of a run postpones the next run by up to this time, about 15 times what it
- * costs the broker, the consumer and the network between them.
+   * costs the broker, the consumer and the network between them.
    */
   private static final long INTERVAL_PER_RESPONSE_NANOS = 2_000_000;
 
@@ -32,9 +31,9 @@ final class FetchScheduler {
   private static final int MAX_TICKS_PER_RUN = 4;
 
   /** Bounds the responses of one loop iteration, which other input waits for. */
- private static final int FETCHES_PER_SLICE = 128;
+  private static final int FETCHES_PER_SLICE = 128;
 
- private final EventLoop loop;
+  private final EventLoop loop;
   private final long maxIntervalNanos;
   private final Replicas replicas;
   private final ArrayDeque<PendingFetch> wokenFetches = new ArrayDeque<>();
@@ -56,12 +55,12 @@ final class FetchScheduler {
 
   void enqueueFetch(PendingFetch fetch) {
     wokenFetches.add(fetch);
- if (!runScheduled) {
- scheduleFetches();
- }
- }
+    if (!runScheduled) {
+      scheduleFetches();
+    }
+  }
 
- private void scheduleFetches() {
+  private void scheduleFetches() {
     long tickNanos = replicas.getTickIntervalNanos();
     if (tickNanos == 0) {
       runScheduled = true;
@@ -111,7 +110,7 @@ final class FetchScheduler {
 
   private void runWokenFetches() {
     cancelTimer();
- runScheduled = true;
+    runScheduled = true;
     lastRunNanos = loop.getNanos();
     smallResponseCount = 0;
     runSlice(wokenFetches.size());
@@ -140,8 +139,8 @@ final class FetchScheduler {
     while (intervalNanos > limitNanos) {
       intervalNanos /= 2;
     }
-    
- skipsTicks = intervalNanos > tickNanos;
+
+    skipsTicks = intervalNanos > tickNanos;
     if (skipsTicks) {
       // Other brokers choose the same multiples, so a consumer wakes once for all their responses.
       earliestRunNanos = (lastRunNanos / intervalNanos + 1) * intervalNanos;

@@ -1,6 +1,5 @@
 package io.quorumlog.broker.produce;
 
-import io.quorumlog.replication.Replicas;
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.produce.Validation.Invalid;
 import io.quorumlog.broker.produce.Validation.Valid;
@@ -15,6 +14,7 @@ import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.replication.Replica;
+import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.LogStore;
@@ -48,10 +48,10 @@ public final class ProduceHandler {
   private static final int EXPECTED_COMPRESSION_RATIO = 4;
 
   /** The requests that follow a larger one could not all be read just before a tick. */
- private static final int MAX_SMALL_REQUEST_BYTES = 16 << 10;
+  private static final int MAX_SMALL_REQUEST_BYTES = 16 << 10;
 
- private final Replicas replicas;
- private final EventLoop loop;
+  private final Replicas replicas;
+  private final EventLoop loop;
   private final LogStore store;
   private final LoadMeter loadMeter;
   private final RefusalLog refusalLog;
@@ -76,7 +76,7 @@ public final class ProduceHandler {
 
   public ProduceHandler(BrokerServices services) {
     replicas = services.replicas();
- loop = services.loop();
+    loop = services.loop();
     store = services.store();
     loadMeter = services.loadMeter();
     refusalLog = new RefusalLog(loop);

@@ -186,8 +186,6 @@ public final class Peers {
     return !peersById.isEmpty() && peersById.values().stream().allMatch(Peer::isSilent);
   }
 
-  
-
   public List<PeerObservation> listObservations() {
     return peersById.values().stream().map(Peer::getObservation).toList();
   }

@@ -167,11 +167,11 @@ public final class ReplicaManager implements Replicas {
 
   @Override
   public long getNextInputNanos() {
- return services.scheduler().getNextInputNanos();
- }
+    return services.scheduler().getNextInputNanos();
+  }
 
- @Override
- public long getTickIntervalNanos() {
+  @Override
+  public long getTickIntervalNanos() {
     return services.tickInterval().getNanos();
   }
 

@@ -19,9 +19,9 @@ public final class FlushScheduler {
   private static final int SYNC_DELAY_DIVISOR = 4;
 
   /** Keeps a rounding or an adjustment of the clock from putting the input after its tick. */
- private static final long INPUT_LEAD_NANOS = 100_000;
+  private static final long INPUT_LEAD_NANOS = 100_000;
 
- private final EventLoop loop;
+  private final EventLoop loop;
   private final LogStore store;
   private final TickInterval interval;
   private final TickClock clock;
@@ -85,9 +85,12 @@ public final class FlushScheduler {
     return startNanos;
   }
 
-  /** Returns when input for a tick is next due, on the loop's clock, or 0 if nothing waits for ticks. */
+  /**
+   * Returns when input for a tick is next due, on the loop's clock, or 0 if nothing waits for
+   * ticks.
+   */
   public long getNextInputNanos() {
-    if (interval.getNanos() == 0 ) {
+    if (interval.getNanos() == 0) {
       return 0;
     }
     long nowNanos = clock.getNanos() + INPUT_LEAD_NANOS;

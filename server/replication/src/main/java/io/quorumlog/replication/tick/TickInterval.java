@@ -10,8 +10,6 @@ public final class TickInterval {
   /** The share of the busy rate below which the interval is 0. */
   private static final double LIGHT_LOAD = 0.15;
 
-  
-
   private static final int MAX_HALVING_COUNT = 6;
 
   private final long maxNanos;

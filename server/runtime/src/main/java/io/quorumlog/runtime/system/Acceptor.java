@@ -43,8 +43,8 @@ final class Acceptor {
   record Binding(
       SystemEventLoop loop,
       int maxFrameBytes,
- boolean isClient,
- Function<Connection, ConnectionHandler> handlerFactory) {
+      boolean isClient,
+      Function<Connection, ConnectionHandler> handlerFactory) {
     /** Must be called on {@code loop}, with which {@code channel} is registered. */
     @Nullable SystemConnection adoptChannel(Channel channel) {
       if (!channel.isActive() || !(channel.remoteAddress() instanceof InetSocketAddress peer)) {

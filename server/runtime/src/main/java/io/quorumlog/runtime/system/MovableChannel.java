@@ -47,10 +47,10 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
   }
 
   boolean isOnOwnerLoop() {
- return !moving && socketLoop.equals(owner);
- }
+    return !moving && socketLoop.equals(owner);
+  }
 
- boolean isWritable() {
+  boolean isWritable() {
     return channel.isWritable();
   }
 

@@ -41,12 +41,12 @@ final class SystemConnection implements Connection {
   private final SystemEventLoop loop;
   private final String remoteHost;
   private final boolean isClient;
- private final FrameReader reader;
+  private final FrameReader reader;
   private final Runnable flushTask = this::flushOutput;
   private final Runnable deliveryTask = this::deliverInput;
   private final Runnable postponedDeliveryTask = this::deliverPostponedInput;
- private final Runnable resumeTask = this::resumeInput;
- private @Nullable ConnectionHandler handler;
+  private final Runnable resumeTask = this::resumeInput;
+  private @Nullable ConnectionHandler handler;
   private @Nullable ChannelFuture connectAttempt;
   private @Nullable MovableChannel channel;
 
@@ -60,15 +60,15 @@ final class SystemConnection implements Connection {
   private boolean writable = true;
   private boolean readEnabled = true;
   private boolean inputDeferred;
- private boolean deliveryPostponed;
- private boolean delivering;
+  private boolean deliveryPostponed;
+  private boolean delivering;
   private boolean closedByPeer;
 
   /** Also read by the name resolver's thread. */
   private volatile boolean open = true;
 
   SystemConnection(SystemEventLoop loop, String remoteHost, int maxFrameBytes, boolean isClient) {
- this.isClient = isClient;
+    this.isClient = isClient;
     this.loop = loop;
     this.remoteHost = remoteHost;
     this.reader = new FrameReader(loop.getAllocator(), maxFrameBytes);
@@ -150,7 +150,9 @@ final class SystemConnection implements Connection {
   private void updateReadRequested() {
     if (open && channel != null) {
       channel.setReadRequested(
-          !inputDeferred && !deliveryPostponed && (readEnabled || reader.getBufferedBytes() < READ_BUFFER_BYTES));
+          !inputDeferred
+              && !deliveryPostponed
+              && (readEnabled || reader.getBufferedBytes() < READ_BUFFER_BYTES));
     }
   }
 
@@ -319,7 +321,7 @@ final class SystemConnection implements Connection {
     if (open && channel != null) {
       reader.trim();
       updateReadRequested();
- channel.updatePlacement();
+      channel.updatePlacement();
       getHandler().handleBufferChange();
     } else {
       reader.release();

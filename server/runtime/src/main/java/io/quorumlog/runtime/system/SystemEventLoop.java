@@ -68,7 +68,7 @@ final class SystemEventLoop implements EventLoop {
   private ArrayDeque<Runnable> queuedTasks = new ArrayDeque<>();
   private ArrayDeque<Runnable> runningTasks = new ArrayDeque<>();
   private volatile boolean hasQueuedTasks;
- private long clientInputNanos;
+  private long clientInputNanos;
   private SocketPlacement socketPlacement = currentLoop -> currentLoop;
 
   SystemEventLoop(SystemRuntime runtime, Transport transport, String name, RandomGenerator random) {
@@ -89,7 +89,11 @@ final class SystemEventLoop implements EventLoop {
           // missed.
           @Override
           protected boolean canBlock() {
-            return !hasQueuedTasks && nodeFlushes.isEmpty() && clientFlushes.isEmpty() && postponedDeliveries.isEmpty() && sharedChunkWrites.isEmpty();
+            return !hasQueuedTasks
+                && nodeFlushes.isEmpty()
+                && clientFlushes.isEmpty()
+                && postponedDeliveries.isEmpty()
+                && sharedChunkWrites.isEmpty();
           }
         };
   }
@@ -194,12 +198,16 @@ final class SystemEventLoop implements EventLoop {
     (isClient ? clientFlushes : nodeFlushes).add(flush);
   }
 
-  /** Runs {@code resume} at {@code deadlineNanos}, and then polls the sockets before other timers. */
+  /**
+   * Runs {@code resume} at {@code deadlineNanos}, and then polls the sockets before other timers.
+   */
   void deferInput(long deadlineNanos, Runnable resume) {
     deferredInputs.add(deadlineNanos, resume);
   }
 
-  /** Runs a client's {@code delivery} now, or returns false if this iteration has no time for it. */
+  /**
+   * Runs a client's {@code delivery} now, or returns false if this iteration has no time for it.
+   */
   boolean tryDeliverClientInput(Runnable delivery) {
     if (clientInputNanos >= CLIENT_INPUT_NANOS || !postponedDeliveries.isEmpty()) {
       return false;
@@ -283,7 +291,9 @@ final class SystemEventLoop implements EventLoop {
       clientInputNanos += runFailStop(postponedDeliveries.remove());
     }
     runFlushes(clientFlushes);
-    for (int count = 0; count < MAX_SHARED_CHUNKS_PER_ITERATION && !sharedChunkWrites.isEmpty(); count++) {
+    for (int count = 0;
+        count < MAX_SHARED_CHUNKS_PER_ITERATION && !sharedChunkWrites.isEmpty();
+        count++) {
       runFailStop(sharedChunkWrites.removeFirst());
     }
   }
@@ -295,7 +305,8 @@ final class SystemEventLoop implements EventLoop {
   }
 
   private long computeWaitNanos() {
-    long deadlineNanos = Math.min(timers.getNextDeadlineNanos(), deferredInputs.getNextDeadlineNanos());
+    long deadlineNanos =
+        Math.min(timers.getNextDeadlineNanos(), deferredInputs.getNextDeadlineNanos());
     if (deadlineNanos == Long.MAX_VALUE) {
       return WAIT_FOREVER;
     }
@@ -306,7 +317,9 @@ final class SystemEventLoop implements EventLoop {
   /** Returns whether {@code queue} had an expired task. */
   private boolean runExpired(TimerQueue queue, long nowNanos) {
     boolean hadExpiredTask = false;
-    for (Runnable task = queue.pollExpired(nowNanos); task != null; task = queue.pollExpired(nowNanos)) {
+    for (Runnable task = queue.pollExpired(nowNanos);
+        task != null;
+        task = queue.pollExpired(nowNanos)) {
       hadExpiredTask = true;
       runFailStop(task);
     }

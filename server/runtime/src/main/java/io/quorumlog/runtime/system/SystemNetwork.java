@@ -28,7 +28,10 @@ record SystemNetwork(SystemEventLoop loop, Transport transport) implements Netwo
       Endpoint endpoint, int maxFrameBytes, Function<Connection, ConnectionHandler> acceptor) {
     return loop.runtime
         .getAcceptor()
-        .listenForClients(endpoint, new Acceptor.Binding(loop, maxFrameBytes, /* isClient= */ true, acceptor), null);
+        .listenForClients(
+            endpoint,
+            new Acceptor.Binding(loop, maxFrameBytes, /* isClient= */ true, acceptor),
+            null);
   }
 
   @Override
@@ -49,12 +52,15 @@ record SystemNetwork(SystemEventLoop loop, Transport transport) implements Netwo
   public Listener serve(Service service, Function<Connection, ConnectionHandler> acceptor) {
     return loop.runtime
         .getAcceptor()
-        .serve(service, new Acceptor.Binding(loop, MAX_NODE_FRAME_BYTES, /* isClient= */ false, acceptor));
+        .serve(
+            service,
+            new Acceptor.Binding(loop, MAX_NODE_FRAME_BYTES, /* isClient= */ false, acceptor));
   }
 
   @Override
   public Connection connect(Endpoint endpoint, Service service, ConnectionHandler handler) {
-    SystemConnection connection = new SystemConnection(loop, endpoint.host(), MAX_NODE_FRAME_BYTES, /* isClient= */ false);
+    SystemConnection connection =
+        new SystemConnection(loop, endpoint.host(), MAX_NODE_FRAME_BYTES, /* isClient= */ false);
     connection.setHandler(handler);
     if (endpoint.equals(Endpoint.UNKNOWN)) {
       loop.execute(() -> connection.closeAndNotify(CloseReason.ERROR));

@@ -35,7 +35,8 @@ class ClientInputTest {
 
   @BeforeEach
   void startServer(@TempDir Path directory) throws IOException {
-    runtime = SystemRuntime.open(directory, findFreeEndpoint(), cause -> events.add("halt: " + cause));
+    runtime =
+        SystemRuntime.open(directory, findFreeEndpoint(), cause -> events.add("halt: " + cause));
     loop = runtime.createEventLoop("owner");
     endpoint = findFreeEndpoint();
     loop.getNetwork()
@@ -111,7 +112,8 @@ class ClientInputTest {
     }
     allSent.complete(null);
 
-    assertThat(String.join(" ", takeEvents(2 * clientCount))).isEqualTo("frame task ".repeat(clientCount).strip());
+    assertThat(String.join(" ", takeEvents(2 * clientCount)))
+        .isEqualTo("frame task ".repeat(clientCount).strip());
   }
 
   /** Returns a connection that the loop has accepted. */
