@@ -49,6 +49,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Less than 15% of the disk of {{ $labels.instance }} is free."
+      - alert: QuorumlogCertificateExpiring
+        expr: quorumlog_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate in the {{ $labels.store }} store of {{ $labels.instance }} expires within 14 days."
       - alert: QuorumlogConsumerLagGrowing
         expr: >-
           (quorumlog_group_lag > 100000 and deriv(quorumlog_group_lag[10m]) > 0)

@@ -98,7 +98,7 @@ final class BrokerReadiness {
       return "the broker's state is " + registration.state();
     }
     return broker.getReplicas().isIsolated()
-        ? "the broker reaches no controller quorum, and its peers are silent or know later leaders"
+        ? "the broker reaches no controller quorum, and its peers are silent or do reach one"
         : null;
   }
 

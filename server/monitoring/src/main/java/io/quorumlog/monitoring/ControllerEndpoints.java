@@ -89,7 +89,7 @@ final class ControllerEndpoints {
   private Response exportDashboard(boolean includesLag) throws Exception {
     ClusterLag lag = includesLag ? computeLag(readImage()) : null;
     ClusterImage image = readImage();
-    Observations observations = readObservations();
+    Observations observations = readObservations(image);
     return Response.ofJson(
         new DashboardView(
             settings.get(NodeSettings.NODE_ID),
@@ -103,15 +103,16 @@ final class ControllerEndpoints {
   }
 
   private Response exportPartitions(String query) throws Exception {
+    ClusterImage image = readImage();
     return Response.ofJson(
         PartitionLookup.findPartitions(
-            readImage(), readObservations().unreachableBrokerIds(), query));
+            image, readObservations(image).unreachableBrokerIds(), query));
   }
 
-  private Observations readObservations() throws Exception {
+  private Observations readObservations(ClusterImage image) throws Exception {
     Map<Integer, BrokerContact> contacts =
         controllerReader.waitForValue(controller::collectContacts);
-    return monitoringReader.readValue(() -> exchange.getObservations(contacts));
+    return monitoringReader.readValue(() -> exchange.getObservations(image, contacts));
   }
 
   private ClusterImage readImage() throws Exception {

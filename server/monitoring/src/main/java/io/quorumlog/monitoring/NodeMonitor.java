@@ -1,5 +1,6 @@
 package io.quorumlog.monitoring;
 
+import java.nio.file.StandardCopyOption;
 import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -42,7 +43,11 @@ public final class NodeMonitor {
         HttpEndpoints.startServer(settings.get(MonitoringSettings.HTTP_LISTENER), handlersByPath);
     LOG.info("Serving HTTP at {}", url);
     try {
-      Files.writeString(Path.of(settings.get(NodeSettings.LOG_DIRS), URL_FILE_NAME), url);
+      Path file = Path.of(settings.get(NodeSettings.LOG_DIRS), URL_FILE_NAME);
+      Files.move(
+          Files.writeString(file.resolveSibling(URL_FILE_NAME + ".tmp"), url),
+          file,
+          StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       // A node with a full disk still serves reads.
       LOG.warn("Cannot write {}: {}", URL_FILE_NAME, e.getMessage());

@@ -1,5 +1,6 @@
 package io.quorumlog.monitoring.dashboard;
 
+import java.util.stream.Collectors;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.controller.ControllerNode;
 import io.quorumlog.controller.liveness.BrokerContact;
@@ -73,7 +74,7 @@ public final class ControllerExchange {
   }
 
   /** {@code contacts} are this controller's current ones, which are newer than its last report. */
-  public Observations getObservations(Map<Integer, BrokerContact> contacts) {
+  public Observations getObservations(ClusterImage image, Map<Integer, BrokerContact> contacts) {
     List<ControllerStatus> controllers = new ArrayList<>();
     for (VoterProgress voter : voters) {
       ControllerLink link = linksById.get(voter.nodeId());
@@ -88,10 +89,19 @@ public final class ControllerExchange {
                   ? Long.valueOf(loop.getWallClockMillis())
                   : link.findLastReportMillis()));
     }
-    Set<Integer> unreachableIds = new TreeSet<>(ownReport.silentBrokerIds());
-    unreachableIds.removeIf(brokerId -> isAlive(contacts.get(brokerId)));
+    Set<Integer> commonlySilentIds = new TreeSet<>(ownReport.silentBrokerIds());
     streamPeerReports()
-        .forEach(report -> unreachableIds.retainAll(Set.copyOf(report.silentBrokerIds())));
+        .forEach(report -> commonlySilentIds.retainAll(Set.copyOf(report.silentBrokerIds())));
+    // The reports are up to two intervals old, and a fencing has confirmed the silence already.
+    Set<Integer> unreachableIds =
+        image.getBrokers().stream()
+            .filter(
+                broker ->
+                    broker.state() == BrokerRegistration.State.FENCED
+                        || commonlySilentIds.contains(broker.brokerId()))
+            .map(BrokerRegistration::brokerId)
+            .filter(brokerId -> !isAlive(contacts.get(brokerId)))
+            .collect(Collectors.toSet());
     return new Observations(
         controllers, unreachableIds, history.listFailovers(listPeerFailovers()));
   }

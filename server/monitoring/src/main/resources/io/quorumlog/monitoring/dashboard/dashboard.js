@@ -79,11 +79,12 @@ document.addEventListener("input", async (event) => {
 });
 
 document.addEventListener("click", async ({ target }) => {
+  const link = target.closest("[data-query]");
   if (target.matches("button.sort")) {
     changeSortOrder(target);
     renderPage();
-  } else if (target.dataset.query) {
-    lookupInput.value = target.dataset.query;
+  } else if (link) {
+    lookupInput.value = link.dataset.query;
     await refreshLookup();
     renderPage();
     lookupInput.closest("section").scrollIntoView({ block: "nearest" });

@@ -22,6 +22,10 @@ const hasQuorum = (view) => view.quorum.leaderId !== NO_LEADER;
 export const createLookupLink = (className, text, query) =>
   setAttributes(createElement("button", className, text), { "data-query": query });
 
+/** A long topic name is cut off, and the index stays visible. */
+export const createPartitionName = (topic, index) =>
+  createElement("span", "partition", createElement("span", "", topic), `-${index}`);
+
 function classifyBroker(view, broker) {
   if (broker.state === "FENCED") return "fenced";
   if (!broker.isReachable) return "unreachable";
@@ -143,7 +147,7 @@ function createPartitionColumns(view) {
     (brokersById.has(id) ? createBrokerTile(view, brokersById.get(id)) : `${id} `)));
   const getCondition = (row) => (row.condition === "healthy" && !hasQuorum(view) ? "unknown" : row.condition);
   return {
-    Partition: nameColumn((row) => `${row.topic}-${row.index}`),
+    Partition: nameColumn((row) => `${row.topic}-${row.index}`, (row) => createPartitionName(row.topic, row.index)),
     Condition: textColumn((row) => [...Object.keys(CONDITIONS), "healthy"].indexOf(row.condition), (row) => createBadge(getCondition(row))),
     Leader: textColumn((row) => row.leaderId, (row) => (row.leaderId === NO_LEADER ? "none" : `${row.leaderId}`)),
     Replicas: textColumn((row) => row.replicas.join(), (row) => createTiles(row.replicas)),

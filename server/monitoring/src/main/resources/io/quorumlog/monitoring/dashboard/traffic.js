@@ -1,6 +1,6 @@
 // The sections on load, topics and consumer lag.
 import { formatByteRate, formatCount, formatIds, nameColumn, numberColumn, renderTable, textColumn } from "./elements.js";
-import { createLookupLink } from "./health.js";
+import { createLookupLink, createPartitionName } from "./health.js";
 
 const RATE_COLUMNS = {
   "Records/s": numberColumn((row) => row.rates.recordsIn),
@@ -8,6 +8,7 @@ const RATE_COLUMNS = {
   Fetched: numberColumn((row) => row.rates.bytesOut, formatByteRate),
 };
 
+const getPartitionName = (row) => `${row.topic}-${row.partition}`;
 const linkColumn = (getQuery) => nameColumn(getQuery, (row) => createLookupLink("link", getQuery(row), getQuery(row)));
 
 function filterRows(inputId, rows, getText) {
@@ -28,7 +29,12 @@ export function renderLoad({ load, health }) {
   });
   renderTable("busy-partitions", {
     ...common, rows: load.partitions, totalCount: load.partitionCount,
-    columns: { Partition: linkColumn((row) => `${row.topic}-${row.partition}`), Broker: numberColumn((row) => row.brokerId, String), ...RATE_COLUMNS },
+    columns: {
+      Partition: nameColumn(getPartitionName, (row) =>
+        createLookupLink("link", createPartitionName(row.topic, row.partition), getPartitionName(row))),
+      Broker: numberColumn((row) => row.brokerId, String),
+      ...RATE_COLUMNS,
+    },
   });
   renderTable("busy-brokers", {
     ...common, rows: load.brokers,
