@@ -1,6 +1,5 @@
 package io.quorumlog.monitoring;
 
-import java.nio.file.StandardCopyOption;
 import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -12,6 +11,7 @@ import io.quorumlog.runtime.system.SystemRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

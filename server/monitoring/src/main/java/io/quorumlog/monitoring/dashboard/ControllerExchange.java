@@ -1,6 +1,5 @@
 package io.quorumlog.monitoring.dashboard;
 
-import java.util.stream.Collectors;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.controller.ControllerNode;
 import io.quorumlog.controller.liveness.BrokerContact;
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

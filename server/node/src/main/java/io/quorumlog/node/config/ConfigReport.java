@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -97,7 +98,7 @@ public final class ConfigReport {
     for (KeyFinding finding : findingsByKey.values()) {
       if (!finding.remark().isEmpty()) {
         LOG.warn(
-            "Configuration key {} is {}: {}",
+            "Configuration key {} is {}. Note: {}",
             finding.key(),
             formatOutcome(finding),
             finding.remark());
@@ -114,7 +115,7 @@ public final class ConfigReport {
                     "  %s  %s%s%n"
                         .formatted(
                             formatOutcome(finding),
-                            finding.key(),
+                            formatKey(finding),
                             finding.remark().isEmpty() ? "" : ": " + finding.remark()))
             .collect(Collectors.joining())
         + "%d applied, %d ignored, %d refused"
@@ -135,8 +136,9 @@ public final class ConfigReport {
     Setting<?> setting = role.findSetting(key);
     if (setting != null) {
       String error = findValueError(setting, value);
-      return new KeyFinding(
-          error == null ? Outcome.APPLIED : Outcome.REFUSED, key, error == null ? "" : error);
+      return error == null
+          ? new KeyFinding(Outcome.APPLIED, key, KafkaScaleValues.describeRisk(key, value.strip()))
+          : new KeyFinding(Outcome.REFUSED, key, error);
     }
     KeyFinding kafkaFinding = KafkaKeys.classifyKey(key, value);
     if (kafkaFinding != null) {
@@ -220,7 +222,10 @@ public final class ConfigReport {
   }
 
   private void checkBrokerListeners() {
-    String key = NodeSettings.LISTENERS.key();
+    String key =
+        values.values().containsKey(NodeSettings.LISTENERS.key())
+            ? NodeSettings.LISTENERS.key()
+            : NodeSettings.ADVERTISED_LISTENERS.key();
     try {
       Endpoint internal =
           NodeSettings.getAdvertisedEndpoint(values, NodeSettings.INTERNAL_LISTENER);
@@ -258,6 +263,14 @@ public final class ConfigReport {
 
   private long countKeys(Outcome outcome) {
     return findingsByKey.values().stream().filter(finding -> finding.outcome() == outcome).count();
+  }
+
+  /** Only a known key can be known not to hold a secret. */
+  private String formatKey(KeyFinding finding) {
+    Setting<?> setting = role.findSetting(finding.key());
+    return finding.outcome() != Outcome.APPLIED || setting == null || setting.isSecret()
+        ? finding.key()
+        : finding.key() + "=" + Objects.requireNonNull(values.values().get(finding.key())).strip();
   }
 
   private static String formatOutcome(KeyFinding finding) {

@@ -32,6 +32,7 @@ class ConfigReportTest {
         listeners=PLAINTEXT://:9092,CONTROLLER://:9093
         inter.broker.listener.name=PLAINTEXT
         num.io.threads=8
+        broker.heartbeat.interval.ms=2000
         socket.request.max.bytes=104857600
         log.dirs=/nonexistent/kafka
         num.partitions=1
@@ -46,7 +47,8 @@ class ConfigReportTest {
 
     assertThatThrownBy(() -> checkFile(text).getSettings())
         .hasMessageContainingAll(
-            "applied  socket.request.max.bytes\n",
+            "applied  socket.request.max.bytes=104857600\n",
+            "applied  broker.heartbeat.interval.ms=2000: at this interval",
             "ignored  num.io.threads: ",
             "ignored  num.partitions: ",
             "ignored  delete.topic.enable: ",
@@ -60,7 +62,7 @@ class ConfigReportTest {
             "refused  max.connections: invalid value 'many'",
             "refused  node.id: missing",
             "refused  cluster.secret.file: missing",
-            "2 applied, 4 ignored, 13 refused");
+            "3 applied, 4 ignored, 13 refused");
   }
 
   @Test
@@ -109,9 +111,14 @@ class ConfigReportTest {
         ConfigReport.checkValues(
                 NodeRole.BROKER,
                 Map.of(
-                    "broker.rack", "\"east\"",
-                    "super.users", "User:admin # for now",
-                    "sasl.jaas.config", "password=example"))
+                    "broker.rack",
+                    "\"east\"",
+                    "super.users",
+                    "User:admin # for now",
+                    "ssl.key.password",
+                    "example",
+                    "sasl.jaas.config",
+                    "password=example"))
             .formatReport();
 
     assertThat(report)

@@ -99,7 +99,7 @@ public final class ControllerDirectory {
     if (controllerId == nodeId) {
       return false;
     }
-    SortedMap<Integer, Endpoint> expected = collectAdvertisedEndpoints();
+    Map<Integer, Endpoint> expected = collectAdvertisedEndpoints();
     boolean isAdmitted;
     if (!expected.containsKey(controllerId)) {
       isAdmitted =
