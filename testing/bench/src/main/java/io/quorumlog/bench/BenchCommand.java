@@ -24,6 +24,7 @@ import picocli.CommandLine.Option;
       ApisCommand.class,
       ControlPlaneCommand.class,
       InjectCommand.class,
+      KafkaCommand.class,
       MergeCommand.class
     },
     description =

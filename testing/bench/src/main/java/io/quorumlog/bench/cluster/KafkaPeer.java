@@ -27,6 +27,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 
@@ -35,6 +36,11 @@ import org.apache.kafka.common.Uuid;
  */
 final class KafkaPeer {
   private static final String VERSION = "4.4.0";
+  private static final String VERSION_FILE_NAME = "kafka-version";
+
+  /** The machines of one cluster format their nodes independently, so the id is a constant. */
+  private static final String CLUSTER_ID = new Uuid(7, 7).toString();
+
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final String JAVA =
@@ -49,11 +55,15 @@ final class KafkaPeer {
   }
 
   /** Writes the configuration files and formats the data directories. */
-  void createCluster(ClusterKind kind, List<NodePlan> nodes, Map<String, String> overrides)
+  void createCluster(
+      ClusterKind kind,
+      List<NodePlan> nodes,
+      Predicate<NodePlan> isLocal,
+      Map<String, String> overrides)
       throws IOException, InterruptedException {
-    String clusterId = Uuid.randomUuid().toString();
+
     List<Callable<Void>> formatTasks = new ArrayList<>();
-    for (NodePlan node : nodes) {
+    for (NodePlan node : nodes.stream().filter(isLocal).toList()) {
       Map<String, String> values = createSettings(kind, node, nodes);
       values.putAll(overrides);
       Files.createDirectories(directory.getDataDirectory(node.id()));
@@ -69,7 +79,7 @@ final class KafkaPeer {
                 "kafka.tools.StorageTool",
                 "format",
                 "--cluster-id",
-                clusterId,
+                CLUSTER_ID,
                 "--config",
                 directory.getConfigFile(node.id()).toString());
             return null;
@@ -83,7 +93,12 @@ final class KafkaPeer {
     } catch (ExecutionException e) {
       throw new IOException("cannot format Kafka's storage: " + e.getCause(), e);
     }
-    directory.writeManifest(directory.planManifest(nodes, _ -> true));
+    Files.writeString(directory.path().resolve(VERSION_FILE_NAME), VERSION);
+    directory.writeManifest(directory.planManifest(nodes, isLocal));
+  }
+
+  static boolean isKafkaDirectory(ClusterDirectory directory) {
+    return Files.exists(directory.path().resolve(VERSION_FILE_NAME));
   }
 
   void startNodes(ClusterProcesses processes) throws IOException, InterruptedException {

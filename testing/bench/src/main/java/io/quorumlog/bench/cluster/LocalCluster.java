@@ -7,6 +7,7 @@ import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.launcher.ClusterSecrets;
 import io.quorumlog.launcher.Directories;
+import io.quorumlog.launcher.NodePlan;
 import io.quorumlog.launcher.Programs;
 import io.quorumlog.launcher.Topology;
 import io.quorumlog.node.NodeRole;
@@ -35,13 +36,16 @@ public final class LocalCluster implements Closeable {
     this.processes = processes;
   }
 
-  public static LocalCluster attachCluster(ClusterDirectory directory, String launcherPath) {
+  public static LocalCluster attachCluster(ClusterDirectory directory, String launcherPath)
+      throws IOException, InterruptedException {
     return new LocalCluster(
         directory,
         new ClusterProcesses(
             directory,
             _ -> List.of(),
-            node -> ClusterProcesses.getNodeCommand(launcherPath, node)));
+            KafkaPeer.isKafkaDirectory(directory)
+                ? new KafkaPeer(directory)::getNodeCommand
+                : node -> ClusterProcesses.getNodeCommand(launcherPath, node)));
   }
 
   /**
@@ -91,6 +95,7 @@ public final class LocalCluster implements Closeable {
         kind,
         Topology.createLocal(workload.controllers(), workload.brokers())
             .planNodes(basePort, workload.racks()),
+        _ -> true,
         overrides);
     LocalCluster cluster =
         new LocalCluster(
@@ -100,6 +105,19 @@ public final class LocalCluster implements Closeable {
     peer.startNodes(cluster.processes);
     cluster.startSeconds = (System.nanoTime() - startNanos) / 1e9;
     return cluster;
+  }
+
+  /** Starts the nodes of {@code hostName}, which keep running when this process ends. */
+  public static void startKafkaHost(
+      ClusterDirectory directory,
+      ClusterKind kind,
+      List<NodePlan> nodes,
+      String hostName,
+      Map<String, String> overrides)
+      throws IOException, InterruptedException {
+    KafkaPeer peer = new KafkaPeer(directory);
+    peer.createCluster(kind, nodes, node -> node.host().equals(hostName), overrides);
+    peer.startNodes(new ClusterProcesses(directory, _ -> List.of(), peer::getNodeCommand));
   }
 
   public ClusterManifest readManifest() {
