@@ -3,12 +3,14 @@ package io.quorumlog.controllerclient;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.controllerclient.message.ControllerStatus;
+import io.quorumlog.controllerclient.message.LivenessMessage;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Service;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A broker's heartbeat connection to one controller. Confined to the heartbeat loop. */
@@ -16,17 +18,23 @@ final class HeartbeatLink implements ConnectionHandler {
   private final EventLoop loop;
   private final ControllerRoute.Hop hop;
   private final long responseTimeoutNanos;
-  private final Runnable statusListener;
+  private final BiConsumer<HeartbeatLink, @Nullable ControllerStatus> statusListener;
   private @Nullable Connection connection;
   private @Nullable ControllerStatus status;
   private long lastResponseNanos;
   private long closeNanos;
+  private long dueNanos;
+  private long roundTripNanos;
 
   /** When the oldest unanswered heartbeat was sent, or 0. */
   private long unansweredSinceNanos;
 
+  /** {@code statusListener} receives each status, and null when the connection is lost. */
   HeartbeatLink(
-      EventLoop loop, ControllerRoute.Hop hop, long responseTimeoutNanos, Runnable statusListener) {
+      EventLoop loop,
+      ControllerRoute.Hop hop,
+      long responseTimeoutNanos,
+      BiConsumer<HeartbeatLink, @Nullable ControllerStatus> statusListener) {
     this.loop = loop;
     this.hop = hop;
     this.lastResponseNanos = loop.getNanos();
@@ -34,10 +42,8 @@ final class HeartbeatLink implements ConnectionHandler {
     this.statusListener = statusListener;
   }
 
-  /**
-   * Sends an encoded {@link Heartbeat}, on a new connection if the last one closed or timed out.
-   */
-  void sendHeartbeat(byte[] encodedHeartbeat) {
+  /** Sends {@code heartbeat}, on a new connection if the last one closed or timed out. */
+  void sendHeartbeat(Heartbeat heartbeat) {
     long nowNanos = loop.getNanos();
     if (connection != null
         && unansweredSinceNanos != 0
@@ -52,7 +58,13 @@ final class HeartbeatLink implements ConnectionHandler {
     if (unansweredSinceNanos == 0) {
       unansweredSinceNanos = nowNanos;
     }
-    connection.sendFrame(output -> output.writeBytes(encodedHeartbeat));
+    dueNanos = nowNanos + heartbeat.timing().intervalNanos();
+    connection.sendMessage(LivenessMessage.CODEC, heartbeat);
+  }
+
+  /** Returns whether the controller expects the next heartbeat before {@code deadlineNanos}. */
+  boolean isDueBefore(long deadlineNanos) {
+    return dueNanos < deadlineNanos;
   }
 
   /**
@@ -80,6 +92,11 @@ final class HeartbeatLink implements ConnectionHandler {
     return status;
   }
 
+  /** Returns the round trip time of the latest answered heartbeat, or 0. */
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
   boolean reportsLeader(int leaderId, int leaderEpoch) {
     return status != null && status.leaderId() == leaderId && status.leaderEpoch() == leaderEpoch;
   }
@@ -91,15 +108,15 @@ final class HeartbeatLink implements ConnectionHandler {
 
   @Override
   public void handleFrame(ByteBuf frame) {
-    ControllerStatus previousStatus = status;
+    boolean isFirstStatus = status == null;
     status = ControllerStatus.CODEC.decodeFully(frame);
     lastResponseNanos = loop.getNanos();
     unansweredSinceNanos = 0;
-    if (previousStatus == null
-        || status.leaderEpoch() != previousStatus.leaderEpoch()
-        || status.leaderId() != previousStatus.leaderId()) {
-      statusListener.run();
+    if (status.heartbeatSendNanos() != 0) {
+      // The first answer has also waited for the connection's handshake.
+      roundTripNanos = isFirstStatus ? 0 : lastResponseNanos - status.heartbeatSendNanos();
     }
+    statusListener.accept(this, status);
   }
 
   @Override
@@ -113,7 +130,7 @@ final class HeartbeatLink implements ConnectionHandler {
     unansweredSinceNanos = 0;
     if (status != null) {
       status = null;
-      statusListener.run();
+      statusListener.accept(this, null);
     }
   }
 }

@@ -2,89 +2,75 @@ package io.quorumlog.controllerclient;
 
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.controllerclient.message.ControllerStatus;
 import io.quorumlog.controllerclient.message.LivenessMessage;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
-import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.Timer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
-import java.util.UUID;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends heartbeats to every controller and learns from the answers which one is active.
+ * Sends heartbeats to the controllers and learns from the answers which one is active. That one
+ * gets each heartbeat. A standby gets one in ten, and all while the active one does not answer.
  *
- * <p>Confined to the heartbeat loop, so a busy main loop does not look like a dead process. Each
- * heartbeat repeats the latest sample of the main loop, and says when that sample is overdue.
+ * <p>Confined to the heartbeat loop, so a busy main loop does not look like a dead process. The
+ * main loop supplies a sample in each interval. If it is late, the previous one is repeated.
  */
 final class HeartbeatSender {
   /** A controller counts as responsive for this many heartbeat intervals after an answer. */
-  private static final int RESPONSIVE_INTERVAL_COUNT = 10;
+  private static final int RESPONSIVE_INTERVAL_COUNT = 5;
+
+  /** The active controller answers every second heartbeat, so this is one interval late. */
+  private static final int LATE_ANSWER_INTERVAL_COUNT = 3;
+
+  private static final int STANDBY_INTERVAL_COUNT = 10;
 
   /**
    * While most controllers are connected, a closed link waits this many intervals. A refused
    * connection costs as much CPU as dozens of heartbeats, on every broker at once.
    */
-  private static final int RECONNECT_INTERVAL_COUNT = 4;
-
-  /** The main loop's side. Every method is called on the main loop. */
-  interface Source {
-    Sample takeSample();
-
-    void handleQuorumView(QuorumView view);
-
-    /** Reports the current result of the {@link StarvationDetector}. */
-    void setStarved(boolean isStarved);
-  }
-
-  /** The state of the main loop at {@code sampleNanos}. See {@link Heartbeat} for the others. */
-  record Sample(
-      long sampleNanos,
-      int brokerId,
-      UUID incarnationId,
-      long appliedOffset,
-      long walPosition,
-      boolean requestsUnfencing,
-      long registeredNanos,
-      long syncStallNanos,
-      boolean reportsStarvation,
-      List<PeerObservation> peers) {}
+  private static final int RECONNECT_INTERVAL_COUNT = 2;
 
   private final EventLoop loop;
-  private final EventLoop mainLoop;
-  private final Source source;
+  private final Runnable routeListener;
   private final long intervalNanos;
+
+  /** How long after one heartbeat the next is sent without a new sample. */
+  private final long sampleTimeoutNanos;
+
   private final long responseTimeoutNanos;
   private final List<HeartbeatLink> links = new ArrayList<>();
-  private final StarvationDetector starvation;
   private final StallDetector stalls;
-  private Sample latestSample;
-  private QuorumView publishedView = QuorumView.EMPTY;
-  private boolean isSamplePending;
+  private final LatencyMeter latency = new LatencyMeter();
+  private HeartbeatSample latestSample;
+  private volatile QuorumView view = QuorumView.EMPTY;
+  private @Nullable Timer sampleTimer;
   private long lastIntervalNanos;
 
-  /**
-   * Written by the main loop and taken at the next interval, which saves a wake-up of this loop.
-   */
-  private final AtomicReference<@Nullable Sample> completedSample = new AtomicReference<>();
+  /** Counted in timeouts, so that a pause of the whole process is not blamed on the main loop. */
+  private long missedSampleCount;
 
-  /** Counted in intervals, so that a pause of the whole process is not blamed on the main loop. */
-  private long overdueIntervalCount;
-
-  HeartbeatSender(EventLoop loop, EventLoop mainLoop, Settings settings, Source source) {
+  /** {@code routeListener} runs when the route in {@link #getView} has changed. */
+  HeartbeatSender(
+      EventLoop loop, Settings settings, HeartbeatSample firstSample, Runnable routeListener) {
     this.loop = loop;
-    this.mainLoop = mainLoop;
-    this.source = source;
-    this.latestSample = source.takeSample();
+    this.routeListener = routeListener;
+    this.latestSample = firstSample;
     this.intervalNanos = settings.get(SessionSettings.HEARTBEAT_INTERVAL).toNanos();
+    this.sampleTimeoutNanos = intervalNanos + intervalNanos / 4;
     this.responseTimeoutNanos = settings.get(SessionSettings.RESPONSE_TIMEOUT).toNanos();
     this.lastIntervalNanos = loop.getNanos();
-    this.starvation = new StarvationDetector(intervalNanos, loop.getNanos());
     this.stalls = new StallDetector(settings.get(SessionSettings.STALL_TIMEOUT).toNanos());
+  }
+
+  /** Returns what the latest answers say. Any thread may call it. */
+  QuorumView getView() {
+    return view;
   }
 
   /** Replaces the controllers that receive heartbeats. */
@@ -93,104 +79,126 @@ final class HeartbeatSender {
     for (Map.Entry<Integer, Endpoint> controller : controllers.entrySet()) {
       var hop = new ControllerRoute.Hop(controller.getKey(), controller.getValue());
       if (links.stream().noneMatch(link -> link.getHop().equals(hop))) {
-        links.add(new HeartbeatLink(loop, hop, responseTimeoutNanos, this::publishRouteChange));
+        links.add(new HeartbeatLink(loop, hop, responseTimeoutNanos, this::handleStatus));
       }
     }
-    publishRouteChange();
+    updateView();
   }
 
-  /** Sends one round of heartbeats and schedules the next. */
-  void runInterval() {
-    loop.scheduleAligned(intervalNanos, this::runInterval);
-    long nowNanos = loop.getNanos();
-    starvation.recordTick(nowNanos);
-    Sample sample = completedSample.getAndSet(null);
-    if (sample != null) {
-      acceptSample(sample);
-      isSamplePending = false;
+  /** Sends the heartbeats that are due with {@code sample}, which may precede its interval. */
+  void sendSample(HeartbeatSample sample) {
+    latestSample = sample;
+    missedSampleCount = 0;
+    runInterval();
+  }
+
+  private void handleSampleTimeout() {
+    missedSampleCount++;
+    runInterval();
+  }
+
+  private void runInterval() {
+    if (sampleTimer != null) {
+      sampleTimer.cancel();
     }
-    overdueIntervalCount = isSamplePending ? overdueIntervalCount + 1 : 0;
+    sampleTimer = loop.schedule(sampleTimeoutNanos, this::handleSampleTimeout);
+    measureDelays();
+    updateView();
+    long nowNanos = loop.getNanos();
+    boolean isMajorityConnected = 2 * view.connectedEndpoints().size() > links.size();
+    for (HeartbeatLink link : links) {
+      boolean isSparse = isSparse(link);
+      if (isMajorityConnected
+          && link.hasClosedSince(nowNanos - RECONNECT_INTERVAL_COUNT * intervalNanos)) {
+        continue;
+      }
+      if (!isSparse || link.isDueBefore(nowNanos + intervalNanos / 2)) {
+        link.sendHeartbeat(createHeartbeat(isSparse));
+      }
+    }
+  }
+
+  /** Returns whether {@code link} is an open one to a standby, while the active one answers. */
+  private boolean isSparse(HeartbeatLink link) {
+    ControllerRoute route = view.route();
+    if (route == null
+        || route.leaderId() == link.getHop().controllerId()
+        || !link.reportsLeader(route.leaderId(), route.leaderEpoch())) {
+      return false;
+    }
+    long sinceNanos = loop.getNanos() - LATE_ANSWER_INTERVAL_COUNT * intervalNanos;
+    for (HeartbeatLink other : links) {
+      if (other.getHop().controllerId() == route.leaderId()) {
+        return other.getStatus() != null && other.hasAnsweredSince(sinceNanos);
+      }
+    }
+    return false;
+  }
+
+  private void measureDelays() {
+    long nowNanos = loop.getNanos();
+    long gapNanos = nowNanos - lastIntervalNanos;
+    long pauseNanos = Math.max(0, gapNanos - sampleTimeoutNanos);
+    lastIntervalNanos = nowNanos;
     stalls.recordInterval(
         nowNanos,
-        Math.max(overdueIntervalCount * intervalNanos, latestSample.syncStallNanos()),
-        nowNanos - lastIntervalNanos - intervalNanos);
-    lastIntervalNanos = nowNanos;
-    if (!isSamplePending) {
-      requestSample();
-    }
-    sendHeartbeats();
-  }
-
-  /** Sends {@code sample} ahead of the next interval. */
-  void sendSample(Sample sample) {
-    acceptSample(sample);
-    sendHeartbeats();
-  }
-
-  /** The two kinds of sample travel separately, and an earlier one must not replace a later one. */
-  private void acceptSample(Sample sample) {
-    if (sample.sampleNanos() >= latestSample.sampleNanos()
-        && sample.appliedOffset() >= latestSample.appliedOffset()) {
-      latestSample = sample;
+        Math.max(missedSampleCount * sampleTimeoutNanos, latestSample.syncStallNanos()),
+        pauseNanos);
+    // An early sample does not count, and a pause counts for at most two intervals.
+    for (long count = Math.min(2, Math.round((double) gapNanos / intervalNanos));
+        count > 0;
+        count--) {
+      latency.recordSample(getRoundTripNanos() + latestSample.syncLatencyNanos() + pauseNanos);
     }
   }
 
-  private void requestSample() {
-    isSamplePending = true;
-    QuorumView view = computeView();
-    publishedView = view;
-    boolean isStarved = starvation.isStarved();
-    mainLoop.execute(
-        () -> {
-          source.handleQuorumView(view);
-          source.setStarved(isStarved);
-          completedSample.set(source.takeSample());
-        });
-  }
-
-  private void sendHeartbeats() {
-    byte[] encodedHeartbeat = LivenessMessage.CODEC.encodeToBytes(createHeartbeat(latestSample));
-    long recentNanos = loop.getNanos() - RECONNECT_INTERVAL_COUNT * intervalNanos;
+  /**
+   * Returns the shortest round trip to a controller, so that a slow controller is not held against
+   * this broker. With less than a majority connected the two cannot be told apart, and it is 0.
+   */
+  private long getRoundTripNanos() {
+    long roundTripNanos = 2 * view.connectedEndpoints().size() > links.size() ? Long.MAX_VALUE : 0;
     for (HeartbeatLink link : links) {
-      if (!link.hasClosedSince(recentNanos) || !isMajorityConnected()) {
-        link.sendHeartbeat(encodedHeartbeat);
+      if (link.getStatus() != null) {
+        roundTripNanos = Math.min(roundTripNanos, link.getRoundTripNanos());
       }
     }
+    return roundTripNanos;
   }
 
-  private boolean isMajorityConnected() {
-    return 2 * links.stream().filter(link -> link.getStatus() != null).count() > links.size();
-  }
-
-  private Heartbeat createHeartbeat(Sample sample) {
+  private Heartbeat createHeartbeat(boolean isSparse) {
     long nowNanos = loop.getNanos();
-    boolean isStalled = stalls.isStalled(nowNanos) || sample.reportsStarvation();
+    boolean isStalled = stalls.isStalled(nowNanos);
     return new Heartbeat(
-        sample.brokerId(),
-        sample.incarnationId(),
-        sample.appliedOffset(),
-        sample.walPosition(),
-        sample.requestsUnfencing() && !isStalled,
+        latestSample.brokerId(),
+        latestSample.incarnationId(),
+        latestSample.appliedOffset(),
+        latestSample.walPosition(),
+        latestSample.requestsUnfencing() && !isStalled,
         isStalled,
         new LivenessMessage.Timing(
-            intervalNanos,
-            sample.registeredNanos(),
-            nowNanos - sample.sampleNanos(),
-            stalls.getWorkDelayNanos(nowNanos)),
-        sample.peers());
+            nowNanos,
+            isSparse ? STANDBY_INTERVAL_COUNT * intervalNanos : intervalNanos,
+            latestSample.registeredNanos(),
+            nowNanos - latestSample.sampleNanos(),
+            stalls.getWorkDelayNanos(nowNanos),
+            latency.getLatencyNanos()),
+        latestSample.peers());
   }
 
-  /** Wakes the main loop at once for a new route. Other changes travel with the next sample. */
-  private void publishRouteChange() {
-    QuorumView view = computeView();
-    if (!Objects.equals(view.route(), publishedView.route())) {
-      publishedView = view;
-      mainLoop.execute(() -> source.handleQuorumView(view));
+  private void handleStatus(HeartbeatLink link, @Nullable ControllerStatus status) {
+    updateView();
+    if (status != null && status.requestsHeartbeat()) {
+      link.sendHeartbeat(createHeartbeat(/* isSparse= */ false));
     }
   }
 
-  private QuorumView computeView() {
-    return QuorumView.computeView(
-        links, loop.getNanos() - RESPONSIVE_INTERVAL_COUNT * intervalNanos);
+  private void updateView() {
+    QuorumView previous = view;
+    view =
+        QuorumView.computeView(links, loop.getNanos() - RESPONSIVE_INTERVAL_COUNT * intervalNanos);
+    if (!Objects.equals(view.route(), previous.route())) {
+      routeListener.run();
+    }
   }
 }

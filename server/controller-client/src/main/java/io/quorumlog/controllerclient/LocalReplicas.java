@@ -17,6 +17,9 @@ public interface LocalReplicas {
   /** Returns how long the oldest unfinished WAL sync has been running, or 0. */
   long getSyncStallNanos();
 
+  /** Returns how long the latest completed WAL sync took, or 0. */
+  long getLastSyncNanos();
+
   /** Returns an observation of each broker that shares a partition with this one. */
   List<PeerObservation> listPeerObservations();
 

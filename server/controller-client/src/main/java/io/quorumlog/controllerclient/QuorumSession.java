@@ -77,15 +77,16 @@ public final class QuorumSession implements ControllerSession {
 
   @Override
   public void start(LocalReplicas localReplicas) {
-    Reporter reporter = new Reporter(localReplicas);
-    HeartbeatSender sender = new HeartbeatSender(heartbeatLoop, loop, settings, reporter);
-    heartbeatTrigger =
-        () -> {
-          HeartbeatSender.Sample sample = reporter.takeSample();
-          heartbeatLoop.execute(() -> sender.sendSample(sample));
-        };
-    observer.watchControllers(
-        controllers -> heartbeatLoop.execute(() -> sender.setControllers(controllers)));
+    HeartbeatSampler sampler =
+        new HeartbeatSampler(
+            loop,
+            heartbeatLoop,
+            settings,
+            localReplicas,
+            syncLatencyNanos -> takeSample(localReplicas, syncLatencyNanos),
+            this::applyView);
+    heartbeatTrigger = sampler::sendHeartbeat;
+    observer.watchControllers(sampler::setControllers);
     metadata.addListener(
         ListenerStage.CONTROLLER_SESSION,
         delta -> {
@@ -96,15 +97,16 @@ public final class QuorumSession implements ControllerSession {
         });
     registrar.startRegistration(localReplicas);
     UUID incarnationId = registrar.getIncarnationId();
+    ProbeHandler.ReplicaDescriber describer =
+        (request, callback) -> describeReplicas(localReplicas, request, callback);
     heartbeatLoop.execute(
-        () -> {
-          heartbeatLoop
-              .getNetwork()
-              .serve(
-                  Service.BROKER_PROBE,
-                  connection -> new ProbeHandler(connection, incarnationId, reporter));
-          sender.runInterval();
-        });
+        () ->
+            heartbeatLoop
+                .getNetwork()
+                .serve(
+                    Service.BROKER_PROBE,
+                    connection -> new ProbeHandler(connection, incarnationId, describer)));
+    loop.execute(sampler::runInterval);
   }
 
   @Override
@@ -306,69 +308,45 @@ public final class QuorumSession implements ControllerSession {
     return true;
   }
 
-  /** The main loop's side of heartbeats and probes. */
-  private final class Reporter implements HeartbeatSender.Source, ProbeHandler.ReplicaDescriber {
-    private final LocalReplicas localReplicas;
-    private final ReplaceabilityCheck replaceability = new ReplaceabilityCheck(brokerId);
+  private HeartbeatSample takeSample(LocalReplicas localReplicas, long syncLatencyNanos) {
+    long nowNanos = loop.getNanos();
+    return new HeartbeatSample(
+        nowNanos,
+        brokerId,
+        registrar.getIncarnationId(),
+        metadata.getImage().getEndOffset(),
+        localReplicas.getSyncedWalPosition(),
+        reportedState == BrokerRegistration.State.FENCED && !stopping,
+        reportedState == null ? 0 : nowNanos - registrationNanos,
+        localReplicas.getSyncStallNanos(),
+        syncLatencyNanos,
+        localReplicas.listPeerObservations());
+  }
 
-    private boolean starved;
+  private void applyView(QuorumView view) {
+    quorumReachable = view.isQuorumReachable();
+    channel.setControllers(view.route(), view.connectedEndpoints());
+    view.commitOffsets().forEach(observer::handleCommitHint);
+  }
 
-    Reporter(LocalReplicas localReplicas) {
-      this.localReplicas = localReplicas;
-    }
-
-    @Override
-    public HeartbeatSender.Sample takeSample() {
-      long nowNanos = loop.getNanos();
-
-      return new HeartbeatSender.Sample(
-          nowNanos,
-          brokerId,
-          registrar.getIncarnationId(),
-          metadata.getImage().getEndOffset(),
-          localReplicas.getSyncedWalPosition(),
-          reportedState == BrokerRegistration.State.FENCED && !stopping,
-          reportedState == null ? 0 : nowNanos - registrationNanos,
-          localReplicas.getSyncStallNanos(),
-          starved && replaceability.isReplaceable(metadata.getImage()),
-          localReplicas.listPeerObservations());
-    }
-
-    @Override
-    public void setStarved(boolean isStarved) {
-      if (isStarved && !starved) {
-        LOG.warn(
-            "This process is suspended for most of the time; check for CPU throttling, swapping and"
-                + " garbage collection. It reports a stall while its partitions can do without it");
-      }
-      starved = isStarved;
-    }
-
-    @Override
-    public void handleQuorumView(QuorumView view) {
-      quorumReachable = view.isQuorumReachable();
-      channel.setControllers(view.route(), view.connectedEndpoints());
-      view.commitOffsets().forEach(observer::handleCommitHint);
-    }
-
-    @Override
-    public void describeReplicas(ProbeRequest request, Consumer<List<ReplicaPosition>> callback) {
-      loop.execute(
-          () ->
-              metadata.waitForOffset(
-                  request.metadataOffset(),
-                  PROBE_METADATA_TIMEOUT_NANOS,
-                  applied -> {
-                    List<ReplicaPosition> positions =
-                        applied && getBrokerEpoch() != UNREGISTERED
-                            ? request.partitionIds().stream()
-                                .map(localReplicas::describeReplica)
-                                .toList()
-                            : List.of();
-                    // Otherwise a replica could be elected for records that a power loss removes.
-                    localReplicas.waitForSync(
-                        () -> heartbeatLoop.execute(() -> callback.accept(positions)));
-                  }));
-    }
+  /** Called, and calls back, on the heartbeat loop. */
+  private void describeReplicas(
+      LocalReplicas localReplicas, ProbeRequest request, Consumer<List<ReplicaPosition>> callback) {
+    loop.execute(
+        () ->
+            metadata.waitForOffset(
+                request.metadataOffset(),
+                PROBE_METADATA_TIMEOUT_NANOS,
+                applied -> {
+                  List<ReplicaPosition> positions =
+                      applied && getBrokerEpoch() != UNREGISTERED
+                          ? request.partitionIds().stream()
+                              .map(localReplicas::describeReplica)
+                              .toList()
+                          : List.of();
+                  // Otherwise a replica could be elected for records that a power loss removes.
+                  localReplicas.waitForSync(
+                      () -> heartbeatLoop.execute(() -> callback.accept(positions)));
+                }));
   }
 }

@@ -35,10 +35,9 @@ record QuorumView(
         continue;
       }
       connectedEndpoints.add(link.getHop().endpoint());
-      if (link.hasAnsweredSince(sinceNanos)) {
-        commitOffsets.put(link.getHop().controllerId(), status.commitOffset());
-        isQuorumReachable |= status.leaderId() != Voter.NO_LEADER;
-      }
+      commitOffsets.put(link.getHop().controllerId(), status.commitOffset());
+      isQuorumReachable |=
+          link.hasAnsweredSince(sinceNanos) && status.leaderId() != Voter.NO_LEADER;
       if (status.leaderId() != Voter.NO_LEADER
           && (route == null || status.leaderEpoch() > route.leaderEpoch())) {
         ControllerRoute candidate = findRoute(links, status, sinceNanos);

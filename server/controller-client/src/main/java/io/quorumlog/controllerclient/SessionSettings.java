@@ -9,15 +9,15 @@ public final class SessionSettings {
   public static final Setting<Duration> HEARTBEAT_INTERVAL =
       Setting.ofMillis(
           "broker.heartbeat.interval.ms",
-          50,
+          100,
           1,
-          "The time between a broker's heartbeats to each controller.");
+          "The time between a broker's heartbeats to the active controller. A standby gets every tenth.");
   public static final Setting<Duration> STALL_TIMEOUT =
       Setting.ofMillis(
           "broker.stall.timeout.ms",
           2000,
           1,
-          "A broker whose main event loop or WAL sync makes no progress for this long, or for up to four times as long after recent delays, reports a stall. It is fenced unless most of its peers are slow too. So is one whose process is suspended for most of the time, if each of its partitions keeps its minimum ISR without it.");
+          "A broker whose main event loop or WAL sync makes no progress for this long, or for up to four times as long after recent delays, reports a stall. It is fenced unless most of its peers are slow too.");
   public static final Setting<Duration> RESPONSE_TIMEOUT =
       Setting.ofMillis(
           "controller.response.timeout.ms",

@@ -12,6 +12,7 @@ import io.quorumlog.controller.liveness.LivenessTimeouts;
  */
 record ControllerConfig(
     LivenessTimeouts livenessTimeouts,
+    long slowLatencyNanos,
     Failback failback,
     long checkpointIntervalNanos,
     long recoveryWaitNanos,
@@ -24,6 +25,7 @@ record ControllerConfig(
             sessionNanos,
             Math.max(sessionNanos, settings.get(ControllerSettings.MAX_SESSION_TIMEOUT).toNanos()),
             settings.get(ControllerSettings.STALL_TIMEOUT).toNanos()),
+        settings.get(ControllerSettings.SLOW_LATENCY).toNanos(),
         new Failback(
             settings.get(ControllerSettings.FAILBACK_DELAY).toNanos(),
             settings.get(ControllerSettings.FAILBACK_BATCH_SIZE)),

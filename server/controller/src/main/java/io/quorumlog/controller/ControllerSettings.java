@@ -9,15 +9,21 @@ public final class ControllerSettings {
   public static final Setting<Duration> SESSION_TIMEOUT =
       Setting.ofMillis(
           "broker.session.timeout.ms",
-          350,
+          300,
           20,
-          "A broker whose heartbeats have been on time is fenced when no controller has received one for this long. A crashed process is fenced at once.");
+          "A broker whose heartbeats have been on time is fenced when the next one is overdue by this long at all controllers. A crashed process is fenced at once.");
   public static final Setting<Duration> MAX_SESSION_TIMEOUT =
       Setting.ofMillis(
           "broker.session.timeout.max.ms",
           3000,
           20,
           "A broker's session timeout is four times the longest recent delay of its heartbeats, but at most this. It also applies to a broker that has just registered, or that only its peers reach.");
+  public static final Setting<Duration> SLOW_LATENCY =
+      Setting.ofMillis(
+          "broker.slow.latency.ms",
+          50,
+          0,
+          "A broker whose network, disk and pauses add this much to each write, and four times as much as on most brokers, gives up its leaderships and leaves the ISRs that can spare it. 0 turns this off.");
   public static final Setting<Duration> STALL_TIMEOUT =
       Setting.ofMillis(
           "controller.stall.timeout.ms",
@@ -70,6 +76,7 @@ public final class ControllerSettings {
       List.of(
           SESSION_TIMEOUT,
           MAX_SESSION_TIMEOUT,
+          SLOW_LATENCY,
           STALL_TIMEOUT,
           FAILBACK_DELAY,
           FAILBACK_BATCH_SIZE,

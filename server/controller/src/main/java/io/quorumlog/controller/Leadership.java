@@ -39,7 +39,7 @@ final class Leadership {
    */
   private static final int MAX_BROKERS_PER_BATCH = 200;
 
-  /** Ranks a suspected broker behind every other candidate for a leadership. */
+  /** Ranks a suspected or slow broker behind every other candidate for a leadership. */
   private static final int SUSPECT_LEADER_COUNT = Integer.MAX_VALUE / 2;
 
   private final ControllerContext context;
@@ -72,6 +72,7 @@ final class Leadership {
     new LeaderlessReport(context, pipeline, recovery).scheduleReport();
     this.witnesses = new WitnessMaintenance(context, pipeline);
     new MaintenanceTasks(context, pipeline, witnesses).scheduleRound();
+    new SlowBrokerMaintenance(context, pipeline).scheduleRound();
   }
 
   int getLeaderEpoch() {
@@ -169,6 +170,7 @@ final class Leadership {
     IntUnaryOperator leaderCounts =
         brokerId ->
             decision.suspectedBrokerIds().contains(brokerId)
+                    || pipeline.getImage().getSlowBrokerIds().contains(brokerId)
                 ? SUSPECT_LEADER_COUNT
                 : context.tracker().getLeaderCount(brokerId);
     BrokerTransitions transitions =

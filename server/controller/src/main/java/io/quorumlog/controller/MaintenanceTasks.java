@@ -103,7 +103,12 @@ final class MaintenanceTasks {
   private void returnLeaderships(Map<Integer, Heartbeat> healthyHeartbeats, long nowNanos) {
     List<MetadataRecord> records =
         failback.planBatch(
-            pipeline.getImage(), context.tracker(), healthyHeartbeats::containsKey, nowNanos);
+            pipeline.getImage(),
+            context.tracker(),
+            brokerId ->
+                healthyHeartbeats.containsKey(brokerId)
+                    && !pipeline.getImage().getSlowBrokerIds().contains(brokerId),
+            nowNanos);
     if (!records.isEmpty()) {
       LOG.info(
           NodeEvent.FAILBACK_APPENDED.getMarker(),

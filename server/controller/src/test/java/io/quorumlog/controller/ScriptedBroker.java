@@ -175,6 +175,11 @@ final class ScriptedBroker implements LocalReplicas {
   }
 
   @Override
+  public long getLastSyncNanos() {
+    return 0;
+  }
+
+  @Override
   public long getSyncStallNanos() {
     return syncStallNanos;
   }

@@ -227,6 +227,11 @@ final class CoordinatorFixture {
     }
 
     @Override
+    public long getLastSyncNanos() {
+      return 0;
+    }
+
+    @Override
     public long getSyncStallNanos() {
       throw new UnsupportedOperationException();
     }

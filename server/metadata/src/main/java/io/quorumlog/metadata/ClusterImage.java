@@ -3,6 +3,7 @@ package io.quorumlog.metadata;
 import io.quorumlog.common.PartitionId;
 import java.util.Collection;
 import java.util.List;
+import java.util.SortedSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,12 @@ public interface ClusterImage {
   @Nullable PartitionState getPartition(PartitionId partitionId);
 
   RecoveryStates getRecoveryStates();
+
+  /**
+   * Returns the brokers that run but are slow. They lead a partition, or are in its ISR, only where
+   * it needs them.
+   */
+  SortedSet<Integer> getSlowBrokerIds();
 
   SecurityImage getSecurity();
 

@@ -5,7 +5,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ final class ColumnarImage implements ClusterImage {
   private final long lastBrokerEpoch;
   private final int partitionCount;
   private final RecoveryStates recoveryStates;
+  private final SortedSet<Integer> slowBrokerIds;
   private final SecurityImage security;
   private final FeatureImage features;
 
@@ -35,9 +38,11 @@ final class ColumnarImage implements ClusterImage {
       int partitionCount,
       BrokerPartitionIndex brokerIndex,
       RecoveryStates recoveryStates,
+      SortedSet<Integer> slowBrokerIds,
       SecurityImage security,
       FeatureImage features) {
     this.recoveryStates = recoveryStates;
+    this.slowBrokerIds = Collections.unmodifiableSortedSet(slowBrokerIds);
     this.security = security;
     this.features = features;
     this.endOffset = endOffset;
@@ -59,6 +64,7 @@ final class ColumnarImage implements ClusterImage {
         0,
         emptyIndex,
         RecoveryStates.EMPTY,
+        new TreeSet<>(),
         SecurityImage.EMPTY,
         FeatureImage.EMPTY);
   }
@@ -115,6 +121,11 @@ final class ColumnarImage implements ClusterImage {
   @Override
   public RecoveryStates getRecoveryStates() {
     return recoveryStates;
+  }
+
+  @Override
+  public SortedSet<Integer> getSlowBrokerIds() {
+    return slowBrokerIds;
   }
 
   @Override

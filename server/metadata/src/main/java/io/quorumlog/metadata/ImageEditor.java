@@ -22,7 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ final class ImageEditor {
   private final SortedMap<UUID, ColumnarTopic> deletedTopics = new TreeMap<>();
   private long lastBrokerEpoch;
   private RecoveryStates recoveryStates;
+  private SortedSet<Integer> slowBrokerIds;
   private SecurityImage security;
   private FeatureImage features;
   private BrokerConfigs brokerConfigs;
@@ -59,6 +62,7 @@ final class ImageEditor {
     this.previous = previous;
     this.topics = new TopicCollections(previous);
     this.recoveryStates = previous.getRecoveryStates();
+    this.slowBrokerIds = previous.getSlowBrokerIds();
     this.security = previous.getSecurity();
     this.features = previous.getFeatures();
     this.brokerConfigs = previous.getBrokerConfigs();
@@ -100,6 +104,7 @@ final class ImageEditor {
           recoveryStates = recoveryStates.replaceStates(states);
       case MetadataRecord.SetWalPositions(Map<Integer, Long> positionsByBrokerId) ->
           positionsByBrokerId.forEach(this::setWalPosition);
+      case MetadataRecord.SetSlowBrokers(List<Integer> brokerIds) -> setSlowBrokers(brokerIds);
       case CreateTopic creation -> createTopic(creation);
       case AddPartitions addition -> addPartitions(addition);
       case DeleteTopic(UUID topicId) -> deleteTopic(topicId);
@@ -163,6 +168,7 @@ final class ImageEditor {
             buildBrokers(),
             brokerConfigs,
             recoveryStates,
+            slowBrokerIds,
             security,
             features),
         listChangedBrokerIds(),
@@ -174,7 +180,9 @@ final class ImageEditor {
   private List<Integer> listChangedBrokerIds() {
     List<Integer> brokerIds = new ArrayList<>();
     for (var entry : editedBrokers.entrySet()) {
-      if (!BrokerRegistration.areEquivalent(entry.getValue(), previous.getBroker(entry.getKey()))) {
+      if (!BrokerRegistration.areEquivalent(entry.getValue(), previous.getBroker(entry.getKey()))
+          || slowBrokerIds.contains(entry.getKey())
+              != previous.getSlowBrokerIds().contains(entry.getKey())) {
         brokerIds.add(entry.getKey());
       }
     }
@@ -213,6 +221,18 @@ final class ImageEditor {
     BrokerRegistration broker = getBroker(brokerId);
     editedBrokers.put(
         brokerId, broker.withMutablePart(broker.state(), walPosition, broker.rolledBack()));
+  }
+
+  /** Marks the old and the new members as edited, so that the delta lists those that change. */
+  private void setSlowBrokers(List<Integer> brokerIds) {
+    SortedSet<Integer> editedIds = new TreeSet<>(slowBrokerIds);
+    editedIds.addAll(brokerIds);
+    for (int brokerId : editedIds) {
+      if (!editedBrokers.containsKey(brokerId)) {
+        editedBrokers.put(brokerId, previous.getBroker(brokerId));
+      }
+    }
+    slowBrokerIds = new TreeSet<>(brokerIds);
   }
 
   private void createTopic(CreateTopic creation) {

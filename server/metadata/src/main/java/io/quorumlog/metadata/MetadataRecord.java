@@ -60,6 +60,10 @@ public sealed interface MetadataRecord {
   @WireTag(16)
   record SetWalPositions(Map<Integer, Long> positionsByBrokerId) implements MetadataRecord {}
 
+  /** Replaces {@link ClusterImage#getSlowBrokerIds}. */
+  @WireTag(20)
+  record SetSlowBrokers(List<Integer> brokerIds) implements MetadataRecord {}
+
   /** Changes credentials, ACLs and quotas. */
   @WireTag(40)
   record ChangeSecurity(List<SecurityChange> changes) implements MetadataRecord {}

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 
 /**
@@ -44,6 +45,7 @@ public final class MetadataSnapshots {
       List<BrokerRegistration> brokers,
       List<SetBrokerConfig> brokerConfigs,
       List<RecoveryState> recoveryStates,
+      List<Integer> slowBrokerIds,
       int topicCount)
       implements Header {}
 
@@ -71,6 +73,7 @@ public final class MetadataSnapshots {
                 .map(entry -> new SetBrokerConfig(entry.getKey(), entry.getValue()))
                 .toList(),
             image.getRecoveryStates().listStates(),
+            List.copyOf(image.getSlowBrokerIds()),
             image.getTopics().size()));
     for (TopicImage topic : image.getTopics()) {
       output.writeValue(
@@ -141,6 +144,7 @@ public final class MetadataSnapshots {
         brokers,
         brokerConfigs,
         RecoveryStates.EMPTY.replaceStates(header.recoveryStates()),
+        new TreeSet<>(header.slowBrokerIds()),
         security,
         header.features());
   }
@@ -157,6 +161,7 @@ public final class MetadataSnapshots {
               old.brokers(),
               old.brokerConfigs(),
               /* recoveryStates= */ List.of(),
+              /* slowBrokerIds= */ List.of(),
               old.topicCount());
       case HeaderV3 current -> current;
     };

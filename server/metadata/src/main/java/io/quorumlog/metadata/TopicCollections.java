@@ -2,6 +2,7 @@ package io.quorumlog.metadata;
 
 import java.util.BitSet;
 import java.util.SortedMap;
+import java.util.SortedSet;
 
 /** Keeps the topic table, the partition count and the broker index of a new image consistent. */
 final class TopicCollections {
@@ -49,6 +50,7 @@ final class TopicCollections {
       SortedMap<Integer, BrokerRegistration> brokers,
       BrokerConfigs brokerConfigs,
       RecoveryStates recoveryStates,
+      SortedSet<Integer> slowBrokerIds,
       SecurityImage security,
       FeatureImage features) {
     TopicTable table = topics.buildTable();
@@ -61,6 +63,7 @@ final class TopicCollections {
         partitionCount,
         brokerIndex.buildIndex(table),
         recoveryStates,
+        slowBrokerIds,
         security,
         features);
   }

@@ -67,6 +67,9 @@ public interface LogStore {
   /** Returns how long the running sync has taken so far, or 0. */
   long getSyncStallNanos();
 
+  /** Returns how long the latest completed WAL sync took, or 0. */
+  long getLastSyncNanos();
+
   /**
    * Returns whether, at start-up, any log was damaged or a loss was unacknowledged. A torn tail is
    * not a loss.

@@ -2,6 +2,7 @@ package io.quorumlog.fuzz;
 
 import io.quorumlog.common.StartupException;
 import io.quorumlog.runtime.Service;
+import io.quorumlog.simulated.SimulatedNetwork;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
@@ -47,6 +48,11 @@ final class PeerTarget implements Target {
             .filter(ClusterNode::isActiveController)
             .findFirst()
             .orElseThrow();
+    // Broker 2 then opens a connection that a standby relays.
+    SimulatedNetwork network = cluster.getSimulator().getNetwork();
+    network.reject(List.of(controller.getMachine()), List.of(cluster.getBroker(2).getMachine()));
+    cluster.getSimulator().runFor(Duration.ofMillis(800));
+    network.heal();
     Clusters.produceRecords(cluster, partition, 3);
     for (List<ClusterNode> victims :
         List.of(List.of(cluster.getBroker(1)), List.of(controller), cluster.getBrokers())) {

@@ -38,7 +38,9 @@ final class SegmentStream implements Runnable {
     // The segments of one loop iteration leave in one system call and arrive together.
     if (nowNanos != lastSendNanos) {
       lastSendNanos = nowNanos;
-      lastArrivalNanos = Math.max(lastArrivalNanos, nowNanos + network.drawDelayNanos());
+      lastArrivalNanos =
+          Math.max(
+              lastArrivalNanos, nowNanos + network.drawDelayNanos() + source.getSendDelayNanos());
     }
     inFlight.add(new Transmission(lastArrivalNanos, segment));
     scheduleDelivery();

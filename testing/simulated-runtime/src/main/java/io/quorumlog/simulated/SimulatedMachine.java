@@ -29,6 +29,7 @@ public final class SimulatedMachine {
   private boolean powered = true;
   private double threadStallProbability;
   private long maxThreadStallNanos;
+  private long sendDelayNanos;
 
   SimulatedMachine(Simulator simulator, String host, int index, SplittableRandom random) {
     this.simulator = simulator;
@@ -178,6 +179,11 @@ public final class SimulatedMachine {
     maxThreadStallNanos = maxStall.toNanos();
   }
 
+  /** Adds {@code delay} to every segment that this machine sends from now on. */
+  public void setSendDelay(Duration delay) {
+    sendDelayNanos = delay.toNanos();
+  }
+
   /**
    * Keeps the event loop {@code loopName} busy for {@code duration}, while the other threads run.
    */
@@ -189,6 +195,10 @@ public final class SimulatedMachine {
   @Override
   public String toString() {
     return host;
+  }
+
+  long getSendDelayNanos() {
+    return sendDelayNanos;
   }
 
   int getIndex() {

@@ -3,12 +3,19 @@ package io.quorumlog.controllerclient.message;
 import io.quorumlog.common.wire.WireCodec;
 
 /**
- * A controller's answer to heartbeats. It is also pushed to every broker when the leader changes.
+ * A controller's answer to a heartbeat, or its request for one. It requests one from every broker
+ * when it wins an election, and from each broker that the active controller asks about.
  *
  * @param leaderId the quorum leader that the sender knows, or {@code Voter.NO_LEADER}. A controller
  *     names itself only once it has won the election.
  * @param commitOffset the end offset of the sender's committed image
+ * @param heartbeatSendNanos copied from the heartbeat that this answers, or 0
  */
-public record ControllerStatus(int leaderEpoch, int leaderId, long commitOffset) {
+public record ControllerStatus(
+    int leaderEpoch,
+    int leaderId,
+    long commitOffset,
+    boolean requestsHeartbeat,
+    long heartbeatSendNanos) {
   public static final WireCodec<ControllerStatus> CODEC = WireCodec.forType(ControllerStatus.class);
 }

@@ -16,8 +16,7 @@ public sealed interface LivenessMessage {
    * @param appliedOffset the end offset of the broker's metadata image
    * @param requestsUnfencing whether that image shows this incarnation fenced, and it is not
    *     stopping
-   * @param stalled whether the main event loop or a WAL sync has exceeded the stall timeout, or the
-   *     process is starved of CPU time and its partitions can do without it
+   * @param stalled whether the main event loop or a WAL sync has exceeded the stall timeout
    */
   @WireTag(1)
   record Heartbeat(
@@ -34,14 +33,21 @@ public sealed interface LivenessMessage {
   /**
    * The durations in a {@link Heartbeat}.
    *
+   * @param sendNanos the time of sending, on the broker's clock
    * @param intervalNanos the next heartbeat to the same controller is due after this long
    * @param registeredNanos how long ago the process applied its registration, or 0
    * @param sampleAgeNanos how long ago the main event loop made the peer observations
    * @param workDelayNanos the longest recent delay of the process, its main event loop or a WAL
    *     sync, including one that has not ended
+   * @param latencyNanos what its network, disk and pauses typically add to a write
    */
   record Timing(
-      long intervalNanos, long registeredNanos, long sampleAgeNanos, long workDelayNanos) {}
+      long sendNanos,
+      long intervalNanos,
+      long registeredNanos,
+      long sampleAgeNanos,
+      long workDelayNanos,
+      long latencyNanos) {}
 
   /**
    * The active controller's query about the processes whose heartbeats it lacks. A standby answers

@@ -12,6 +12,7 @@ import io.quorumlog.runtime.PauseAwareClock;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -95,7 +96,7 @@ final class FailureDetector {
   void observeFleet() {
     int aliveCount = 0;
     for (BrokerRegistration broker : unfencedBrokers) {
-      aliveCount += isAlive(broker) ? 1 : 0;
+      aliveCount += isAlive(broker) || awaitsStandbys(broker) ? 1 : 0;
     }
     if (2 * aliveCount <= unfencedBrokers.size() && !unfencedBrokers.isEmpty()) {
       lastMinorityAliveNanos = clock.getNanos();
@@ -115,22 +116,38 @@ final class FailureDetector {
             clock.hasElapsed(lastMinorityAliveNanos, timeouts.maxSessionNanos()),
             clock.hasElapsed(lastNoneAliveNanos, timeouts.maxSessionNanos()));
     Map<Integer, List<Observation>> peerObservations = collectPeerObservations();
-    Set<Integer> suspectedBrokerIds = new HashSet<>(peerObservations.keySet());
-    List<FencingDecision.Failure> failures = new ArrayList<>();
-    boolean awaitsReports = false;
+    Map<BrokerRegistration, FencingRule.BrokerReports> suspects = new LinkedHashMap<>();
+    Set<String> silentRacks = new HashSet<>();
     for (BrokerRegistration broker : unfencedBrokers) {
       List<Observation> peers = peerObservations.get(broker.brokerId());
-      if (peers == null) {
-        continue;
+      if (peers != null) {
+        FencingRule.BrokerReports reports = collectReports(broker, peers);
+        suspects.put(broker, reports);
+        if (isOverdue(broker) && FencingRule.findFailure(reports, fleet) != null) {
+          silentRacks.add(broker.rack());
+        }
       }
-      FencingRule.BrokerReports reports = collectReports(broker, peers);
+    }
+    Set<Integer> suspectedBrokerIds = new HashSet<>();
+    List<FencingDecision.Failure> failures = new ArrayList<>();
+    boolean awaitsReports = false;
+    for (var suspect : suspects.entrySet()) {
+      BrokerRegistration broker = suspect.getKey();
+      Heartbeat heartbeat = table.getHeartbeat(broker.incarnationId());
+      FencingRule.BrokerReports reports = suspect.getValue();
+      // The last heartbeats of brokers that fell silent together are up to one interval apart.
+      if (heartbeat != null && silentRacks.contains(broker.rack())) {
+        reports =
+            reports.addSilence(
+                Math.min(heartbeat.timing().intervalNanos(), timeouts.sessionNanos() / 3));
+      }
       String reason = FencingRule.findFailure(reports, fleet);
-      if (reason != null) {
-        Heartbeat heartbeat = table.getHeartbeat(broker.incarnationId());
+      if (reason == null) {
+        suspectedBrokerIds.add(broker.brokerId());
+      } else {
         failures.add(
             new FencingDecision.Failure(
                 broker, heartbeat == null ? 0 : heartbeat.walPosition(), reason));
-        suspectedBrokerIds.remove(broker.brokerId());
       }
       awaitsReports |=
           table.hasJustDisconnected(broker.incarnationId(), reportTimeoutNanos)
@@ -139,6 +156,16 @@ final class FailureDetector {
     }
     return new Evaluation(
         new FencingDecision(failures, findRecoveredBrokers(), suspectedBrokerIds), awaitsReports);
+  }
+
+  private boolean isOverdue(BrokerRegistration broker) {
+    return table.getOverdueNanos(broker.incarnationId()) >= timeouts.sessionNanos();
+  }
+
+  /** Returns whether the broker has only just become late, so that no standby has reported. */
+  private boolean awaitsStandbys(BrokerRegistration broker) {
+    return table.observeProcess(broker.incarnationId()).status() == Status.SILENT
+        && table.getOverdueNanos(broker.incarnationId()) < 2 * timeouts.getSuspicionNanos();
   }
 
   private boolean isAlive(BrokerRegistration broker) {
@@ -155,8 +182,8 @@ final class FailureDetector {
     for (BrokerRegistration broker : unfencedBrokers) {
       BrokerContact contact = getContact(broker);
       if (contact == null
-          || !contact.isHealthy()
-          || table.hasJustDisconnected(broker.incarnationId(), timeouts.getTickNanos())) {
+          || contact.heartbeat().stalled()
+          || table.observeProcess(broker.incarnationId()).status() != Status.ALIVE) {
         observations.put(broker.brokerId(), new ArrayList<>());
       }
     }
@@ -182,12 +209,15 @@ final class FailureDetector {
       BrokerRegistration broker, List<Observation> peers) {
     UUID incarnationId = broker.incarnationId();
     List<Observation> controllers = standbys.collectObservations(incarnationId);
-    controllers.add(table.observeProcess(incarnationId));
+    // A standby gets few heartbeats, so the timeout runs from when this controller expected one.
+    controllers.add(
+        new Observation(
+            table.observeProcess(incarnationId).status(), table.getOverdueNanos(incarnationId)));
     return new FencingRule.BrokerReports(
         controllers,
         peers,
         crashDetector.hasRefused(incarnationId),
-        broker.state() == State.SHUTTING_DOWN || hasLiveSuccessor(broker),
+        broker.state() == State.SHUTTING_DOWN || (!isAlive(broker) && hasLiveSuccessor(broker)),
         table.getSessionTimeoutNanos(incarnationId),
         findStall(broker));
   }
@@ -203,7 +233,7 @@ final class FailureDetector {
   private FencingRule.@Nullable Stall findStall(BrokerRegistration broker) {
     BrokerContact contact = getContact(broker);
     // The delay lets the reports of other brokers with the same cause arrive.
-    if (contact == null || contact.stallReportNanos() < timeouts.getSuspicionNanos()) {
+    if (contact == null || contact.stallReportNanos() < 2 * timeouts.getSuspicionNanos()) {
       return null;
     }
     Set<Integer> peerIds = new HashSet<>();

@@ -31,7 +31,18 @@ final class FencingRule {
       boolean refusesConnections,
       boolean hasAnnouncedExit,
       long sessionTimeoutNanos,
-      @Nullable Stall stall) {}
+      @Nullable Stall stall) {
+    /** Returns the reports as if the controllers' silence had begun {@code nanos} earlier. */
+    BrokerReports addSilence(long nanos) {
+      return new BrokerReports(
+          controllers.stream().map(observation -> observation.addAge(nanos)).toList(),
+          peers,
+          refusesConnections,
+          hasAnnouncedExit,
+          sessionTimeoutNanos,
+          stall);
+    }
+  }
 
   /**
    * A stall that a broker reports.
@@ -118,7 +129,7 @@ final class FencingRule {
   }
 
   private static String describeSilence(long silenceNanos, String detail) {
-    return "no controller has received a heartbeat for %d ms %s"
+    return "its heartbeats to all controllers are overdue by %d ms %s"
         .formatted(TimeUnit.NANOSECONDS.toMillis(silenceNanos), detail);
   }
 }

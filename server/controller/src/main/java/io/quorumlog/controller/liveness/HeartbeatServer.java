@@ -14,6 +14,7 @@ import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.PauseAwareClock;
 import io.quorumlog.runtime.Service;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,15 +30,6 @@ import org.jspecify.annotations.Nullable;
  * the active controller's queries with this controller's observations.
  */
 final class HeartbeatServer {
-  /**
-   * An unchanged status is sent for every third heartbeat only, which saves most wake-ups of idle
-   * brokers.
-   */
-  private static final int HEARTBEATS_PER_STATUS = 3;
-
-  /** Brokers need a standby's status only while they cannot reach the active controller. */
-  private static final int HEARTBEATS_PER_STANDBY_STATUS = 6;
-
   private static final long IDLE_CONNECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** Learns of the events that should not wait for the next tick. */
@@ -50,13 +42,21 @@ final class HeartbeatServer {
   }
 
   private final PauseAwareClock clock;
+  private final LivenessTimeouts timeouts;
   private final HeartbeatTable table;
   private final Listener listener;
   private final Set<InboundLink> links = new LinkedHashSet<>();
-  private boolean isActive;
-  private ControllerStatus status = new ControllerStatus(0, Voter.NO_LEADER, 0);
 
-  HeartbeatServer(PauseAwareClock clock, HeartbeatTable table, Listener listener) {
+  /** The latest connection of each process. */
+  private final Map<UUID, InboundLink> linksByIncarnationId = new HashMap<>();
+
+  private int leaderEpoch;
+  private int leaderId = Voter.NO_LEADER;
+  private long commitOffset;
+
+  HeartbeatServer(
+      PauseAwareClock clock, LivenessTimeouts timeouts, HeartbeatTable table, Listener listener) {
+    this.timeouts = timeouts;
     this.clock = clock;
     this.table = table;
     this.listener = listener;
@@ -68,19 +68,26 @@ final class HeartbeatServer {
     return link;
   }
 
-  /** Pushes the new leader to every broker, so that none has to poll for it. */
-  void setLeader(int leaderEpoch, int leaderId, boolean isActive) {
-    this.isActive = isActive;
-    status = new ControllerStatus(leaderEpoch, leaderId, status.commitOffset());
+  /**
+   * Pushes the new leader to every broker, so that none has to poll for it. A controller that
+   * becomes active also requests their heartbeats, of which it has had few as a standby.
+   */
+  void setLeader(int newLeaderEpoch, int newLeaderId, boolean becomesActive) {
+    if (newLeaderEpoch == leaderEpoch && newLeaderId == leaderId) {
+      return;
+    }
+    leaderEpoch = newLeaderEpoch;
+    leaderId = newLeaderId;
     for (InboundLink link : links) {
       if (link.lastHeartbeat != null) {
-        link.sendStatus();
+        link.sendStatus(
+            becomesActive && table.expectHeartbeat(link.lastHeartbeat.incarnationId()), 0);
       }
     }
   }
 
   void setCommitOffset(long commitOffset) {
-    status = new ControllerStatus(status.leaderEpoch(), status.leaderId(), commitOffset);
+    this.commitOffset = commitOffset;
   }
 
   /** Answers the latest query again, because an observation has changed. */
@@ -102,12 +109,12 @@ final class HeartbeatServer {
     }
   }
 
-  /** A burst of commits would otherwise wake every broker once per controller and heartbeat. */
-  private int getHeartbeatsPerStatus(boolean hasNewCommitOffset) {
-    if (isActive) {
-      return hasNewCommitOffset ? 1 : HEARTBEATS_PER_STATUS;
+  private void requestHeartbeat(UUID incarnationId) {
+    InboundLink link = linksByIncarnationId.get(incarnationId);
+    // A broker that sends at its full rate needs no request.
+    if (link != null && link.isSparse && table.expectHeartbeat(incarnationId)) {
+      link.sendStatus(/* requestsHeartbeat= */ true, 0);
     }
-    return hasNewCommitOffset ? HEARTBEATS_PER_STATUS : HEARTBEATS_PER_STANDBY_STATUS;
   }
 
   private final class InboundLink implements ConnectionHandler {
@@ -115,7 +122,8 @@ final class HeartbeatServer {
     private @Nullable Heartbeat lastHeartbeat;
     private @Nullable Query lastQuery;
     private long sentCommitOffset = -1;
-    private int unansweredCount;
+    private boolean hasSkippedAnswer;
+    private boolean isSparse;
     private long lastFrameNanos = clock.getNanos();
 
     InboundLink(Connection connection) {
@@ -129,6 +137,7 @@ final class HeartbeatServer {
         case Heartbeat heartbeat -> recordHeartbeat(heartbeat);
         case Query query -> {
           lastQuery = query;
+          query.incarnationIds().forEach(HeartbeatServer.this::requestHeartbeat);
           sendReport(query);
         }
       }
@@ -137,6 +146,9 @@ final class HeartbeatServer {
     @Override
     public void handleClose(CloseReason reason) {
       links.remove(this);
+      if (lastHeartbeat != null) {
+        linksByIncarnationId.remove(lastHeartbeat.incarnationId(), this);
+      }
       if (lastHeartbeat != null && table.recordDisconnect(lastHeartbeat.incarnationId())) {
         listener.handleDisconnect();
       }
@@ -146,6 +158,7 @@ final class HeartbeatServer {
       Heartbeat previous = lastHeartbeat;
       if (previous == null) {
         table.recordConnect(heartbeat);
+        linksByIncarnationId.put(heartbeat.incarnationId(), this);
       } else if (!previous.incarnationId().equals(heartbeat.incarnationId())) {
         throw new MalformedMessageException(
             "incarnationId changed from %s to %s on one connection"
@@ -154,9 +167,12 @@ final class HeartbeatServer {
       lastHeartbeat = heartbeat;
       table.recordHeartbeat(heartbeat, previous);
       listener.handleHeartbeat(heartbeat, previous);
-      if (++unansweredCount >= getHeartbeatsPerStatus(status.commitOffset() != sentCommitOffset)
-          || previous == null) {
-        sendStatus();
+      isSparse = heartbeat.timing().intervalNanos() > timeouts.getIdleQueryIntervalNanos();
+      // An unchanged status answers every second heartbeat, which saves wake-ups of idle brokers.
+      if (hasSkippedAnswer || isSparse || commitOffset != sentCommitOffset) {
+        sendStatus(/* requestsHeartbeat= */ false, heartbeat.timing().sendNanos());
+      } else {
+        hasSkippedAnswer = true;
       }
     }
 
@@ -176,11 +192,14 @@ final class HeartbeatServer {
       }
     }
 
-    private void sendStatus() {
+    private void sendStatus(boolean requestsHeartbeat, long heartbeatSendNanos) {
       if (connection.isWritable()) {
-        connection.sendMessage(ControllerStatus.CODEC, status);
-        sentCommitOffset = status.commitOffset();
-        unansweredCount = 0;
+        connection.sendMessage(
+            ControllerStatus.CODEC,
+            new ControllerStatus(
+                leaderEpoch, leaderId, commitOffset, requestsHeartbeat, heartbeatSendNanos));
+        sentCommitOffset = commitOffset;
+        hasSkippedAnswer = false;
       }
     }
   }

@@ -24,6 +24,9 @@ final class HeartbeatTable {
     /** When the latest heartbeat arrived on a connection to this controller, or 0. */
     long directArrivalNanos;
 
+    /** When the next heartbeat to this controller is due, or 0. */
+    long dueNanos;
+
     /** The latest heartbeat, which a standby may have relayed, and its arrival time. */
     Heartbeat heartbeat;
 
@@ -63,7 +66,11 @@ final class HeartbeatTable {
   boolean recordDisconnect(UUID incarnationId) {
     Entry entry = Objects.requireNonNull(entries.get(incarnationId));
     entry.disconnectNanos = clock.getNanos();
-    return --entry.connectionCount == 0;
+    if (--entry.connectionCount > 0) {
+      return false;
+    }
+    entry.dueNanos = Math.min(entry.dueNanos, clock.getNanos());
+    return true;
   }
 
   /** Records a heartbeat from a connection, on which the previous one was {@code previous}. */
@@ -76,6 +83,7 @@ final class HeartbeatTable {
       entry.delays.recordDelay(nowNanos, gapNanos - previous.timing().intervalNanos());
     }
     entry.directArrivalNanos = nowNanos;
+    entry.dueNanos = nowNanos + heartbeat.timing().intervalNanos();
     entry.setHeartbeat(heartbeat, nowNanos);
   }
 
@@ -86,6 +94,25 @@ final class HeartbeatTable {
         && heartbeat.appliedOffset() >= entry.heartbeat.appliedOffset()) {
       entry.setHeartbeat(heartbeat, arrivalNanos);
     }
+  }
+
+  /**
+   * Makes the next heartbeat due now. Returns false if it already was, and otherwise the caller
+   * must request it.
+   */
+  boolean expectHeartbeat(UUID incarnationId) {
+    Entry entry = entries.get(incarnationId);
+    if (entry == null || entry.dueNanos <= clock.getNanos()) {
+      return false;
+    }
+    entry.dueNanos = clock.getNanos();
+    return true;
+  }
+
+  /** Returns for how long the next heartbeat has been due, which is negative before that. */
+  long getOverdueNanos(UUID incarnationId) {
+    Entry entry = entries.get(incarnationId);
+    return clock.getNanos() - (entry == null ? 0 : entry.dueNanos);
   }
 
   /** Returns this controller's own observation. Without a heartbeat, silence began at start-up. */
@@ -108,6 +135,7 @@ final class HeartbeatTable {
         : new BrokerContact(
             entry.heartbeat,
             clock.getNanos() - entry.arrivalNanos,
+            clock.getNanos() - Math.max(entry.dueNanos, entry.arrivalNanos),
             isAlive,
             entry.arrivalNanos - entry.lastProgressNanos);
   }
@@ -167,7 +195,7 @@ final class HeartbeatTable {
     if (entry.connectionCount == 0) {
       return new Observation(Status.DISCONNECTED, silenceNanos);
     }
-    return new Observation(
-        silenceNanos < timeouts.getSuspicionNanos() ? Status.ALIVE : Status.SILENT, silenceNanos);
+    boolean isLate = clock.hasElapsed(entry.dueNanos, timeouts.getSuspicionNanos());
+    return new Observation(isLate ? Status.SILENT : Status.ALIVE, silenceNanos);
   }
 }

@@ -68,7 +68,8 @@ final class Standbys {
         hasSuspect |= broker.state() != BrokerRegistration.State.FENCED;
       }
     }
-    long periodNanos = hasSuspect ? timeouts.getTickNanos() / 2 : timeouts.getSuspicionNanos();
+    long periodNanos =
+        hasSuspect ? timeouts.getTickNanos() / 2 : timeouts.getIdleQueryIntervalNanos();
     links.forEach(link -> link.sendQuery(incarnationIds, periodNanos));
   }
 

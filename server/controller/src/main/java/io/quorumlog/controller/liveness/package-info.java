@@ -1,6 +1,7 @@
 /**
  * The failure detector. {@code HeartbeatTable}, {@code Standbys} and {@code CrashDetector} hold
- * observations, {@code FailureDetector} collects them, and {@code FencingRule} decides.
+ * observations, {@code FailureDetector} collects them, and {@code FencingRule} decides. {@code
+ * SlowBrokerDetector} finds the live brokers that are slow.
  *
  * <p>Owns: each broker process's latest heartbeat. None of it is in the log; every controller
  * receives the heartbeats itself, so a new active controller already has them.

@@ -67,7 +67,7 @@ final class FailoverRecorder implements ControllerObserver {
                 for (BrokerLoss loss : losses) {
                   BrokerContact contact = contacts.get(loss.getBrokerId());
                   if (contact != null && !contact.isAlive()) {
-                    loss.setLastHeartbeatNanos(nanos - contact.silenceNanos());
+                    loss.setLastHeartbeatNanos(nanos - contact.overdueNanos());
                   }
                 }
               });

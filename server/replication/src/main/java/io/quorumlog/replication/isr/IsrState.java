@@ -64,6 +64,19 @@ public final class IsrState {
     return state.elrMask() != 0 && !isBelowMinimum();
   }
 
+  /** Returns whether the other ISR members reach the minimum, and hold at least two copies. */
+  public boolean canSpareSlowFollowers() {
+    int memberCount = 1;
+    for (Follower follower : leader.getFollowers()) {
+      if ((state.isrMask() & follower.getReplicaBit()) != 0
+          && !follower.isLagging()
+          && !follower.getPeer().isSlow()) {
+        memberCount++;
+      }
+    }
+    return memberCount >= Math.max(2, minIsr);
+  }
+
   private boolean hasFollowers() {
     return (state.isrMask() & ~getLeaderBit()) != 0;
   }

@@ -388,6 +388,11 @@ public final class Peer {
     }
   }
 
+  /** Returns whether the controller has found the peer slow. */
+  public boolean isSlow() {
+    return environment.metadata().getImage().getSlowBrokerIds().contains(brokerId);
+  }
+
   public @Nullable BrokerRegistration getRegistration() {
     return environment.metadata().getImage().getBroker(brokerId);
   }

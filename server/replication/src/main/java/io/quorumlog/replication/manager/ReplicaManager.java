@@ -191,6 +191,11 @@ public final class ReplicaManager implements Replicas {
   }
 
   @Override
+  public long getLastSyncNanos() {
+    return environment.store().getLastSyncNanos();
+  }
+
+  @Override
   public long getSyncStallNanos() {
     return environment.store().getSyncStallNanos();
   }

@@ -145,6 +145,7 @@ final class FollowerProgress implements Follower, PeerReplica {
     return faulty
         || stalled
         || peer.isLost()
+        || isSlowAndSpare()
         || (peer.isDeparting() && !services.peers().isStopping())
         || (!peer.isResponsive() && leader.hasUncommittedWork());
   }
@@ -370,6 +371,10 @@ final class FollowerProgress implements Follower, PeerReplica {
             && session.getSentOffset() >= leader.getLog().getHighWatermark();
   }
 
+  private boolean isSlowAndSpare() {
+    return peer.isSlow() && leader.getIsr().canSpareSlowFollowers();
+  }
+
   private boolean isLive() {
     return session != null && session.isLive();
   }
@@ -378,6 +383,7 @@ final class FollowerProgress implements Follower, PeerReplica {
     return isLive()
         && syncedOffset != LeaderState.NOT_SYNCED
         && !isLagging()
+        && !isSlowAndSpare()
         && peer.isEligibleForIsr();
   }
 }

@@ -244,6 +244,11 @@ public final class WalLogStore implements LogStore {
   }
 
   @Override
+  public long getLastSyncNanos() {
+    return wal.getLastSyncNanos();
+  }
+
+  @Override
   public long getSyncStallNanos() {
     return wal.getSyncStallNanos();
   }

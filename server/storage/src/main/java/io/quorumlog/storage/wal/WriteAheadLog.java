@@ -49,6 +49,7 @@ public final class WriteAheadLog {
   /** When the running sync started, or 0. It stays set after an error, so no other sync starts. */
   private long syncStartNanos;
 
+  private long lastSyncNanos;
   private boolean isClosed;
 
   public WriteAheadLog(
@@ -112,6 +113,10 @@ public final class WriteAheadLog {
 
   public boolean isBufferFull() {
     return getAppendedPosition() - syncedCursor.position() >= maxUnsyncedBytes;
+  }
+
+  public long getLastSyncNanos() {
+    return lastSyncNanos;
   }
 
   public long getSyncStallNanos() {
@@ -204,6 +209,7 @@ public final class WriteAheadLog {
     if (synced.headers() != null) {
       framesWithHeaders.add(synced);
     }
+    lastSyncNanos = loop.getNanos() - syncStartNanos;
     syncStartNanos = 0;
     syncedCursor = frame.getEndCursor();
     diskBytesSinceCheckpoint += frame.getDiskBytes();

@@ -109,6 +109,10 @@ final class FaultInjector {
         rack.forEach(member -> faultMarker.accept(member, duration));
         yield cutLinks(rack, nodes.stream().filter(other -> !rack.contains(other)).toList(), true);
       }
+      case SLOW_MACHINE ->
+          runThen(
+              () -> machine.setSendDelay(Duration.ofMillis(random.nextInt(50, 200))),
+              () -> machine.setSendDelay(Duration.ZERO));
       case HOST_FAILURE -> stopGroup(findGroup(cluster.getTopology().hosts(), node), duration);
       case RACK_FAILURE -> stopGroup(findGroup(cluster.getTopology().racks(), node), duration);
       case CLIENT_CUT -> {

@@ -1,0 +1,143 @@
+package io.quorumlog.controller.liveness;
+
+import io.quorumlog.common.DelayHistory;
+import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
+import io.quorumlog.controllerclient.message.PeerObservation;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Decides which live brokers are slow, from the latencies in their heartbeats. It does no I/O, and
+ * serves one leadership. docs/failure-detection.md states the same rule for operators.
+ */
+public final class SlowBrokerDetector {
+  /** A broker is slow at this multiple of the typical latency, and recovers below half of it. */
+  private static final int SLOW_PER_TYPICAL_LATENCY = 4;
+
+  private static final long ONSET_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Doubles each time that a broker becomes slow again within {@link #MAX_RECOVERY_NANOS}. */
+  private static final long MIN_RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long MAX_RECOVERY_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+  private static final class History {
+    final DelayHistory latencies = new DelayHistory();
+
+    /** The last time at which the latency agreed with the broker's state. */
+    long lastConfirmedNanos;
+
+    long recoveryNanos = MIN_RECOVERY_NANOS;
+
+    /** Until when becoming slow counts as a repetition. */
+    long repetitionEndNanos = Long.MIN_VALUE;
+
+    History(long nowNanos) {
+      this.lastConfirmedNanos = nowNanos;
+    }
+  }
+
+  private final long minLatencyNanos;
+  private final Map<Integer, History> histories = new HashMap<>();
+
+  /** No broker with less than {@code minLatencyNanos} is slow, and with 0 none is. */
+  public SlowBrokerDetector(long minLatencyNanos) {
+    this.minLatencyNanos = minLatencyNanos == 0 ? Long.MAX_VALUE : minLatencyNanos;
+  }
+
+  /**
+   * Returns the successor of {@code slowBrokerIds}.
+   *
+   * @param heartbeats those of the unfenced brokers, by broker id. The others keep their state.
+   */
+  public SortedSet<Integer> updateSlowBrokers(
+      Set<Integer> slowBrokerIds, Map<Integer, Heartbeat> heartbeats, long nowNanos) {
+    SortedSet<Integer> updatedIds = new TreeSet<>(slowBrokerIds);
+    Set<Integer> candidateIds = new TreeSet<>();
+    int exceedingCount = 0;
+    Map<Integer, Long> referenceLatencies = collectReferenceLatencies(heartbeats, nowNanos);
+    long fleetLatencyNanos = computeMedian(referenceLatencies.values().stream());
+    histories.forEach(
+        (brokerId, history) -> {
+          if (!heartbeats.containsKey(brokerId)) {
+            history.lastConfirmedNanos = nowNanos;
+          }
+        });
+    for (Heartbeat heartbeat : heartbeats.values()) {
+      History history = Objects.requireNonNull(histories.get(heartbeat.brokerId()));
+      boolean isSlow = slowBrokerIds.contains(heartbeat.brokerId());
+      boolean exceedsLimit = exceedsLimit(heartbeat, isSlow, fleetLatencyNanos, referenceLatencies);
+      exceedingCount += isSlow || exceedsLimit ? 1 : 0;
+      if (exceedsLimit == isSlow) {
+        history.lastConfirmedNanos = nowNanos;
+      } else if (!isSlow && nowNanos - history.lastConfirmedNanos >= ONSET_NANOS) {
+        candidateIds.add(heartbeat.brokerId());
+      } else if (isSlow && nowNanos - history.lastConfirmedNanos >= history.recoveryNanos) {
+        updatedIds.remove(heartbeat.brokerId());
+        history.lastConfirmedNanos = nowNanos;
+        history.repetitionEndNanos = nowNanos + MAX_RECOVERY_NANOS;
+      }
+    }
+    // The other brokers could not take over the work of more than a third.
+    if (3 * exceedingCount <= heartbeats.size()) {
+      for (int brokerId : candidateIds) {
+        History history = Objects.requireNonNull(histories.get(brokerId));
+        history.lastConfirmedNanos = nowNanos;
+        history.recoveryNanos =
+            nowNanos < history.repetitionEndNanos
+                ? Math.min(2 * history.recoveryNanos, MAX_RECOVERY_NANOS)
+                : MIN_RECOVERY_NANOS;
+        updatedIds.add(brokerId);
+      }
+    }
+    return updatedIds;
+  }
+
+  /**
+   * Returns the latency of each broker for comparisons. One that has recently exceeded the minimum
+   * counts with its peak, because a shared cause rarely delays all brokers at the same instant.
+   */
+  private Map<Integer, Long> collectReferenceLatencies(
+      Map<Integer, Heartbeat> heartbeats, long nowNanos) {
+    Map<Integer, Long> latencies = new HashMap<>();
+    heartbeats.forEach(
+        (brokerId, heartbeat) -> {
+          long latencyNanos = heartbeat.timing().latencyNanos();
+          DelayHistory history =
+              histories.computeIfAbsent(brokerId, _ -> new History(nowNanos)).latencies;
+          history.recordDelay(nowNanos, latencyNanos >= minLatencyNanos ? latencyNanos : 0);
+          latencies.put(brokerId, Math.max(latencyNanos, history.getMaxDelayNanos(nowNanos)));
+        });
+    return latencies;
+  }
+
+  /** Idle brokers measure no syncs, so the broker's peers, which share its traffic, count too. */
+  private boolean exceedsLimit(
+      Heartbeat heartbeat,
+      boolean isSlow,
+      long fleetLatencyNanos,
+      Map<Integer, Long> referenceLatencies) {
+    long latencyNanos = heartbeat.timing().latencyNanos() * (isSlow ? 2 : 1);
+    if (latencyNanos < minLatencyNanos) {
+      return false;
+    }
+    long peerLatencyNanos =
+        computeMedian(
+            heartbeat.peers().stream()
+                .map(PeerObservation::brokerId)
+                .filter(referenceLatencies::containsKey)
+                .map(peerId -> Objects.requireNonNull(referenceLatencies.get(peerId))));
+    return latencyNanos >= SLOW_PER_TYPICAL_LATENCY * Math.max(fleetLatencyNanos, peerLatencyNanos);
+  }
+
+  private static long computeMedian(Stream<Long> latencies) {
+    long[] latenciesNanos = latencies.mapToLong(Long::longValue).sorted().toArray();
+    return latenciesNanos.length == 0 ? 0 : latenciesNanos[latenciesNanos.length / 2];
+  }
+}

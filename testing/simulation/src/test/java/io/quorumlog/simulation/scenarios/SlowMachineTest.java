@@ -1,0 +1,211 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.metadata.PartitionState;
+import java.time.Duration;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Brokers that run and send their heartbeats, but delay every write. */
+class SlowMachineTest {
+  private static final Duration ADDED_LATENCY = Duration.ofMillis(100);
+  private static final int WRITE_INTERVAL_MILLIS = 50;
+
+  enum Cause {
+    NETWORK,
+    DISK
+  }
+
+  private final Scenario scenario =
+      new Scenario(
+          Scenario.createBuilder()
+              .brokerCount(6)
+              .setting("leader.failback.delay.ms", 1000)
+              .setting("log.wal.file.bytes", 4 << 20)
+              .setting("log.checkpoint.bytes", 4 << 20));
+
+  private final PartitionState initialState = scenario.getState();
+  private int expectedFencingCount;
+
+  @AfterEach
+  void checkFencingCount() {
+    assertThat(scenario.getEventCount("controller.broker_fenced")).isEqualTo(expectedFencingCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NETWORK, 1", "NETWORK, 2", "DISK, 1", "DISK, 2"})
+  void avoidsSlowBrokerWithinThreeSecondsUntilItRecovers(Cause cause, int brokerId) {
+    setLatency(cause, ADDED_LATENCY, brokerId);
+    produceForMillis(3000);
+    PartitionState state = scenario.getState();
+    assertThat(state.isInSync(brokerId)).isFalse();
+    assertThat(measureWriteNanos()).isLessThan(Duration.ofMillis(10).toNanos());
+
+    produceForMillis(30_000);
+    assertThat(scenario.getState().isrMask()).isEqualTo(state.isrMask());
+    assertThat(scenario.getState().leaderEpoch()).isEqualTo(state.leaderEpoch());
+
+    setLatency(cause, Duration.ZERO, brokerId);
+    produceForMillis(10_000);
+    assertThat(scenario.getState().isrMask()).isEqualTo(initialState.isrMask());
+    assertThat(scenario.getState().leaderId()).isEqualTo(1);
+    assertThat(scenario.getEventCount("controller.broker_slow")).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void ignoresSlownessThatMostBrokersShare(Cause cause) {
+    setLatency(cause, ADDED_LATENCY, 1, 2, 3, 4);
+    produceForMillis(15_000);
+
+    assertThat(scenario.getEventCount("controller.broker_slow")).isZero();
+    assertThat(scenario.getState()).isEqualTo(initialState);
+  }
+
+  @Test
+  void ignoresSlowControllers() {
+    scenario.getControllerMachines().stream()
+        .limit(4)
+        .forEach(machine -> machine.setSendDelay(Duration.ofMillis(60)));
+    produceForMillis(10_000);
+
+    assertThat(scenario.getEventCount("controller.broker_slow")).isZero();
+  }
+
+  @Test
+  void ignoresOverloadedEventLoop() {
+    for (int count = 0; count < 100; count++) {
+      scenario.getMachine(1).stallEventLoop("broker", Duration.ofMillis(70));
+      scenario.startProduce(1, "value-" + count);
+      scenario.runForMillis(71);
+    }
+
+    assertThat(scenario.getEventCount("controller.broker_slow")).isZero();
+  }
+
+  @Test
+  void readmitsSlowBrokerThatMinimumIsrNeeds() {
+    setLatency(Cause.NETWORK, ADDED_LATENCY, 2);
+    produceForMillis(3000);
+    assertThat(scenario.getState().isInSync(2)).isFalse();
+
+    scenario.crashAndFence(3);
+    expectedFencingCount = 1;
+    produceForMillis(1000);
+
+    assertThat(scenario.getState().isInSync(2)).isTrue();
+    assertThat(getSlowBrokerIds()).containsExactly(2);
+    scenario.produceValues("after");
+  }
+
+  @Test
+  void waitsLongerBeforeItTrustsBrokerThatIsSlowRepeatedly() {
+    for (int round = 0; round < 12; round++) {
+      setLatency(Cause.NETWORK, ADDED_LATENCY, 1);
+      produceForMillis(3000);
+      setLatency(Cause.NETWORK, Duration.ZERO, 1);
+      produceForMillis(7000);
+    }
+
+    assertThat(scenario.getEventCount("controller.broker_slow")).isEqualTo(2);
+  }
+
+  @Test
+  void keepsSlowBrokerAcrossControllerFailover() {
+    setLatency(Cause.NETWORK, ADDED_LATENCY, 1);
+    produceForMillis(3000);
+
+    scenario.waitForActiveController().getMachine().crash();
+    produceForMillis(10_000);
+
+    assertThat(getSlowBrokerIds()).containsExactly(1);
+    assertThat(scenario.getEventCount("controller.broker_slow")).isOne();
+  }
+
+  /** No single pause reaches the session timeout. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void avoidsBrokerThatIsSuspendedForMostOfTheTime(int brokerId) {
+    scenario.produceValues("before");
+    suspendRepeatedly(10, 190, 10, brokerId);
+    assertThat(scenario.getState().isInSync(brokerId)).isFalse();
+
+    suspendRepeatedly(100, 190, 10, brokerId);
+    assertThat(scenario.getState().isInSync(brokerId)).isFalse();
+    assertThat(scenario.getEventCount("controller.broker_slow")).isOne();
+
+    scenario.produceValues("after");
+    scenario.assertReplicasHold("before", "after");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 300", "50, 50"})
+  void keepsBrokerThatRunsForAtLeastHalfOfTheTime(int pauseMillis, int runMillis) {
+    suspendRepeatedly(50, pauseMillis, runMillis, 1);
+    assertThat(scenario.getState()).isEqualTo(initialState);
+  }
+
+  @Test
+  void keepsSuspendedBrokerThatMinimumIsrNeeds() {
+    scenario.crashAndFence(3);
+    expectedFencingCount = 1;
+    suspendRepeatedly(50, 190, 10, 2);
+    assertThat(scenario.getState().isInSync(2)).isTrue();
+  }
+
+  @Test
+  void changesNothingWhileHalfOfTheBrokersAreSuspended() {
+    suspendRepeatedly(50, 190, 10, 1, 2, 3);
+    scenario.runForMillis(3000);
+    assertThat(scenario.getState()).isEqualTo(initialState);
+  }
+
+  private Set<Integer> getSlowBrokerIds() {
+    return scenario.cluster.getImage().getSlowBrokerIds();
+  }
+
+  private void setLatency(Cause cause, Duration latency, int... brokerIds) {
+    for (int brokerId : brokerIds) {
+      if (cause == Cause.NETWORK) {
+        scenario.getMachine(brokerId).setSendDelay(latency);
+      } else {
+        scenario
+            .getDisk(brokerId)
+            .setSyncLatency(latency.plusNanos(100_000), latency.plusMillis(1));
+      }
+    }
+  }
+
+  private void produceForMillis(int durationMillis) {
+    for (int count = 0; count < durationMillis / WRITE_INTERVAL_MILLIS; count++) {
+      scenario.startProduce(
+          scenario.getState().leaderId(), "value-" + scenario.simulator.getNanos());
+      scenario.runForMillis(WRITE_INTERVAL_MILLIS);
+    }
+  }
+
+  private long measureWriteNanos() {
+    long startNanos = scenario.simulator.getNanos();
+    scenario.produceValues("measured");
+    return scenario.simulator.getNanos() - startNanos;
+  }
+
+  private void suspendRepeatedly(int pauseCount, int pauseMillis, int runMillis, int... brokerIds) {
+    for (int index = 0; index < pauseCount; index++) {
+      for (int brokerId : brokerIds) {
+        scenario.getMachine(brokerId).pause();
+      }
+      scenario.runForMillis(pauseMillis);
+      for (int brokerId : brokerIds) {
+        scenario.getMachine(brokerId).resume();
+      }
+      scenario.runForMillis(runMillis);
+    }
+  }
+}
