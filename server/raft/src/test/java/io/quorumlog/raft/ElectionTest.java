@@ -264,6 +264,17 @@ class ElectionTest {
   }
 
   @Test
+  void electsLeaderOnOverloadedDisksOfUnequalSpeed() {
+    var quorum = startQuorum(9, 3, 0);
+    SimulatedNode leader = quorum.waitForLeader();
+    List<SimulatedMachine> followers = getMachines(quorum.getFollowers(leader));
+    followers.getFirst().getDisk().setSyncLatency(Duration.ofMillis(200), Duration.ofMillis(220));
+    followers.getLast().getDisk().setSyncLatency(Duration.ofMillis(600), Duration.ofMillis(660));
+    leader.machine.crash();
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
   void resignsWhenOwnDiskStalls() {
     var quorum = startQuorum(10, 3, 0);
     SimulatedNode leader = quorum.waitForLeader();

@@ -69,6 +69,25 @@ class TakeoverTimeTest {
     assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
   }
 
+  /** The request is lost while the candidate's own vote waits for its disk. */
+  @Test
+  void electsLeaderWithinOneSecondAfterCandidateDiskResumes() {
+    var quorum = SimulatedQuorum.startQuorum(1, 3, 3);
+    SimulatedNode leader = quorum.waitForLeader();
+    List<SimulatedNode> followers = quorum.getFollowers(leader);
+    followers.getFirst().machine.getDisk().setStalled(true);
+    long electionCount = quorum.getEventCount("election_started");
+    leader.machine.crash();
+    quorum.simulator.waitUntil(
+        "the vote starts", () -> quorum.getEventCount("election_started") > electionCount);
+    followers.getLast().restartProcess();
+    quorum.runForMillis(2000);
+
+    followers.getFirst().machine.getDisk().setStalled(false);
+
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
+  }
+
   private static Duration measureTakeover(int seed) {
     var quorum = SimulatedQuorum.startQuorum(seed, seed % 3 == 0 ? 3 : 5, 3);
     Simulator simulator = quorum.simulator;

@@ -111,10 +111,10 @@ public final class WitnessSelector {
               .min(
                   Comparator.comparing(
                           (BrokerRegistration broker) -> !liveIds.contains(broker.brokerId()))
-                      .thenComparing(broker -> rackCounts.getOrDefault(broker.rack(), 0))
-                      .thenComparing(broker -> hostCounts.getOrDefault(getHost(broker), 0))
+                      .thenComparingInt(broker -> rackCounts.getOrDefault(broker.rack(), 0))
+                      .thenComparingInt(broker -> hostCounts.getOrDefault(getHost(broker), 0))
                       .thenComparing(broker -> !currentIds.contains(broker.brokerId()))
-                      .thenComparing(BrokerRegistration::brokerId));
+                      .thenComparingInt(BrokerRegistration::brokerId));
       if (next.isEmpty()) {
         break;
       }

@@ -22,7 +22,13 @@ final class ElectionTimeouts {
   /** The epochs that this voter has entered since a leader last committed in its own. */
   private int epochCount;
 
-  /** Added to each wait for another node's write. It is 0 unless this voter's own vote was slow. */
+  /** By how much the sync of this voter's last vote exceeded the short timeout, or 0. */
+  private long voteExcessNanos;
+
+  /**
+   * Added to each wait for another node's write. It is 0 unless this voter's last two votes were
+   * both slow: after a single stall, a long wait would only delay the next attempt.
+   */
   private long writeAllowanceNanos;
 
   ElectionTimeouts(ActiveClock clock, VoterTiming timing) {
@@ -34,6 +40,7 @@ final class ElectionTimeouts {
   /** Ends the failover. */
   void recordEstablishedLeader() {
     epochCount = 0;
+    voteExcessNanos = 0;
     writeAllowanceNanos = 0;
   }
 
@@ -49,9 +56,10 @@ final class ElectionTimeouts {
 
   /** Records that this voter has stored a vote that it cast at {@code voteNanos}. */
   void recordVoteSync(long voteNanos) {
-    long excessNanos = clock.getNanos() - voteNanos - timing.getShortTimeoutNanos();
+    long excessNanos = Math.max(0, clock.getNanos() - voteNanos - timing.getShortTimeoutNanos());
     if (epochCount > 0) {
-      writeAllowanceNanos = VoterTiming.WRITE_TIME_SPREAD * Math.max(0, excessNanos);
+      writeAllowanceNanos = VoterTiming.WRITE_TIME_SPREAD * Math.min(excessNanos, voteExcessNanos);
+      voteExcessNanos = excessNanos;
     }
   }
 
