@@ -1,0 +1,47 @@
+# Running in containers and on hardened machines
+
+## The findings
+
+| Condition | Result at 0d59a36 |
+|---|---|
+| Brokers restart in turn on new IP addresses, 5 s after each reports ready | Writes stalled for 31 to 39 s; Kafka's for 2 to 6 s |
+| A volume that belongs to root and is writable by the group | No start |
+| A secret of mode 0440 | No start |
+| A `noexec` temporary directory | Every zstd and snappy write failed, without a log line |
+
+All earlier tests ran as one user, on literal addresses, with an ordinary `/tmp`. @@OLD@@
+
+## Changing addresses
+
+Two faults added up. The JVM caches a lookup for 30 s, so the peers dialed the old address. And "ready" meant unfenced, which needs only the
+broker's own connections to the controllers, so the next broker was stopped while this one was in no ISR.
+
+The cache now lasts 1 s, for failed lookups too. No cache at all was rejected: a lost peer is dialed many times a second, by every broker.
+
+Readiness waits for the replication links and for every ISR, but only after a start or a fencing. Applying that test at all times would take a
+serving broker out of a load balancer whenever one of its replicas lags. Partitions without a leader are left out, or a cluster that starts
+its nodes one by one would never get its first ready broker.
+
+## Files
+
+The node tried to remove the group's permissions from its data directory, which only the owner may do. It now keeps them if it must, and a
+umask closes its own files to other users. A secret may be readable by its group.
+
+The compression libraries unpack native code into the temporary directory. Unpacking it into `lib/` at build time would avoid the question, but
+ties the archive to one processor architecture. The node tests whether a file there can be executable, and otherwise uses its data directory.
+
+## Memory
+
+With the JVM's limits derived from 512 MiB, a broker that stored and served 600 MB on 1,500 partitions peaked at 243 MiB of resident memory
+(one run). The limit was given with `-XX:MaxRAM`. No cgroup enforced it, and no container engine was available.
+
+## The node's class path
+
+A broker ran from the class path of the command line, with the load generator and the fault injector on it. It now runs from the jar of `node`,
+whose manifest names its dependencies. The obstacle was the AOT cache: it is valid only for a class path that starts with the one from which it
+was recorded, and the training run used the launcher and the demo's clients in the nodes' process. Loading those through a child class loader
+would have worked, but would make the server name a tool. The nodes of the training run now share a process of their own, driven over its
+standard input.
+
+That left the tools' classes out of the cache, and `cluster start-node` took 1.1 s with the nodes' cache (three runs, on a busy machine). The
+training command now records a second cache of itself.@@AOT@@
