@@ -37,6 +37,7 @@ public record ClusterHealth(
       String host,
       BrokerRegistration.State state,
       boolean isReachable,
+      boolean isSlow,
       int leaderCount,
       int replicaCount,
       int outOfSyncCount) {}
@@ -123,6 +124,7 @@ public record ClusterHealth(
               broker.internalEndpoint().host(),
               broker.state(),
               !unreachableBrokerIds.contains(broker.brokerId()),
+              image.getSlowBrokerIds().contains(broker.brokerId()),
               counts.leaderCount,
               counts.replicaCount,
               counts.outOfSyncCount));

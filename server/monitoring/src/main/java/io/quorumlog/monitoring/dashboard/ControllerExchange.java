@@ -147,7 +147,7 @@ public final class ControllerExchange {
   private void pollVoters() {
     for (int peerId : List.copyOf(linksById.keySet())) {
       if (voters.stream().noneMatch(voter -> voter.nodeId() == peerId)) {
-        linksById.remove(peerId).closeLink();
+        Objects.requireNonNull(linksById.remove(peerId)).closeLink();
       }
     }
     for (VoterProgress voter : voters) {

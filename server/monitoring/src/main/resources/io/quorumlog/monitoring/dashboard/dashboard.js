@@ -3,11 +3,11 @@ import { changeSortOrder, createElement, formatTime, renderSection } from "./ele
 import {
   renderBrokers, renderControllers, renderFailovers, renderLookup, renderPartitionsAtRisk, renderStatus, renderTotals,
 } from "./health.js";
-import { renderGroups, renderLoad, renderTopics } from "./traffic.js";
+import { renderBalancer, renderGroups, renderLoad, renderTopics } from "./traffic.js";
 
 const VIEW_INTERVAL_MILLIS = 1000;
 const VIEW_TIMEOUT_MILLIS = 2500;
-const LAG_INTERVAL_MILLIS = 5000;
+const DETAIL_INTERVAL_MILLIS = 5000;
 const LAG_TIMEOUT_MILLIS = 10_000;
 
 const lookupInput = document.getElementById("lookup-query");
@@ -16,6 +16,7 @@ let view = null;
 let viewError = null;
 let lag = null;
 let lookup = null;
+let balancer = null;
 
 async function fetchJson(path, timeoutMillis) {
   const response = await fetch(path, { signal: AbortSignal.timeout(timeoutMillis) });
@@ -39,6 +40,7 @@ function renderPage() {
   renderPartitionsAtRisk(view);
   renderLookup(view, lookup, lookupInput.value.trim());
   renderLoad(view);
+  renderBalancer(view, balancer);
   renderFailovers(view);
   renderTopics(view, lag);
   renderGroups(lag);
@@ -64,6 +66,10 @@ async function refreshView() {
 
 async function refreshLag() {
   lag = await fetchJson("lag.json", LAG_TIMEOUT_MILLIS).catch(() => null);
+}
+
+async function refreshBalancer() {
+  balancer = await fetchJson("balancer.json", VIEW_TIMEOUT_MILLIS).catch(() => null);
 }
 
 async function repeatRefresh(refresh, intervalMillis) {
@@ -92,4 +98,5 @@ document.addEventListener("click", async ({ target }) => {
 });
 
 repeatRefresh(refreshView, VIEW_INTERVAL_MILLIS);
-repeatRefresh(refreshLag, LAG_INTERVAL_MILLIS);
+repeatRefresh(refreshLag, DETAIL_INTERVAL_MILLIS);
+repeatRefresh(refreshBalancer, DETAIL_INTERVAL_MILLIS);

@@ -30,10 +30,12 @@ export function formatDuration(millis) {
   return millis >= 1000 ? `${(millis / 1000).toFixed(1)} s` : `${millis.toFixed(millis < 10 ? 1 : 0)} ms`;
 }
 
-export function formatByteRate(bytesPerSecond) {
-  const exponent = Math.min(3, Math.floor(Math.log10(Math.max(1, bytesPerSecond)) / 3));
-  return `${(bytesPerSecond / 1000 ** exponent).toFixed(exponent === 0 ? 0 : 1)} ${["B", "kB", "MB", "GB"][exponent]}/s`;
+export function formatBytes(byteCount) {
+  const exponent = Math.min(4, Math.floor(Math.log10(Math.max(1, byteCount)) / 3));
+  return `${(byteCount / 1000 ** exponent).toFixed(exponent === 0 ? 0 : 1)} ${["B", "kB", "MB", "GB", "TB"][exponent]}`;
 }
+
+export const formatByteRate = (bytesPerSecond) => `${formatBytes(bytesPerSecond)}/s`;
 
 export function formatIds(ids, maxCount = 8) {
   return ids.slice(0, maxCount).join(", ") + (ids.length > maxCount ? ` and ${ids.length - maxCount} more` : "");
@@ -61,6 +63,8 @@ export function renderSection(id, ...children) {
 /** A column of text that takes the remaining width, and is cut off with its full text as the tooltip. */
 export const nameColumn = (getValue, createCell = getValue) => ({ className: "name", getValue, createCell });
 export const textColumn = (getValue, createCell = getValue) => ({ className: "", getValue, createCell });
+/** A column of text that wraps. */
+export const proseColumn = (getValue) => ({ className: "prose", getValue, createCell: getValue });
 /** A column of numbers, in which null and undefined stand for unknown. */
 export const numberColumn = (getValue, format = formatCount) => ({
   className: "number",

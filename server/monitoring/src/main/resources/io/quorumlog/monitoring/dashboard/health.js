@@ -1,10 +1,10 @@
 // The sections that say whether the cluster is healthy, what is down and what is at risk.
 import {
   compareValues, createBadge, createElement, createNote, formatByteRate, formatCondition, formatCount, formatDuration,
-  formatIds, formatQuantity, formatTime, nameColumn, numberColumn, renderSection, renderTable, setAttributes, sumValues, textColumn,
+  formatIds, formatQuantity, formatTime, nameColumn, numberColumn, proseColumn, renderSection, renderTable, setAttributes, sumValues, textColumn,
 } from "./elements.js";
 
-const NO_LEADER = -1;
+export const NO_LEADER = -1;
 // The phases during which some partitions cannot be written, or no metadata can change.
 const STALL_PHASES = new Set(["detection", "detection and commit", "commit", "handover", "election"]);
 // Each condition of a partition, the worst first, with its severity and its effect.
@@ -31,6 +31,7 @@ function classifyBroker(view, broker) {
   if (!broker.isReachable) return "unreachable";
   if (broker.state === "SHUTTING_DOWN") return "shutting_down";
   if (!hasQuorum(view)) return "unknown";
+  if (broker.isSlow) return "slow";
   return broker.outOfSyncCount > 0 ? "catching_up" : "healthy";
 }
 
@@ -49,6 +50,7 @@ function listProblems(view) {
     describeNodes("error", blockingIds, "broker", "must return before leaders can be elected"),
     describeNodes("error", listBrokerIds("unreachable"), "broker", "without heartbeats, but not fenced"),
     describeNodes("warning", listBrokerIds("fenced"), "broker", "fenced"),
+    describeNodes("warning", listBrokerIds("slow"), "broker", "slow, and relieved of leaderships"),
     describeNodes("warning", controllers.filter((peer) => peer.metadataOffset === null).map((peer) => peer.id), "controller", "unreachable"),
     health.brokers.length === 0 && ["warning", "No broker has registered."],
   ].filter(Boolean);
@@ -115,7 +117,7 @@ export function renderBrokers(view) {
       Host: nameColumn((broker) => broker.host),
       Since: numberColumn((broker) => (broker.state === "FENCED" ? findLoss(broker)?.startMillis : null), formatTime),
       Heartbeats: textColumn((broker) => (broker.isReachable ? "arrive" : "none")),
-      Reason: { ...textColumn(describeReason), className: "prose" },
+      Reason: proseColumn(describeReason),
     },
   });
 }
@@ -152,7 +154,7 @@ function createPartitionColumns(view) {
     Leader: textColumn((row) => row.leaderId, (row) => (row.leaderId === NO_LEADER ? "none" : `${row.leaderId}`)),
     Replicas: textColumn((row) => row.replicas.join(), (row) => createTiles(row.replicas)),
     ISR: textColumn((row) => row.isr.join(", ") || "none"),
-    Hosts: { ...textColumn((row) => row.replicas.map((id) => brokersById.get(id)?.host ?? "unknown").join(", ")), className: "prose" },
+    Hosts: proseColumn((row) => row.replicas.map((id) => brokersById.get(id)?.host ?? "unknown").join(", ")),
   };
 }
 

@@ -1,6 +1,8 @@
-// The sections on load, topics and consumer lag.
-import { formatByteRate, formatCount, formatIds, nameColumn, numberColumn, renderTable, textColumn } from "./elements.js";
-import { createLookupLink, createPartitionName } from "./health.js";
+// The sections on load, the balancer, topics and consumer lag.
+import {
+  formatByteRate, formatBytes, formatCount, formatIds, formatTime, nameColumn, numberColumn, proseColumn, renderTable, textColumn,
+} from "./elements.js";
+import { createLookupLink, createPartitionName, NO_LEADER } from "./health.js";
 
 const RATE_COLUMNS = {
   "Records/s": numberColumn((row) => row.rates.recordsIn),
@@ -52,6 +54,31 @@ export function renderLoad({ load, health }) {
       From: nameColumn((row) => `${row.principal.replace(/^User:(ANONYMOUS$)?/, "")}@${row.host}`.replace(/^@/, "")),
       Produced: numberColumn((row) => row.bytesIn, formatByteRate),
       Fetched: numberColumn((row) => row.bytesOut, formatByteRate),
+    },
+  });
+}
+
+function describeBalancer({ quorum }, status) {
+  if (quorum.leaderId === NO_LEADER) return "It moves nothing without an active controller.";
+  if (!status) return "Its state is unknown.";
+  if (status.state === "STANDBY") return `Only the active controller, ${quorum.leaderId}, shows its moves.`;
+  const moveCount = status.runningMoveCount + status.waitingMoveCount;
+  return status.detail + (moveCount > 0 ? ` Moves: ${status.runningMoveCount} running, ${status.waitingMoveCount} waiting.` : "") +
+    (status.recentChanges.length > 0 ? ` The latest ${status.recentChanges.length} decisions:` : "");
+}
+
+/** {@code status} is null while it is unknown. */
+export function renderBalancer(view, status) {
+  renderTable("balancer", {
+    rows: status?.recentChanges ?? [],
+    notes: [describeBalancer(view, status)],
+    columns: {
+      Time: textColumn((change) => formatTime(change.timeMillis)),
+      Topic: linkColumn((change) => change.topic),
+      Partitions: numberColumn((change) => change.partitionCount),
+      Leaders: textColumn((change) => `${formatIds(change.previousLeaderIds, 3)} → ${formatIds(change.leaderIds, 3)}`),
+      Copies: numberColumn((change) => change.copiedBytes, formatBytes),
+      Reason: proseColumn((change) => change.explanation),
     },
   });
 }
