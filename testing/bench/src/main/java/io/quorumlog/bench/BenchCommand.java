@@ -25,7 +25,8 @@ import picocli.CommandLine.Option;
       ControlPlaneCommand.class,
       InjectCommand.class,
       KafkaCommand.class,
-      MergeCommand.class
+      MergeCommand.class,
+      StressCommand.class
     },
     description =
         "Measures latency, CPU per record and failover under an open-loop load, and checks every record.")

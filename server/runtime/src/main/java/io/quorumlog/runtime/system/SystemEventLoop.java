@@ -74,7 +74,7 @@ final class SystemEventLoop implements EventLoop {
   SystemEventLoop(SystemRuntime runtime, Transport transport, String name, RandomGenerator random) {
     this.runtime = runtime;
     this.random = random;
-    this.taskMonitor = new TaskMonitor(name);
+    this.taskMonitor = new TaskMonitor(name, this::getCpuNanos);
     this.allocator =
         new RecyclingAllocator(
             runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.FREE_BUFFERS)

@@ -1,5 +1,6 @@
 package io.quorumlog.runtime.system;
 
+import java.util.function.LongSupplier;
 import io.quorumlog.common.LogThrottle;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ final class TaskMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(TaskMonitor.class);
   private static final long LONG_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long WINDOW_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** Reading the CPU time is a system call. A task's share is overstated by at most this. */
+  private static final long CPU_SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** The longest task since {@code startNanos}, and the longest of the window before. */
   private record Window(long startNanos, long longestNanos, long previousLongestNanos) {
@@ -31,9 +35,13 @@ final class TaskMonitor {
   private final String loopName;
   private final LogThrottle throttle = new LogThrottle();
   private volatile Window window = new Window(0, 0, 0);
+  private final LongSupplier cpuClock;
+  private long sampleNanos;
+  private long sampledCpuNanos;
   private @Nullable String taskName;
 
-  TaskMonitor(String loopName) {
+  TaskMonitor(String loopName, LongSupplier cpuClock) {
+    this.cpuClock = cpuClock;
     this.loopName = loopName;
   }
 
@@ -51,10 +59,16 @@ final class TaskMonitor {
     if (durationNanos >= LONG_TASK_NANOS
         && (durationNanos > current.longestNanos || throttle.tryAcquire(endNanos))) {
       LOG.warn(
-          "Task {} occupied event loop {} for {} ms",
+          "Task {} occupied event loop {} for {} ms, with at most {} ms of CPU time",
           taskName != null ? taskName : task.getClass().getNestHost().getSimpleName(),
           loopName,
-          TimeUnit.NANOSECONDS.toMillis(durationNanos));
+          TimeUnit.NANOSECONDS.toMillis(durationNanos),
+          TimeUnit.NANOSECONDS.toMillis(
+              Math.min(durationNanos, cpuClock.getAsLong() - sampledCpuNanos)));
+    }
+    if (endNanos - sampleNanos >= CPU_SAMPLE_INTERVAL_NANOS) {
+      sampleNanos = endNanos;
+      sampledCpuNanos = cpuClock.getAsLong();
     }
     taskName = null;
   }

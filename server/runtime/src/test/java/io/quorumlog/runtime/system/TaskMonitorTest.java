@@ -10,7 +10,7 @@ class TaskMonitorTest {
 
   @Test
   void reportsTheLongestTaskForAtLeastOneMinuteAndAtMostTwo() {
-    var monitor = new TaskMonitor("broker");
+    var monitor = new TaskMonitor("broker", () -> 0);
     long startNanos = 100 * MINUTE_NANOS;
     monitor.recordTask(() -> {}, startNanos, startNanos + 900);
     monitor.recordTask(() -> {}, startNanos + 1_000, startNanos + 1_200);

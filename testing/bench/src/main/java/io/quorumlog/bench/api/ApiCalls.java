@@ -218,7 +218,7 @@ public record ApiCalls(
     return topics.getNames().get(index % topics.getNames().size());
   }
 
-  private String getGroup(int index) {
+  public String getGroup(int index) {
     return getTopic(index) + "-group-" + index;
   }
 

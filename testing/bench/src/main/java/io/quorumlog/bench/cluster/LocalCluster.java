@@ -1,5 +1,6 @@
 package io.quorumlog.bench.cluster;
 
+import java.util.Objects;
 import io.quorumlog.bench.workload.Workload;
 import io.quorumlog.launcher.ClusterDirectory;
 import io.quorumlog.launcher.ClusterManifest;
@@ -138,6 +139,12 @@ public final class LocalCluster implements Closeable {
       }
     }
     return addresses;
+  }
+
+  /** Returns the HTTP address of the first controller. */
+  public URI getControllerAddress() throws IOException {
+    int controllerId = readManifest().listNodes(NodeRole.CONTROLLER).getFirst().id();
+    return URI.create(Objects.requireNonNull(directory.readHttpUrl(controllerId)));
   }
 
   public Path getDataDirectory(NodeEntry node) {
