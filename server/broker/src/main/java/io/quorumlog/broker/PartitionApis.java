@@ -8,6 +8,7 @@ import io.quorumlog.broker.produce.ProduceHandler;
 import io.quorumlog.broker.produce.ProducerIdHandler;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.protocol.ResponseWorker;
 import java.util.List;
 
 /** The APIs that read and write partitions. */
@@ -15,12 +16,13 @@ final class PartitionApis {
   private PartitionApis() {}
 
   static List<ApiBinding<?>> createBindings(BrokerServices services) {
+    var worker = new ResponseWorker(services.loop(), "offset-requests");
     return List.of(
         new ProduceHandler(services).getApiBinding(),
         new ProducerIdHandler(services).getApiBinding(),
         new FetchHandler(services).getApiBinding(),
-        new ListOffsetsHandler(services).getApiBinding(),
-        new EpochEndHandler(services).getApiBinding(),
-        new DeleteRecordsHandler(services).getApiBinding());
+        new ListOffsetsHandler(services, worker).getApiBinding(),
+        new EpochEndHandler(services, worker).getApiBinding(),
+        new DeleteRecordsHandler(services, worker).getApiBinding());
   }
 }

@@ -127,7 +127,7 @@ class ProtocolChangeTest {
           } else if (!classicMembers.isEmpty()) {
             classicMembers.get(classicIndex).takeStep();
           }
-          fixture.runForMillis(random.nextInt(3) * 5);
+          fixture.runForMillis(random.nextInt(3) * 5L);
         }
       }
       assertThat(streamOwnedIndexes()).doesNotHaveDuplicates();

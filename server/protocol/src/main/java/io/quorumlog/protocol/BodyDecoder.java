@@ -20,24 +20,36 @@ final class BodyDecoder {
   /** An estimate of the heap that a decoded field takes. */
   private static final long FIELD_BYTES = 32;
 
+  /** The same for a large request, whose entries become results and a response all at once. */
+  private static final long LARGE_REQUEST_FIELD_BYTES = 160;
+
   private final int maxFieldCount;
+  private final long fieldBytes;
   private final long maxProbeCount;
   private final Map<Integer, KeyCollisionGuard> collisionGuards = new HashMap<>();
 
   /** A decoded body, which refers to the record batches in its input. */
   record Body(ApiMessage message, long heapBytes) {}
 
-  private BodyDecoder(int maxFieldCount, long maxProbeCount) {
+  private BodyDecoder(int maxFieldCount, long fieldBytes, long maxProbeCount) {
+    this.fieldBytes = fieldBytes;
     this.maxFieldCount = maxFieldCount;
     this.maxProbeCount = maxProbeCount;
   }
 
   static BodyDecoder createForLoop(int maxFieldCount) {
-    return new BodyDecoder(Math.min(maxFieldCount, MAX_INLINE_FIELD_COUNT), MAX_INLINE_PROBE_COUNT);
+    return new BodyDecoder(
+        Math.min(maxFieldCount, MAX_INLINE_FIELD_COUNT), FIELD_BYTES, MAX_INLINE_PROBE_COUNT);
   }
 
-  static BodyDecoder createForWorker(int maxFieldCount) {
-    return new BodyDecoder(maxFieldCount, MAX_PROBE_COUNT);
+  /**
+   * Lowers {@code maxFieldCount} so that a request and its response fit in {@code maxHeapBytes}.
+   */
+  static BodyDecoder createForWorker(int maxFieldCount, long maxHeapBytes) {
+    return new BodyDecoder(
+        (int) Math.min(maxFieldCount, maxHeapBytes / LARGE_REQUEST_FIELD_BYTES),
+        LARGE_REQUEST_FIELD_BYTES,
+        MAX_PROBE_COUNT);
   }
 
   /** Throws a {@link RuntimeException} of any type if {@code input} is invalid or too large. */
@@ -50,7 +62,7 @@ final class BodyDecoder {
                 .checkBody(input.duplicate().readerIndex(bodyIndex), maxFieldCount));
     ApiMessage message = header.apiKey().messageType.newRequest();
     message.read(reader, header.version());
-    return new Body(message, FIELD_BYTES * reader.getFieldCount() + reader.getCopiedBytes());
+    return new Body(message, fieldBytes * reader.getFieldCount() + reader.getCopiedBytes());
   }
 
   private KeyCollisionGuard getCollisionGuard(ApiKeys apiKey, short version) {

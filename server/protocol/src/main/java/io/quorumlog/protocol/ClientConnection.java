@@ -150,6 +150,10 @@ final class ClientConnection implements ConnectionHandler {
         : 0;
   }
 
+  int getMaxResponseBytes() {
+    return memoryAccount.getMaxHeldBytes();
+  }
+
   int getResponseAllowanceBytes() {
     return memoryAccount.getResponseAllowanceBytes();
   }
@@ -302,6 +306,7 @@ final class ClientConnection implements ConnectionHandler {
           if (open) {
             request.heapBytes += decoded.heapBytes();
             inFlightRequestBytes += decoded.heapBytes();
+            request.bodyCopied = true;
             request.resumeReading();
             runHandler(decoded, request);
             handleBufferChange();

@@ -98,6 +98,10 @@ final class ClientMemory {
       return (requestBytes == 0 || reserved) && !(busy && isUnderPressure());
     }
 
+    int getMaxHeldBytes() {
+      return (int) maxBytes;
+    }
+
     /** Returns the size for a response that may be shortened: a share of the free memory. */
     int getResponseAllowanceBytes() {
       return (int)

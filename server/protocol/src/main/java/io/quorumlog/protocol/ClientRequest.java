@@ -36,6 +36,9 @@ final class ClientRequest implements RequestContext {
   /** What the connection charges for this request while it is in flight. */
   long heapBytes;
 
+  /** Whether the body was decoded from a copy of the frame. */
+  boolean bodyCopied;
+
   ClientRequest(
       ClientConnection connection,
       ApiStatistics statistics,
@@ -122,6 +125,11 @@ final class ClientRequest implements RequestContext {
   }
 
   @Override
+  public boolean ownsRecords() {
+    return bodyCopied;
+  }
+
+  @Override
   public boolean isConnected() {
     return connection.isOpen();
   }
@@ -160,6 +168,11 @@ final class ClientRequest implements RequestContext {
       connection.bufferResponse(
           this, new BufferedResponse(frameParts, ownBytes + (long) Integer.BYTES * parts.size()));
     }
+  }
+
+  @Override
+  public int getMaxResponseBytes() {
+    return connection.getMaxResponseBytes();
   }
 
   @Override

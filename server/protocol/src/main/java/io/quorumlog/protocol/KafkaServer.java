@@ -79,9 +79,10 @@ public final class KafkaServer {
             settings.get(ProtocolSettings.MAX_BUFFERED_RESPONSE_BYTES),
             settings.get(ProtocolSettings.MAX_REQUEST_FIELDS));
     loopDecoder = BodyDecoder.createForLoop(limits.maxRequestFields());
-    workerDecoder = BodyDecoder.createForWorker(limits.maxRequestFields());
     decodingWorker = new ResponseWorker(loop, "request-decoder");
     memory = new ClientMemory(runtime, loop, settings);
+    workerDecoder =
+        BodyDecoder.createForWorker(limits.maxRequestFields(), memory.getMaxReservedBytes());
     maxRequestBytes =
         Math.min(settings.get(ProtocolSettings.MAX_REQUEST_BYTES), memory.getMaxReservedBytes());
     setConnectionLimits(settings);

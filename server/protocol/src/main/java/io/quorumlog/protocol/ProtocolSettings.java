@@ -80,7 +80,7 @@ public final class ProtocolSettings {
           500_000,
           100,
           Integer.MAX_VALUE,
-          "The most fields in a request, which bounds its size once decoded. A partition takes 4 to 8. A request with more closes its connection.");
+          "The most fields in a request, which bounds its size once decoded. A partition takes 4 to 8. A request with more closes its connection. The broker lowers it to fit its memory.");
 
   public static final List<Setting<?>> ALL =
       List.of(

@@ -25,7 +25,7 @@ public interface RequestContext {
 
   /**
    * Counts an error code for the metrics. {@link #sendResponse} counts those of its argument, so
-   * only a handler that encodes its response calls this.
+   * only a handler that encodes its response calls this. Thread-safe.
    */
   default void countError(Errors error) {}
 
@@ -60,6 +60,14 @@ public interface RequestContext {
   default void deferInput(long deadlineNanos) {}
 
   boolean isConnected();
+
+  /**
+   * Returns whether the request's record batches stay valid after the handler has returned, as
+   * those of a request with thousands of partitions do.
+   */
+  default boolean ownsRecords() {
+    return false;
+  }
 
   /**
    * Asks that no further request is read from the connection until this one is completed. A handler
@@ -117,6 +125,11 @@ public interface RequestContext {
 
   /** Returns the size that the broker's free memory allows for a response that may be shortened. */
   default int getResponseAllowanceBytes() {
+    return Integer.MAX_VALUE;
+  }
+
+  /** Returns the size of the largest response that the broker's memory can hold. */
+  default int getMaxResponseBytes() {
     return Integer.MAX_VALUE;
   }
 

@@ -1,18 +1,18 @@
 package io.quorumlog.protocol;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Worker;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 
 /**
  * Runs the slow part of requests off the event loop, one at a time. A connection is not read while
@@ -74,12 +74,22 @@ public final class ResponseWorker {
   /** Builds and encodes a response on the worker, and sends it. */
   public void sendResponse(RequestContext context, Worker.Task<ApiMessage> responseBuilder) {
     short version = context.getApiVersion();
+    int maxBytes = context.getMaxResponseBytes();
     submitTask(
         context,
         () -> {
-          ByteBuf body = Unpooled.buffer();
-          ByteBufWriter.writeMessage(body, responseBuilder.run(), version);
-          return ByteBufUtil.getBytes(body, 0, body.readableBytes(), /* copy= */ false);
+          ApiMessage response = responseBuilder.run();
+          ResponseErrors.forEachError(response, context::countError);
+          ObjectSerializationCache cache = new ObjectSerializationCache();
+          int sizeBytes = response.size(cache, version);
+          if (sizeBytes < 0 || sizeBytes > maxBytes) {
+            throw new IOException(
+                "its response exceeds the %d bytes of connections.max.memory.bytes: ask for less"
+                    .formatted(maxBytes));
+          }
+          ByteBuffer body = ByteBuffer.allocate(sizeBytes);
+          response.write(new ByteBufferAccessor(body), cache, version);
+          return body.array();
         },
         body -> context.sendSharedResponse(List.of(body), body.length));
   }

@@ -1,7 +1,9 @@
 package io.quorumlog.runtime;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A thread that runs blocking or long tasks one at a time, in submission order. A task must not
@@ -20,4 +22,14 @@ public interface Worker {
    * order.
    */
   <T> void submit(Task<T> task, Consumer<T> onSuccess, Consumer<IOException> onFailure);
+
+  /** Submits a task that does no I/O. */
+  default <T> void computeResult(Supplier<T> computation, Consumer<T> callback) {
+    submit(
+        computation::get,
+        callback,
+        failure -> {
+          throw new UncheckedIOException(failure);
+        });
+  }
 }

@@ -1,27 +1,26 @@
 package io.quorumlog.bench;
 
-import java.util.concurrent.Callable;
 import io.quorumlog.bench.cluster.ClusterClient;
-import picocli.CommandLine.Command;
-import java.util.concurrent.ExecutionException;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.quorumlog.launcher.JsonFiles;
-import java.util.List;
 import io.quorumlog.bench.cluster.LocalCluster;
-import picocli.CommandLine.Mixin;
-import java.util.Objects;
-import picocli.CommandLine.Option;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import io.quorumlog.common.StartupException;
 import io.quorumlog.bench.stress.StressLoad;
 import io.quorumlog.bench.stress.StressRun;
 import io.quorumlog.bench.stress.StressTarget;
-import java.util.concurrent.TimeoutException;
 import io.quorumlog.bench.workload.TopicSet;
 import io.quorumlog.bench.workload.Workload;
-
+import io.quorumlog.common.StartupException;
+import io.quorumlog.launcher.JsonFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** Runs the stress loads on a new cluster that has a workload's topics and groups. */
 @Command(

@@ -2,7 +2,14 @@ package io.quorumlog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.launcher.BrokerConnection;
+import io.quorumlog.launcher.ClusterDirectory;
+import io.quorumlog.launcher.ClusterProcesses;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -81,6 +88,49 @@ class BenchCommandTest {
             .getSuccessfulOutput();
 
     assertThat(table).contains("Metadata, all topics", "ElectLeaders").doesNotContain("FAILED");
+  }
+
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES)
+  void runsEveryStressLoad(@TempDir Path directory) throws Exception {
+    String table = runStress(directory, "--scale=0.04").getSuccessfulOutput();
+
+    assertThat(table).contains("group-joins", "APIs have arrays").doesNotContain("FAILED");
+  }
+
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES)
+  void failsStressRunWhoseBrokerIsKilled(@TempDir Path directory) throws Exception {
+    var run = new FutureTask<>(() -> runStress(directory, "--loads=idle|new-connections"));
+    Thread.ofVirtual().start(run);
+    var cluster = new ClusterDirectory(directory.resolve("cluster"));
+    Clients.waitUntil(
+        "the unrelated producer's topic exists",
+        () -> cluster.containsCluster() && hasTopic(cluster, "unrelated"));
+    // Its warm-up lasts 5 s, and the first load 10 s.
+    Thread.sleep(7000);
+    new ClusterProcesses(cluster).killNodes(List.of(cluster.readManifest().getNode(3)));
+
+    assertThat(run.get().exitStatus()).isEqualTo(1);
+    assertThat(directory.resolve("stress.json"))
+        .content()
+        .contains("Fencing broker 3", "node 3 exited")
+        .doesNotContain("new-connections");
+  }
+
+  private static Commands.Result runStress(Path directory, String option) throws Exception {
+    return Commands.runQuorumlog(
+        "bench", "stress", "--workload=smoke", "--with=controllers=1", option, "--out", directory);
+  }
+
+  private static boolean hasTopic(ClusterDirectory cluster, String name) {
+    try (var connection =
+        new BrokerConnection(
+            cluster.readManifest().getNode(1).getEndpoint(), Duration.ofSeconds(5))) {
+      return connection.fetchMetadata(List.of(name)).topics().find(name).errorCode() == 0;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   @Test

@@ -86,6 +86,7 @@ final class AclHandler {
 
   private void createAcls(CreateAclsRequestData request, RequestContext context) {
     channel.forwardChanges(
+        context,
         request.creations(),
         (creation, image) -> {
           Acl acl = convertCreation(creation);
@@ -94,16 +95,15 @@ final class AclHandler {
               : List.of(new SecurityChange.AddAcl(acl));
         },
         results ->
-            context.sendResponse(
-                new CreateAclsResponseData()
-                    .setResults(
-                        results.stream()
-                            .map(
-                                result ->
-                                    new AclCreationResult()
-                                        .setErrorCode(result.getErrorCode())
-                                        .setErrorMessage(result.getErrorMessage()))
-                            .toList())));
+            new CreateAclsResponseData()
+                .setResults(
+                    results.stream()
+                        .map(
+                            result ->
+                                new AclCreationResult()
+                                    .setErrorCode(result.getErrorCode())
+                                    .setErrorMessage(result.getErrorMessage()))
+                        .toList()));
   }
 
   /**
@@ -113,6 +113,7 @@ final class AclHandler {
     List<DeleteAclsFilterResult> filterResults =
         request.filters().stream().map(_ -> new DeleteAclsFilterResult()).toList();
     channel.forwardChanges(
+        context,
         IntStream.range(0, filterResults.size()).boxed().toList(),
         (index, image) -> {
           List<Acl> matches = findAcls(request.filters().get(index), image);
@@ -136,7 +137,7 @@ final class AclHandler {
               filterResult.setMatchingAcls(List.of());
             }
           }
-          context.sendResponse(new DeleteAclsResponseData().setFilterResults(filterResults));
+          return new DeleteAclsResponseData().setFilterResults(filterResults);
         });
   }
 

@@ -66,7 +66,7 @@ public final class AdminApis {
     var loggers = new BrokerLoggers(brokerId, runtime.findLogLevels());
     var descriptions =
         new DescribeConfigsHandler(settings, brokerSettings, loggers, view, controller, worker);
-    var alterations = new AlterConfigsHandler(controller, loggers);
+    var alterations = new AlterConfigsHandler(controller, loggers, worker);
     var cluster = new DescribeClusterHandler(view, controller, directory);
     var quorum = new DescribeQuorumHandler(settings, session);
     features = new FeatureHandler(settings, view, session);

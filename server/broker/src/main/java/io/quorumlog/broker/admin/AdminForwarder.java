@@ -6,6 +6,8 @@ import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.KafkaUuids;
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.protocol.admin.AdminResponse;
 import io.quorumlog.protocol.admin.TopicResult;
@@ -20,7 +22,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -66,13 +67,7 @@ final class AdminForwarder {
       List<T> items,
       Function<T, @Nullable F> itemConverter,
       ToIntFunction<F> partitionCounter,
-      Function<List<F>, AdminRequest> requestFactory) {
-    private List<ItemResult<T>> pairWithItems(List<TopicResult> results) {
-      return IntStream.range(0, items.size())
-          .mapToObj(index -> new ItemResult<>(items.get(index), results.get(index)))
-          .toList();
-    }
-  }
+      Function<List<F>, AdminRequest> requestFactory) {}
 
   AdminForwarder(
       NodeRuntime runtime,
@@ -115,17 +110,53 @@ final class AdminForwarder {
   <T, F> void resolveAndForwardItems(
       Translation<T, F> translation, int timeoutMillis, Consumer<List<ItemResult<T>>> callback) {
     long deadlineNanos = computeDeadline(timeoutMillis);
+    synchronize(
+        translation.items,
+        deadlineNanos,
+        callback,
+        () -> sendItems(translation, deadlineNanos, callback));
+  }
+
+  /**
+   * Like {@link #resolveAndForwardItems}, for items whose conversion is too slow for the event
+   * loop.
+   *
+   * @param translationFactory runs on {@code worker} with a current image. Its result's converter
+   *     only looks up what it has prepared.
+   */
+  <T, F> void prepareAndForwardItems(
+      RequestContext context,
+      ResponseWorker worker,
+      List<T> items,
+      Function<ClusterImage, Translation<T, F>> translationFactory,
+      Consumer<List<ItemResult<T>>> callback) {
+    long deadlineNanos = computeDeadline(DEFAULT_TIMEOUT);
+    synchronize(
+        items,
+        deadlineNanos,
+        callback,
+        () -> {
+          ClusterImage image = view.getImage();
+          worker.submitTask(
+              context,
+              () -> translationFactory.apply(image),
+              translation -> sendItems(translation, deadlineNanos, callback));
+        });
+  }
+
+  /** Runs {@code action} once the local image is current, or reports a timeout for each item. */
+  private <T> void synchronize(
+      List<T> items, long deadlineNanos, Consumer<List<ItemResult<T>>> onTimeout, Runnable action) {
     session.sendAdminRequest(
         AdminRequest.CODEC.encodeToBytes(new AdminRequest.Synchronize()),
         getRemainingNanos(deadlineNanos),
         response -> {
           if (response == null) {
             runtime.countEvent("admin.request_timed_out");
-            callback.accept(
-                translation.pairWithItems(
-                    Collections.nCopies(translation.items.size(), TIMED_OUT)));
+            onTimeout.accept(
+                items.stream().map(item -> new ItemResult<>(item, TIMED_OUT)).toList());
           } else {
-            sendItems(translation, deadlineNanos, callback);
+            action.run();
           }
         });
   }

@@ -3,6 +3,7 @@ package io.quorumlog.broker.admin;
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.protocol.admin.AdminRequest.ConfigChange;
 import io.quorumlog.protocol.admin.AdminRequest.ConfigureResources;
@@ -27,16 +28,26 @@ import org.apache.kafka.common.protocol.Errors;
 final class AlterConfigsHandler {
   private final AdminForwarder controller;
   private final BrokerLoggers loggers;
+  private final ResponseWorker worker;
 
   private record Resource(
       byte typeId, String name, boolean replacesAll, List<ConfigChange> changes) {}
 
-  AlterConfigsHandler(AdminForwarder controller, BrokerLoggers loggers) {
+  AlterConfigsHandler(AdminForwarder controller, BrokerLoggers loggers, ResponseWorker worker) {
+    this.worker = worker;
     this.loggers = loggers;
     this.controller = controller;
   }
 
   void handleIncrementalChange(IncrementalAlterConfigsRequestData request, RequestContext context) {
+    worker.runSizedTask(
+        context,
+        request.resources().size(),
+        () -> listResources(request),
+        resources -> applyIncrementalChanges(resources, request.validateOnly(), context));
+  }
+
+  private static List<Resource> listResources(IncrementalAlterConfigsRequestData request) {
     List<Resource> resources = new ArrayList<>();
     for (var resource : request.resources()) {
       List<ConfigChange> changes =
@@ -47,18 +58,36 @@ final class AlterConfigsHandler {
               .toList();
       resources.add(new Resource(resource.resourceType(), resource.resourceName(), false, changes));
     }
+    return resources;
+  }
+
+  private void applyIncrementalChanges(
+      List<Resource> resources, boolean validateOnly, RequestContext context) {
     if (resources.size() == 1
         && resources.getFirst().typeId == ConfigResource.Type.BROKER_LOGGER.id()) {
       Resource resource = resources.getFirst();
-      TopicResult result = changeLogLevels(resource, request.validateOnly(), context.getAccess());
+      TopicResult result = changeLogLevels(resource, validateOnly, context.getAccess());
       context.sendResponse(createIncrementalResponse(List.of(new ItemResult<>(resource, result))));
       return;
     }
     forwardChanges(
-        resources, request.validateOnly(), context, AlterConfigsHandler::createIncrementalResponse);
+        resources, validateOnly, context, AlterConfigsHandler::createIncrementalResponse);
   }
 
   void handleReplacement(AlterConfigsRequestData request, RequestContext context) {
+    worker.runSizedTask(
+        context,
+        request.resources().size(),
+        () -> listResources(request),
+        resources ->
+            forwardChanges(
+                resources,
+                request.validateOnly(),
+                context,
+                AlterConfigsHandler::createReplacementResponse));
+  }
+
+  private static List<Resource> listResources(AlterConfigsRequestData request) {
     List<Resource> resources = new ArrayList<>();
     for (var resource : request.resources()) {
       List<ConfigChange> changes =
@@ -67,8 +96,7 @@ final class AlterConfigsHandler {
               .toList();
       resources.add(new Resource(resource.resourceType(), resource.resourceName(), true, changes));
     }
-    forwardChanges(
-        resources, request.validateOnly(), context, AlterConfigsHandler::createReplacementResponse);
+    return resources;
   }
 
   private TopicResult changeLogLevels(Resource resource, boolean validateOnly, Access access) {
@@ -103,7 +131,9 @@ final class AlterConfigsHandler {
     controller.resolveAndForwardItems(
         translation,
         AdminForwarder.DEFAULT_TIMEOUT,
-        results -> context.sendResponse(responseFactory.apply(results)));
+        results ->
+            worker.sendSizedResponse(
+                context, results.size(), () -> responseFactory.apply(results)));
   }
 
   private ResourceConfiguration convertResource(Resource resource) {

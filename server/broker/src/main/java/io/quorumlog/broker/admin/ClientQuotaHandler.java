@@ -125,15 +125,15 @@ final class ClientQuotaHandler {
 
   private void alterQuotas(AlterClientQuotasRequestData request, RequestContext context) {
     channel.forwardChanges(
+        context,
         request.entries(),
         (entry, _) -> {
           List<SecurityChange> changes = convertEntry(entry);
           return request.validateOnly() ? List.of() : changes;
         },
         results ->
-            context.sendResponse(
-                new AlterClientQuotasResponseData()
-                    .setEntries(results.stream().map(ClientQuotaHandler::convertResult).toList())));
+            new AlterClientQuotasResponseData()
+                .setEntries(results.stream().map(ClientQuotaHandler::convertResult).toList()));
   }
 
   private static AlterClientQuotasResponseData.EntryData convertResult(

@@ -15,7 +15,9 @@ import io.quorumlog.protocol.admin.AdminRequest.TopicCreation;
 import io.quorumlog.protocol.admin.TopicResult;
 import io.quorumlog.protocol.admin.TopicResult.CreatedTopic;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.acl.AclOperation;
@@ -67,9 +69,14 @@ final class CreateTopicsHandler {
   private static CreateTopicsResponseData buildResponse(
       List<ItemResult<CreatableTopic>> results, Access access, BrokerConfigs configs) {
     var response = new CreateTopicsResponseData();
+    // Topics with equal configurations share their descriptions, which are most of a response.
+    Map<List<ConfigEntry>, List<CreatableTopicConfigs>> sharedConfigs = new HashMap<>();
     List<CreatableTopicResult> converted =
         results.stream()
-            .map(result -> convertResult(result.item().name(), result.outcome(), access, configs))
+            .map(
+                result ->
+                    convertResult(
+                        result.item().name(), result.outcome(), access, configs, sharedConfigs))
             .toList();
     ResponseTables.fillByName(
         response.topics(), converted, CreatableTopicResult::name, CreatableTopicResult::setName);
@@ -103,7 +110,11 @@ final class CreateTopicsHandler {
   }
 
   private static CreatableTopicResult convertResult(
-      String name, TopicResult result, Access access, BrokerConfigs configs) {
+      String name,
+      TopicResult result,
+      Access access,
+      BrokerConfigs configs,
+      Map<List<ConfigEntry>, List<CreatableTopicConfigs>> sharedConfigs) {
     var converted =
         new CreatableTopicResult()
             .setName(name)
@@ -120,16 +131,18 @@ final class CreateTopicsHandler {
           .setTopicId(KafkaUuids.convertToKafka(topic.topicId()))
           .setNumPartitions(topic.partitionCount())
           .setReplicationFactor((short) topic.replicationFactor());
-      for (ConfigEntry entry :
-          ConfigEntry.listTopicEntries(name, topic.configOverrides(), configs)) {
-        converted
-            .configs()
-            .add(
-                new CreatableTopicConfigs()
-                    .setName(entry.getName())
-                    .setValue(entry.getValue())
-                    .setConfigSource(entry.getSource().id()));
-      }
+      converted.setConfigs(
+          sharedConfigs.computeIfAbsent(
+              ConfigEntry.listTopicEntries(name, topic.configOverrides(), configs),
+              entries ->
+                  entries.stream()
+                      .map(
+                          entry ->
+                              new CreatableTopicConfigs()
+                                  .setName(entry.getName())
+                                  .setValue(entry.getValue())
+                                  .setConfigSource(entry.getSource().id()))
+                      .toList()));
     }
     return converted;
   }

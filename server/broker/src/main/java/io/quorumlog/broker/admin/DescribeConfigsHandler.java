@@ -12,6 +12,7 @@ import io.quorumlog.protocol.admin.TopicNames;
 import io.quorumlog.protocol.admin.TopicResult;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,9 @@ final class DescribeConfigsHandler {
         current -> {
           ClusterImage image = view.getImage();
           Access access = context.getAccess();
+          // Resources with equal entries share their descriptions, which are most of a response.
+          Map<List<ConfigEntry>, List<DescribeConfigsResourceResult>> sharedConfigs =
+              new HashMap<>();
           // A repeated resource is described once, so a small request cannot demand a huge
           // response.
           worker.sendConfigResponse(
@@ -71,7 +75,8 @@ final class DescribeConfigsHandler {
                           mergeResources(request.resources()).stream()
                               .map(
                                   resource ->
-                                      describeResource(request, resource, access, image, current))
+                                      describeResource(
+                                          request, resource, access, image, current, sharedConfigs))
                               .toList()));
         });
   }
@@ -102,7 +107,8 @@ final class DescribeConfigsHandler {
       DescribeConfigsResource resource,
       Access access,
       ClusterImage image,
-      boolean current) {
+      boolean current,
+      Map<List<ConfigEntry>, List<DescribeConfigsResourceResult>> sharedConfigs) {
     var result =
         new DescribeConfigsResult()
             .setResourceType(resource.resourceType())
@@ -112,16 +118,18 @@ final class DescribeConfigsHandler {
     try {
       access.checkConfigResource(
           AclOperation.DESCRIBE_CONFIGS, resource.resourceType(), resource.resourceName());
-      for (ConfigEntry entry :
+      List<ConfigEntry> entries =
           listEntries(
-              ConfigResource.Type.forId(resource.resourceType()),
-              resource.resourceName(),
-              image,
-              current)) {
-        if (requestedKeys.isEmpty() || requestedKeys.contains(entry.getName())) {
-          result.configs().add(describeEntry(request, entry));
-        }
-      }
+                  ConfigResource.Type.forId(resource.resourceType()),
+                  resource.resourceName(),
+                  image,
+                  current)
+              .stream()
+              .filter(entry -> requestedKeys.isEmpty() || requestedKeys.contains(entry.getName()))
+              .toList();
+      result.setConfigs(
+          sharedConfigs.computeIfAbsent(
+              entries, _ -> entries.stream().map(entry -> describeEntry(request, entry)).toList()));
     } catch (ApiException e) {
       TopicResult failure = TopicResult.createFailure(e);
       result.setErrorCode(failure.errorCode()).setErrorMessage(failure.errorMessage());

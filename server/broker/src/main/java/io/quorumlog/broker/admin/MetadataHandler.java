@@ -2,7 +2,6 @@ package io.quorumlog.broker.admin;
 
 import static io.quorumlog.broker.admin.TopicSelection.findTopic;
 import static io.quorumlog.broker.admin.TopicSelection.getUnknownTopicError;
-import static io.quorumlog.broker.admin.TopicSelection.selectTopics;
 
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.broker.admin.MetadataEncoder.TopicError;
@@ -24,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -84,12 +84,11 @@ final class MetadataHandler {
     if (isProducerRefresh(request, context)) {
       refreshBarrier.waitForLeaders(
           () ->
-              sendResponse(
+              selectTopics(
                   request,
                   context,
-                  selectTopics(
-                      view.getImage(), request, context, _ -> Errors.LEADER_NOT_AVAILABLE)));
-
+                  _ -> Errors.LEADER_NOT_AVAILABLE,
+                  selection -> sendResponse(request, context, selection)));
     } else {
       controller.waitForCurrentMetadata(current -> answerRequest(request, context, current));
     }
@@ -114,17 +113,32 @@ final class MetadataHandler {
   private void answerRequest(MetadataRequestData request, RequestContext context, boolean current) {
     // A broker that may be stale must not call a topic unknown: clients would act as if it
     // had been deleted.
-    TopicSelection selection =
-        selectTopics(
-            view.getImage(),
-            request,
-            context,
-            topic -> !current ? Errors.LEADER_NOT_AVAILABLE : getUnknownTopicError(topic));
-    if (current && autoCreatesTopics && request.allowAutoTopicCreation()) {
-      createUnknownTopics(request, context, selection);
-    } else {
-      sendResponse(request, context, selection);
-    }
+    selectTopics(
+        request,
+        context,
+        topic -> !current ? Errors.LEADER_NOT_AVAILABLE : getUnknownTopicError(topic),
+        selection -> {
+          if (current && autoCreatesTopics && request.allowAutoTopicCreation()) {
+            createUnknownTopics(request, context, selection);
+          } else {
+            sendResponse(request, context, selection);
+          }
+        });
+  }
+
+  private void selectTopics(
+      MetadataRequestData request,
+      RequestContext context,
+      Function<MetadataRequestTopic, Errors> absenceErrorFunction,
+      Consumer<TopicSelection> callback) {
+    ClusterImage image = view.getImage();
+    short version = context.getApiVersion();
+    Access access = context.getAccess();
+    worker.runSizedTask(
+        context,
+        request.topics() == null ? 0 : request.topics().size(),
+        () -> TopicSelection.selectTopics(image, request, version, access, absenceErrorFunction),
+        callback);
   }
 
   private void createUnknownTopics(
@@ -163,14 +177,11 @@ final class MetadataHandler {
             errorsByName.put(
                 result.item(), convertCreationError(Errors.forCode(result.getErrorCode())));
           }
-          sendResponse(
+          selectTopics(
               request,
               context,
-              selectTopics(
-                  view.getImage(),
-                  request,
-                  context,
-                  topic -> errorsByName.getOrDefault(topic.name(), getUnknownTopicError(topic))));
+              topic -> errorsByName.getOrDefault(topic.name(), getUnknownTopicError(topic)),
+              created -> sendResponse(request, context, created));
         });
   }
 
@@ -214,7 +225,7 @@ final class MetadataHandler {
               reportedAccess,
               clusterOperations);
         };
-    if (selection.partitionCount() < largeResponsePartitionCount) {
+    if (selection.partitionCount() + selection.errors().size() < largeResponsePartitionCount) {
       sendParts(context, encoding.apply(loopEncoder));
     } else {
       worker.submitTask(

@@ -93,6 +93,16 @@ final class ScramCredentialHandler {
   }
 
   private void alterUsers(AlterUserScramCredentialsRequestData request, RequestContext context) {
+    channel
+        .worker()
+        .runSizedTask(
+            context,
+            request.deletions().size() + request.upsertions().size(),
+            () -> groupByUser(request),
+            changes -> forwardChanges(changes, context));
+  }
+
+  private static List<UserChanges> groupByUser(AlterUserScramCredentialsRequestData request) {
     Map<String, UserChanges> changesByUser = new TreeMap<>();
     for (ScramCredentialDeletion deletion : request.deletions()) {
       changesByUser.computeIfAbsent(deletion.name(), UserChanges::new).deletions.add(deletion);
@@ -100,14 +110,17 @@ final class ScramCredentialHandler {
     for (ScramCredentialUpsertion upsertion : request.upsertions()) {
       changesByUser.computeIfAbsent(upsertion.name(), UserChanges::new).upsertions.add(upsertion);
     }
+    return List.copyOf(changesByUser.values());
+  }
+
+  private void forwardChanges(List<UserChanges> changes, RequestContext context) {
     channel.forwardChanges(
-        List.copyOf(changesByUser.values()),
+        context,
+        changes,
         ScramCredentialHandler::convertChanges,
         results ->
-            context.sendResponse(
-                new AlterUserScramCredentialsResponseData()
-                    .setResults(
-                        results.stream().map(ScramCredentialHandler::convertResult).toList())));
+            new AlterUserScramCredentialsResponseData()
+                .setResults(results.stream().map(ScramCredentialHandler::convertResult).toList()));
   }
 
   private static AlterUserScramCredentialsResult convertResult(ItemResult<UserChanges> result) {

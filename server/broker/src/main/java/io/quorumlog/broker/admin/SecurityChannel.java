@@ -7,10 +7,11 @@ import io.quorumlog.metadata.SecurityImage;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.protocol.admin.AdminRequest;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -24,41 +25,59 @@ record SecurityChannel(MetadataView view, AdminForwarder controller, ResponseWor
   /** The cost of one change in a slice of a forwarded request. */
   private static final int CHANGE_COST = 5;
 
-  /**
-   * Answers with what {@code responseBuilder}, which may run on the worker, makes of a current
-   * image.
-   */
+  /** Answers with what {@code responseBuilder} makes of a current image, on the worker. */
   void sendDescription(
       RequestContext context, Function<SecurityImage, ApiMessage> responseBuilder) {
     controller.waitForCurrentMetadata(
         _ -> {
           SecurityImage image = view.getImage().getSecurity();
-          worker.sendConfigResponse(
-              context, image.getEntryCount(), () -> responseBuilder.apply(image));
+          worker.sendResponse(context, () -> responseBuilder.apply(image));
         });
   }
 
   /**
    * Forwards the changes that {@code converter} derives from each item and a current image, and
-   * reports one result per item. The converter refuses an item with an {@code ApiException}.
+   * responds with one result per item. Both functions run on the worker, because one filter can
+   * visit every ACL. The converter refuses an item with an {@code ApiException}.
    */
   <T> void forwardChanges(
+      RequestContext context,
       List<T> items,
       BiFunction<T, SecurityImage, List<SecurityChange>> converter,
-      Consumer<List<ItemResult<T>>> callback) {
-    controller.resolveAndForwardItems(
-        new Translation<T, List<byte[]>>(
-            items,
-            item -> {
-              List<SecurityChange> changes = converter.apply(item, view.getImage().getSecurity());
-              return changes.isEmpty()
-                  ? null
-                  : changes.stream().map(SecurityChange.CODEC::encodeToBytes).toList();
-            },
-            changes -> CHANGE_COST * changes.size(),
-            AdminRequest.ChangeSecurity::new),
-        AdminForwarder.DEFAULT_TIMEOUT,
-        callback);
+      Function<List<ItemResult<T>>, ApiMessage> responseBuilder) {
+    controller.prepareAndForwardItems(
+        context,
+        worker,
+        items,
+        image -> convertItems(items, item -> converter.apply(item, image.getSecurity())),
+        results -> worker.sendResponse(context, () -> responseBuilder.apply(results)));
+  }
+
+  private static <T> Translation<T, List<byte[]>> convertItems(
+      List<T> items, Function<T, List<SecurityChange>> converter) {
+    var changesByItem = new IdentityHashMap<T, List<byte[]>>();
+    var refusalsByItem = new IdentityHashMap<T, ApiException>();
+    for (T item : items) {
+      try {
+        List<SecurityChange> changes = converter.apply(item);
+        if (!changes.isEmpty()) {
+          changesByItem.put(
+              item, changes.stream().map(SecurityChange.CODEC::encodeToBytes).toList());
+        }
+      } catch (ApiException e) {
+        refusalsByItem.put(item, e);
+      }
+    }
+    return new Translation<>(
+        items,
+        item -> {
+          if (refusalsByItem.containsKey(item)) {
+            throw refusalsByItem.get(item);
+          }
+          return changesByItem.get(item);
+        },
+        changes -> CHANGE_COST * changes.size(),
+        AdminRequest.ChangeSecurity::new);
   }
 
   /** Throws the exception of {@code error} unless {@code name} is fit to be stored and logged. */

@@ -5,7 +5,6 @@ import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.KafkaUuids;
-import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.admin.TopicNames;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,11 +30,12 @@ record TopicSelection(Collection<TopicImage> topics, long partitionCount, List<T
   static TopicSelection selectTopics(
       ClusterImage image,
       MetadataRequestData request,
-      RequestContext context,
+      short version,
+      Access access,
       Function<MetadataRequestTopic, Errors> absenceErrorFunction) {
-    return request.topics() == null || (context.getApiVersion() == 0 && request.topics().isEmpty())
-        ? selectVisibleTopics(image, context.getAccess())
-        : selectRequestedTopics(image, request.topics(), context.getAccess(), absenceErrorFunction);
+    return request.topics() == null || (version == 0 && request.topics().isEmpty())
+        ? selectVisibleTopics(image, access)
+        : selectRequestedTopics(image, request.topics(), access, absenceErrorFunction);
   }
 
   static @Nullable TopicImage findTopic(ClusterImage image, MetadataRequestTopic requested) {

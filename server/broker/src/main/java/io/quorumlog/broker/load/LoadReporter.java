@@ -6,6 +6,7 @@ import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.controllerclient.ControllerSession;
+import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.protocol.load.LoadReport;
 import io.quorumlog.raft.Observer;
 import io.quorumlog.replication.Replica;
@@ -13,11 +14,14 @@ import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Service;
+import io.quorumlog.runtime.SliceScheduler;
+import io.quorumlog.runtime.Worker;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class LoadReporter {
   private final BrokerServices services;
   private final EventLoop loop;
+  private final Worker worker;
+  private final SliceScheduler slices;
   private final int brokerId;
   private final long intervalNanos;
   private final Map<Endpoint, ReportLink> links = new LinkedHashMap<>();
@@ -73,6 +79,8 @@ public final class LoadReporter {
   private LoadReporter(BrokerServices services) {
     this.services = services;
     loop = services.loop();
+    worker = loop.createWorker("load-report");
+    slices = new SliceScheduler(loop);
     brokerId = services.settings().get(NodeSettings.NODE_ID);
     intervalNanos = services.settings().get(LoadReport.INTERVAL).toNanos();
     startNanos = loop.getNanos();
@@ -95,44 +103,65 @@ public final class LoadReporter {
     endpoints.forEach(endpoint -> links.computeIfAbsent(endpoint, _ -> new ReportLink()));
   }
 
+  /** A broker can hold 50,000 replicas, so only their sizes are read on the loop, in slices. */
   private void sendReports() {
-    loop.schedule(intervalNanos, this::sendReports);
-    LoadReport report = buildReport();
+    long reportStartNanos = loop.getNanos();
+    ClusterImage image = services.metadata().getImage();
+    Map<PartitionId, Long> sizes = new LinkedHashMap<>();
+    worker.computeResult(
+        () -> image.listPartitionsOfBroker(brokerId),
+        partitionIds ->
+            slices.<PartitionId>processItems(
+                partitionIds,
+                partitionId -> measurePartition(partitionId, sizes),
+                () ->
+                    worker.computeResult(
+                        finishInterval(sizes),
+                        report -> {
+                          sendReport(report);
+                          loop.schedule(
+                              reportStartNanos + intervalNanos - loop.getNanos(),
+                              this::sendReports);
+                        })));
+  }
+
+  private void sendReport(byte[] report) {
     if (services.session().getBrokerEpoch() != ControllerSession.UNREGISTERED) {
-      byte[] encoded = LoadReport.CODEC.encodeToBytes(report);
-      links.forEach((endpoint, link) -> link.sendReport(endpoint, encoded));
+      links.forEach((endpoint, link) -> link.sendReport(endpoint, report));
     }
   }
 
-  private LoadReport buildReport() {
+  /** Returns the call that encodes the interval's report, on any thread. */
+  private Supplier<byte[]> finishInterval(Map<PartitionId, Long> sizes) {
     LoadMeter.Interval interval = services.loadMeter().finishInterval();
-    var builder = new ReportBuilder(interval, measureLedPartitions());
     long nowNanos = loop.getNanos();
     // An idle broker does not load the classes that read the CPU time.
     long cpuNanos = interval.partitions.isEmpty() ? 0 : loop.getCpuNanos();
-    var report =
-        new LoadReport(
-            brokerId,
-            Math.max(1, nowNanos - startNanos),
-            cpuNanos == 0 || startCpuNanos == 0 ? 0 : cpuNanos - startCpuNanos,
-            services.store().getFreeBytes(),
-            builder.getTopics(),
-            builder.listClients());
+    long elapsedNanos = Math.max(1, nowNanos - startNanos);
+    long usedCpuNanos = cpuNanos == 0 || startCpuNanos == 0 ? 0 : cpuNanos - startCpuNanos;
+    long freeBytes = services.store().getFreeBytes();
     startNanos = nowNanos;
     startCpuNanos = cpuNanos;
-    return report;
+    return () -> {
+      var builder = new ReportBuilder(interval, sizes);
+      return LoadReport.CODEC.encodeToBytes(
+          new LoadReport(
+              brokerId,
+              elapsedNanos,
+              usedCpuNanos,
+              freeBytes,
+              builder.getTopics(),
+              builder.listClients()));
+    };
   }
 
-  private Map<PartitionId, Long> measureLedPartitions() {
-    Map<PartitionId, Long> sizes = new LinkedHashMap<>();
-    for (PartitionId partitionId :
-        services.metadata().getImage().listPartitionsOfBroker(brokerId)) {
-      Replica replica = services.replicas().getReplica(partitionId);
-      long sizeBytes = replica != null && replica.isLeader() ? replica.getLog().getSizeBytes() : 0;
-      if (sizeBytes > 0) {
-        sizes.put(partitionId, sizeBytes);
-      }
+  /** Adds the size of a led partition that holds records, and returns the units of work. */
+  private int measurePartition(PartitionId partitionId, Map<PartitionId, Long> sizes) {
+    Replica replica = services.replicas().getReplica(partitionId);
+    long sizeBytes = replica != null && replica.isLeader() ? replica.getLog().getSizeBytes() : 0;
+    if (sizeBytes > 0) {
+      sizes.put(partitionId, sizeBytes);
     }
-    return sizes;
+    return 1;
   }
 }

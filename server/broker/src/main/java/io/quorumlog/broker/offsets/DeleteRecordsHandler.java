@@ -7,6 +7,7 @@ import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseTables;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
 import java.util.ArrayList;
@@ -28,8 +29,10 @@ public final class DeleteRecordsHandler {
   private final EventLoop loop;
   private final LeaderLookup leaders;
   private final Deadlines deadlines;
+  private final ResponseWorker worker;
 
-  public DeleteRecordsHandler(BrokerServices services) {
+  public DeleteRecordsHandler(BrokerServices services, ResponseWorker worker) {
+    this.worker = worker;
     loop = services.loop();
     leaders = new LeaderLookup(services);
     deadlines = new Deadlines(loop);
@@ -42,7 +45,18 @@ public final class DeleteRecordsHandler {
   private void handleDeleteRecords(DeleteRecordsRequestData request, RequestContext context) {
     DeleteRecordsResponseData response = new DeleteRecordsResponseData();
     PartitionTasks tasks =
-        new PartitionTasks(loop, leaders, context, AclOperation.DELETE, response);
+        new PartitionTasks(loop, leaders, worker, context, AclOperation.DELETE, response);
+    // To Kafka, a timeout of 0 means not to wait for the followers. They take milliseconds, and a
+    // deletion that they lack could be undone.
+    tasks.start(
+        request.topics().stream().mapToLong(topic -> 1 + topic.partitions().size()).sum(),
+        () -> addTasks(request, response, tasks),
+        deadlines,
+        request.timeoutMs() > 0 ? request.timeoutMs() : PartitionTasks.DEFAULT_TIMEOUT_MILLIS);
+  }
+
+  private void addTasks(
+      DeleteRecordsRequestData request, DeleteRecordsResponseData response, PartitionTasks tasks) {
     List<DeleteRecordsTopicResult> topicResults = new ArrayList<>();
     for (DeleteRecordsTopic topic : request.topics()) {
       DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(topic.name());
@@ -76,11 +90,6 @@ public final class DeleteRecordsHandler {
         topicResults,
         DeleteRecordsTopicResult::name,
         DeleteRecordsTopicResult::setName);
-    // To Kafka, 0 means not to wait for the followers. They take milliseconds, and a deletion that
-    // they lack could be undone.
-    tasks.start(
-        deadlines,
-        request.timeoutMs() > 0 ? request.timeoutMs() : PartitionTasks.DEFAULT_TIMEOUT_MILLIS);
   }
 
   private void deleteRecords(

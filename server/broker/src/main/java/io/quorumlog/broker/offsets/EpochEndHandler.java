@@ -6,6 +6,7 @@ import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseTables;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.storage.ReadableLog.EpochEnd;
@@ -29,8 +30,10 @@ public final class EpochEndHandler {
   private final EventLoop loop;
   private final LeaderLookup leaders;
   private final Deadlines deadlines;
+  private final ResponseWorker worker;
 
-  public EpochEndHandler(BrokerServices services) {
+  public EpochEndHandler(BrokerServices services, ResponseWorker worker) {
+    this.worker = worker;
     loop = services.loop();
     leaders = new LeaderLookup(services);
     deadlines = new Deadlines(loop);
@@ -45,7 +48,18 @@ public final class EpochEndHandler {
       OffsetForLeaderEpochRequestData request, RequestContext context) {
     OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
     PartitionTasks tasks =
-        new PartitionTasks(loop, leaders, context, AclOperation.DESCRIBE, response);
+        new PartitionTasks(loop, leaders, worker, context, AclOperation.DESCRIBE, response);
+    tasks.start(
+        request.topics().stream().mapToLong(topic -> 1 + topic.partitions().size()).sum(),
+        () -> addTasks(request, response, tasks),
+        deadlines,
+        PartitionTasks.DEFAULT_TIMEOUT_MILLIS);
+  }
+
+  private void addTasks(
+      OffsetForLeaderEpochRequestData request,
+      OffsetForLeaderEpochResponseData response,
+      PartitionTasks tasks) {
     List<OffsetForLeaderTopicResult> topicResults = new ArrayList<>();
     for (OffsetForLeaderTopic topic : request.topics()) {
       OffsetForLeaderTopicResult topicResult =
@@ -68,7 +82,6 @@ public final class EpochEndHandler {
         topicResults,
         OffsetForLeaderTopicResult::topic,
         OffsetForLeaderTopicResult::setTopic);
-    tasks.start(deadlines, PartitionTasks.DEFAULT_TIMEOUT_MILLIS);
   }
 
   private static void findEpochEnd(

@@ -5,6 +5,7 @@ import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.storage.ReadableLog;
@@ -37,9 +38,11 @@ public final class ListOffsetsHandler {
   private final EventLoop loop;
   private final LeaderLookup leaders;
   private final Deadlines deadlines;
+  private final ResponseWorker worker;
   private int runningSearchCount;
 
-  public ListOffsetsHandler(BrokerServices services) {
+  public ListOffsetsHandler(BrokerServices services, ResponseWorker worker) {
+    this.worker = worker;
     loop = services.loop();
     leaders = new LeaderLookup(services);
     deadlines = new Deadlines(loop);
@@ -52,7 +55,19 @@ public final class ListOffsetsHandler {
   private void handleListOffsets(ListOffsetsRequestData request, RequestContext context) {
     ListOffsetsResponseData response = new ListOffsetsResponseData();
     PartitionTasks tasks =
-        new PartitionTasks(loop, leaders, context, AclOperation.DESCRIBE, response);
+        new PartitionTasks(loop, leaders, worker, context, AclOperation.DESCRIBE, response);
+    tasks.start(
+        request.topics().stream().mapToLong(topic -> 1 + topic.partitions().size()).sum(),
+        () -> addTasks(request, response, tasks, context.getApiVersion()),
+        deadlines,
+        PartitionTasks.DEFAULT_TIMEOUT_MILLIS);
+  }
+
+  private void addTasks(
+      ListOffsetsRequestData request,
+      ListOffsetsResponseData response,
+      PartitionTasks tasks,
+      short version) {
     for (ListOffsetsTopic topic : request.topics()) {
       ListOffsetsTopicResponse topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
       response.topics().add(topicResponse);
@@ -66,13 +81,9 @@ public final class ListOffsetsHandler {
             partition.currentLeaderEpoch(),
             result::setErrorCode,
             (leader, onComplete) ->
-                findOffset(
-                    leader,
-                    partition.timestamp(),
-                    new Answer(result, context.getApiVersion(), onComplete)));
+                findOffset(leader, partition.timestamp(), new Answer(result, version, onComplete)));
       }
     }
-    tasks.start(deadlines, PartitionTasks.DEFAULT_TIMEOUT_MILLIS);
   }
 
   private void findOffset(Replica leader, long timestamp, Answer answer) {

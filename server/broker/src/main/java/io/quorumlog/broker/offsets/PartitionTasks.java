@@ -2,8 +2,11 @@ package io.quorumlog.broker.offsets;
 
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
 import java.util.ArrayList;
@@ -47,11 +50,16 @@ final class PartitionTasks extends Deadlines.Entry {
   private final EventLoop loop;
   private final LeaderLookup leaders;
   private final RequestContext context;
+  private final ResponseWorker worker;
+  private final Access access;
   private final ApiMessage response;
   private final AclOperation operation;
   private final List<Item> items = new ArrayList<>();
   private final Set<Target> targets = new HashSet<>();
+  private final ClusterImage initialImage;
+  private boolean aheadOfImage;
   private boolean metadataCurrent;
+  private long entryCount;
   private int startedCount;
   private int completedCount;
   private boolean startScheduled;
@@ -61,13 +69,17 @@ final class PartitionTasks extends Deadlines.Entry {
   PartitionTasks(
       EventLoop loop,
       LeaderLookup leaders,
+      ResponseWorker worker,
       RequestContext context,
       AclOperation operation,
       ApiMessage response) {
     this.loop = loop;
     this.operation = operation;
     this.leaders = leaders;
+    this.worker = worker;
     this.context = context;
+    access = context.getAccess();
+    initialImage = leaders.getImage();
     this.response = response;
   }
 
@@ -82,26 +94,42 @@ final class PartitionTasks extends Deadlines.Entry {
       Consumer<Short> errorCodeSetter,
       Task task) {
     Target target = new Target(topicName, partitionIndex);
-    if (!context.getAccess().isAllowedOnTopic(operation, topicName)) {
+    if (!access.isAllowedOnTopic(operation, topicName)) {
       errorCodeSetter.accept(Errors.TOPIC_AUTHORIZATION_FAILED.code());
     } else if (targets.add(target)) {
       errorCodeSetter.accept(Errors.REQUEST_TIMED_OUT.code());
       items.add(new Item(target, expectedLeaderEpoch, errorCodeSetter, task));
+      aheadOfImage |=
+          LeaderLookup.isAheadOfImage(
+              initialImage.getTopic(topicName), partitionIndex, expectedLeaderEpoch);
     } else {
       errorCodeSetter.accept(Errors.INVALID_REQUEST.code());
     }
   }
 
   /**
-   * Starts the tasks, after the metadata has caught up if the client knows more than this broker.
+   * Runs {@code preparation}, and then starts the tasks.
+   *
+   * @param entryCount the request's topics and partitions
+   * @param preparation calls {@link #addTask} and builds the response. It runs on the worker if the
+   *     request is large.
    */
-  void start(Deadlines deadlines, int timeoutMillis) {
+  void start(long entryCount, Runnable preparation, Deadlines deadlines, int timeoutMillis) {
+    this.entryCount = entryCount;
+    worker.runSizedTask(
+        context,
+        entryCount,
+        () -> {
+          preparation.run();
+          return this;
+        },
+        _ -> startWithCurrentMetadata(deadlines, timeoutMillis));
+  }
+
+  /** Waits for the metadata to catch up if the client knows more than this broker. */
+  private void startWithCurrentMetadata(Deadlines deadlines, int timeoutMillis) {
     deadlines.startTimeout(this, timeoutMillis);
-    if (items.stream()
-        .anyMatch(
-            item ->
-                LeaderLookup.isAheadOfImage(
-                    findTopic(item), item.target().partitionIndex(), item.expectedLeaderEpoch()))) {
+    if (aheadOfImage) {
       leaders.waitForCurrentMetadata(
           isCurrent -> {
             metadataCurrent = isCurrent;
@@ -178,7 +206,9 @@ final class PartitionTasks extends Deadlines.Entry {
     if (!finished) {
       finished = true;
       cancelTimeout();
-      context.sendResponse(response);
+      // After a timeout, tasks still write to the response, so no other thread may read it.
+      worker.sendSizedResponse(
+          context, completedCount == items.size() ? entryCount : 0, () -> response);
     }
   }
 }

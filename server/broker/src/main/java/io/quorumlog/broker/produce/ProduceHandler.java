@@ -16,10 +16,15 @@ import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.SliceScheduler;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.LogStore;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Gatherers;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -50,6 +55,10 @@ public final class ProduceHandler {
   /** The requests that follow a larger one could not all be read just before a tick. */
   private static final int MAX_SMALL_REQUEST_BYTES = 16 << 10;
 
+  /** What appending a batch costs in units of {@link SliceScheduler}. */
+  private static final int BATCH_UNITS = 4;
+
+  private final SliceScheduler slices;
   private final Replicas replicas;
   private final EventLoop loop;
   private final LogStore store;
@@ -77,6 +86,7 @@ public final class ProduceHandler {
   public ProduceHandler(BrokerServices services) {
     replicas = services.replicas();
     loop = services.loop();
+    slices = new SliceScheduler(loop);
     store = services.store();
     loadMeter = services.loadMeter();
     refusalLog = new RefusalLog(loop);
@@ -102,30 +112,75 @@ public final class ProduceHandler {
         new PendingProduce(
             context, leaders, sequenceGaps, refusalLog, brokerId, request.acks() != 0);
     remainingInlineBytes = inlineDecompressionBytes;
-    Access access = context.getAccess();
+    if (context.ownsRecords()) {
+      submitInSlices(request, pending);
+      return;
+    }
     int recordBytes = 0;
     for (TopicProduceData topicData : request.topicData()) {
-      TopicImage topic = leaders.getImage().getTopic(topicData.name());
-      if (topic != null) {
-        context.getProducerProfile().recordWrittenTopic(topic.getId(), topic.getPartitionCount());
-      }
-      Invalid refusal = checkRequest(request, topicData.name(), access);
-      for (PartitionProduceData partitionData : topicData.partitionData()) {
-        PartitionAppend append = pending.addPartition(topicData.name(), partitionData.index());
-        if (refusal != null) {
-          append.refuseBatch(refusal.error(), refusal.message());
-        } else if (partitionData.records() instanceof MemoryRecords records) {
-          recordBytes += records.sizeInBytes();
-          submitBatch(append, topic, records.buffer().slice(), context.getApiVersion());
-        } else {
-          append.refuseBatch(Errors.INVALID_RECORD, "records are null");
-        }
+      recordBytes +=
+          submitPartitions(request, topicData.name(), topicData.partitionData(), pending);
+    }
+    finishSubmission(request, pending, recordBytes);
+  }
+
+  /** The connection is not read meanwhile, so its batches stay in order. */
+  private void submitInSlices(ProduceRequestData request, PendingProduce pending) {
+    pending.suspendReading();
+    AtomicInteger recordBytes = new AtomicInteger();
+    Iterable<Map.Entry<String, List<PartitionProduceData>>> chunks =
+        () ->
+            request.topicData().stream()
+                .flatMap(
+                    topic ->
+                        topic.partitionData().stream()
+                            .gather(
+                                Gatherers.windowFixed(SliceScheduler.UNITS_PER_SLICE / BATCH_UNITS))
+                            .map(partitions -> Map.entry(topic.name(), partitions)))
+                .iterator();
+    slices.<Map.Entry<String, List<PartitionProduceData>>>processItems(
+        chunks,
+        chunk -> {
+          recordBytes.addAndGet(
+              submitPartitions(request, chunk.getKey(), chunk.getValue(), pending));
+          return BATCH_UNITS * chunk.getValue().size();
+        },
+        () -> finishSubmission(request, pending, recordBytes.get()));
+  }
+
+  /** Returns the size of the partitions' records. */
+  private int submitPartitions(
+      ProduceRequestData request,
+      String topicName,
+      List<PartitionProduceData> partitions,
+      PendingProduce pending) {
+    RequestContext context = pending.context;
+    TopicImage topic = leaders.getImage().getTopic(topicName);
+    if (topic != null) {
+      context.getProducerProfile().recordWrittenTopic(topic.getId(), topic.getPartitionCount());
+    }
+    Invalid refusal = checkRequest(request, topicName, context.getAccess());
+    int recordBytes = 0;
+    for (PartitionProduceData partitionData : partitions) {
+      PartitionAppend append = pending.addPartition(topicName, partitionData.index());
+      if (refusal != null) {
+        append.refuseBatch(refusal.error(), refusal.message());
+      } else if (partitionData.records() instanceof MemoryRecords records) {
+        recordBytes += records.sizeInBytes();
+        submitBatch(append, topic, records.buffer().slice(), context.getApiVersion());
+      } else {
+        append.refuseBatch(Errors.INVALID_RECORD, "records are null");
       }
     }
+    return recordBytes;
+  }
+
+  private void finishSubmission(
+      ProduceRequestData request, PendingProduce pending, int recordBytes) {
     pending.chargeQuota(recordBytes);
     long inputNanos = replicas.getNextInputNanos();
     if (inputNanos != 0 && recordBytes <= MAX_SMALL_REQUEST_BYTES) {
-      context.deferInput(inputNanos);
+      pending.context.deferInput(inputNanos);
     }
     pending.finishSubmission(
         deadlines,

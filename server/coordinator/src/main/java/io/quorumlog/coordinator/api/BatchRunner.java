@@ -4,10 +4,7 @@ import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.runtime.SliceScheduler;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -43,19 +40,11 @@ public record BatchRunner(SliceScheduler slices, ResponseWorker worker) {
       List<String> groupIds,
       Operation<String, R> operation,
       Function<List<R>, ApiMessage> responseBuilder) {
-    Set<String> seenIds = new HashSet<>();
-    this.<String, Optional<R>>runBatch(
+    worker.runSizedTask(
         context,
-        groupIds,
-        (groupId, callback) -> {
-          if (seenIds.add(groupId)) {
-            return operation.startOperation(
-                groupId, result -> callback.accept(Optional.of(result)));
-          }
-          callback.accept(Optional.empty());
-          return 0;
-        },
-        results -> responseBuilder.apply(results.stream().flatMap(Optional::stream).toList()));
+        groupIds.size(),
+        () -> groupIds.stream().distinct().toList(),
+        distinctIds -> runBatch(context, distinctIds, operation, responseBuilder));
   }
 
   private final class Batch<T, R> {

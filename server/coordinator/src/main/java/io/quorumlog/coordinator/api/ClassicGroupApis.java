@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClassicGroupApis {
   private static final int FIRST_BATCHED_LEAVE_VERSION = 3;
 
+  /** A client offers one protocol per assignor, and each is work in every rebalance. */
+  private static final int MAX_PROTOCOL_COUNT = 100;
+
   private final GroupRouter router;
   private final BatchRunner batches;
   private final GroupLimits limits;
@@ -150,7 +153,9 @@ public final class ClassicGroupApis {
         || request.sessionTimeoutMs() > limits.maxSessionTimeout().toMillis()) {
       return Errors.INVALID_SESSION_TIMEOUT;
     }
-    return request.protocolType().isEmpty() || request.protocols().isEmpty()
+    return request.protocolType().isEmpty()
+            || request.protocols().isEmpty()
+            || request.protocols().size() > MAX_PROTOCOL_COUNT
         ? Errors.INCONSISTENT_GROUP_PROTOCOL
         : Errors.NONE;
   }

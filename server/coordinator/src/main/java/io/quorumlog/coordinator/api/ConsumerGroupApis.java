@@ -8,6 +8,9 @@ import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.RequestContext;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.ApiException;
@@ -15,8 +18,10 @@ import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData.DescribedGroup;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
 
 /** ConsumerGroupHeartbeat and ConsumerGroupDescribe (KIP-848). */
 public final class ConsumerGroupApis {
@@ -33,19 +38,34 @@ public final class ConsumerGroupApis {
   }
 
   public void handleHeartbeat(ConsumerGroupHeartbeatRequestData request, RequestContext context) {
+    Access access = context.getAccess();
+    batches
+        .worker()
+        .runSizedTask(
+            context,
+            ConsumerMessages.estimateWork(request),
+            () -> Optional.ofNullable(prepareRequest(request, access)),
+            refusal ->
+                refusal.ifPresentOrElse(
+                    context::sendResponse, () -> routeHeartbeat(request, context)));
+  }
+
+  /** Returns the refusal of {@code request}, or else sorts its topics and returns null. */
+  private static @Nullable ConsumerGroupHeartbeatResponseData prepareRequest(
+      ConsumerGroupHeartbeatRequestData request, Access access) {
     var refusal = ConsumerMessages.validateRequest(request);
-    if (refusal != null) {
-      context.sendResponse(refusal);
-      return;
+    if (refusal != null || request.subscribedTopicNames() == null) {
+      return refusal;
     }
-    if (request.subscribedTopicNames() != null
-        && !canDescribeAll(context.getAccess(), request.subscribedTopicNames().stream())) {
-      context.sendResponse(
-          ConsumerMessages.createError(
-              Errors.TOPIC_AUTHORIZATION_FAILED,
-              "no ACL allows describing one of the subscribed topics"));
-      return;
-    }
+    request.setSubscribedTopicNames(List.copyOf(new TreeSet<>(request.subscribedTopicNames())));
+    return canDescribeAll(access, request.subscribedTopicNames().stream())
+        ? null
+        : ConsumerMessages.createError(
+            Errors.TOPIC_AUTHORIZATION_FAILED,
+            "no ACL allows describing one of the subscribed topics");
+  }
+
+  private void routeHeartbeat(ConsumerGroupHeartbeatRequestData request, RequestContext context) {
     ConsumerGroup group;
     try {
       group = openGroup(request);

@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.api;
 
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
@@ -13,8 +14,12 @@ import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseTables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
@@ -25,6 +30,7 @@ import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** DeleteGroups and OffsetDelete. Neither removes an offset that a member may be using. */
@@ -67,6 +73,45 @@ public final class GroupDeletionApis {
   }
 
   public void deleteOffsets(OffsetDeleteRequestData request, RequestContext context) {
+    ClusterImage image = metadata.getImage();
+    batches
+        .worker()
+        .runSizedTask(
+            context,
+            countEntries(request),
+            () -> collectPartitions(request, image),
+            partitions -> writeDeletion(request, context, image, partitions));
+  }
+
+  private static long countEntries(OffsetDeleteRequestData request) {
+    return request.topics().stream().mapToLong(topic -> 1 + topic.partitions().size()).sum();
+  }
+
+  /** Returns the existing partitions that {@code request} names, by topic name. */
+  private static Map<String, List<PartitionId>> collectPartitions(
+      OffsetDeleteRequestData request, ClusterImage image) {
+    var builder = new PartitionSet.Builder();
+    for (OffsetDeleteRequestTopic requested : request.topics()) {
+      TopicImage topic = image.getTopic(requested.name());
+      for (var partition : requested.partitions()) {
+        if (topic != null && exists(topic, partition.partitionIndex())) {
+          builder.addPartition(topic.getId(), partition.partitionIndex());
+        }
+      }
+    }
+    return builder.build().stream()
+        .collect(
+            Collectors.groupingBy(
+                partition -> Objects.requireNonNull(image.getTopic(partition.topicId())).getName(),
+                TreeMap::new,
+                Collectors.toList()));
+  }
+
+  private void writeDeletion(
+      OffsetDeleteRequestData request,
+      RequestContext context,
+      ClusterImage image,
+      Map<String, List<PartitionId>> partitionsByTopic) {
     String groupId = request.groupId();
     Consumer<Errors> sendError =
         error -> context.sendResponse(new OffsetDeleteResponseData().setErrorCode(error.code()));
@@ -80,57 +125,56 @@ public final class GroupDeletionApis {
       sendError.accept(Errors.NON_EMPTY_GROUP);
       return;
     }
-    // The record must be written in the task that saw the subscriptions.
-    ClusterImage image = metadata.getImage();
-    var partitions = new PartitionSet.Builder();
-    List<Errors> topicErrors = new ArrayList<>();
-    long entryCount = 0;
-    for (OffsetDeleteRequestTopic requested : request.topics()) {
-      TopicImage topic = image.getTopic(requested.name());
-      Errors error =
-          !context.getAccess().isAllowedOnTopic(AclOperation.READ, requested.name())
-              ? Errors.TOPIC_AUTHORIZATION_FAILED
-              : subscribedTopics.contains(requested.name())
-                  ? Errors.GROUP_SUBSCRIBED_TO_TOPIC
-                  : Errors.NONE;
-      for (var partition : requested.partitions()) {
-        if (topic != null && findError(topic, partition.partitionIndex(), error) == Errors.NONE) {
-          partitions.addPartition(topic.getId(), partition.partitionIndex());
-        }
-      }
-      topicErrors.add(error);
-      entryCount += 1 + requested.partitions().size();
-    }
-    long responseEntryCount = entryCount;
+    Access access = context.getAccess();
+    List<PartitionId> partitions = new ArrayList<>();
+    partitionsByTopic.forEach(
+        (name, topicPartitions) -> {
+          if (!subscribedTopics.contains(name)
+              && access.isAllowed(AclOperation.READ, ResourceType.TOPIC, name)) {
+            partitions.addAll(topicPartitions);
+          }
+        });
     shard.writeRecord(
-        new GroupRecord.DeleteOffsets(groupId, partitions.build().stream().toList()),
+        new GroupRecord.DeleteOffsets(groupId, partitions),
         error -> {
           if (error == Errors.NONE) {
             batches
                 .worker()
                 .sendSizedResponse(
-                    context, responseEntryCount, () -> createResponse(request, image, topicErrors));
+                    context,
+                    countEntries(request),
+                    () -> createResponse(request, image, access, subscribedTopics));
           } else {
             sendError.accept(error);
           }
         });
   }
 
+  private static boolean exists(@Nullable TopicImage topic, int partitionIndex) {
+    return topic != null && partitionIndex >= 0 && partitionIndex < topic.getPartitionCount();
+  }
+
   private static Errors findError(
       @Nullable TopicImage topic, int partitionIndex, Errors topicError) {
-    boolean exists =
-        topic != null && partitionIndex >= 0 && partitionIndex < topic.getPartitionCount();
-    return exists || topicError == Errors.TOPIC_AUTHORIZATION_FAILED
+    return exists(topic, partitionIndex) || topicError == Errors.TOPIC_AUTHORIZATION_FAILED
         ? topicError
         : Errors.UNKNOWN_TOPIC_OR_PARTITION;
   }
 
   private static OffsetDeleteResponseData createResponse(
-      OffsetDeleteRequestData request, ClusterImage image, List<Errors> topicErrors) {
+      OffsetDeleteRequestData request,
+      ClusterImage image,
+      Access access,
+      Set<String> subscribedTopics) {
     List<OffsetDeleteResponseTopic> topicResults = new ArrayList<>();
     for (OffsetDeleteRequestTopic requested : request.topics()) {
       TopicImage topic = image.getTopic(requested.name());
-      Errors topicError = topicErrors.get(topicResults.size());
+      Errors topicError =
+          !access.isAllowedOnTopic(AclOperation.READ, requested.name())
+              ? Errors.TOPIC_AUTHORIZATION_FAILED
+              : subscribedTopics.contains(requested.name())
+                  ? Errors.GROUP_SUBSCRIBED_TO_TOPIC
+                  : Errors.NONE;
       var result = new OffsetDeleteResponseTopic().setName(requested.name());
       ResponseTables.fillByIndex(
           result.partitions(),

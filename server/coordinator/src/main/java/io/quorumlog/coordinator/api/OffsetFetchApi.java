@@ -47,7 +47,7 @@ public final class OffsetFetchApi {
 
   public void fetchOffsets(OffsetFetchRequestData request, RequestContext context) {
     short version = context.getApiVersion();
-    long entryCount =
+    int entryCount =
         request.groups().size() + (request.topics() == null ? 0 : request.topics().size());
     batches
         .worker()

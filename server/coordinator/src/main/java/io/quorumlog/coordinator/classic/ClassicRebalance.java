@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
 final class ClassicRebalance {
   private static final Logger LOG = LoggerFactory.getLogger(ClassicRebalance.class);
 
+  /** What sending a response costs in units of {@link SliceScheduler}. */
+  private static final int RESPONSE_UNITS = 10;
+
   private final ClassicGroup group;
   private final String groupId;
   private final GroupHost host;
@@ -239,7 +242,8 @@ final class ClassicRebalance {
         () -> {
           writingGeneration = false;
           startPhaseTimeout();
-          roster.selectMembers(ClassicMember::hasParkedJoin).forEach(this::repeatJoinResponse);
+          answerMembers(
+              member -> member.hasParkedJoin() && acceptsSync(), this::repeatJoinResponse);
         });
   }
 
@@ -262,7 +266,8 @@ final class ClassicRebalance {
               generation.generationId(),
               roster.getMembers().size(),
               generation.protocolName());
-          roster.selectMembers(ClassicMember::hasParkedRequest).forEach(this::completeSync);
+          answerMembers(
+              member -> member.hasParkedRequest() && phase == Phase.STABLE, this::completeSync);
         });
   }
 
@@ -282,6 +287,20 @@ final class ClassicRebalance {
             continuation.run();
           }
         });
+  }
+
+  /** Answers in slices, and so checks {@code isWaiting} again when it reaches a member. */
+  private void answerMembers(Predicate<ClassicMember> isWaiting, Consumer<ClassicMember> answer) {
+    host.getSlices()
+        .<ClassicMember>processItems(
+            roster.selectMembers(isWaiting),
+            member -> {
+              if (isWaiting.test(member)) {
+                answer.accept(member);
+              }
+              return RESPONSE_UNITS;
+            },
+            () -> {});
   }
 
   private void expirePhase() {

@@ -102,13 +102,15 @@ public final class AssignmentService {
               .filter(name -> access.isVisible(ResourceType.TOPIC, name))
               .toList();
         };
-    background.runOnWorker(
-        () ->
-            computeResult(
-                SubscribedTopics.resolveTopics(members, image, regexMatcher),
-                members,
-                assignedFingerprint),
-        callback);
+    background
+        .worker()
+        .computeResult(
+            () ->
+                computeResult(
+                    SubscribedTopics.resolveTopics(members, image, regexMatcher),
+                    members,
+                    assignedFingerprint),
+            callback);
   }
 
   private static Result computeResult(
@@ -137,13 +139,8 @@ public final class AssignmentService {
     ClusterImage image = delta.image();
     if (!delta.deletedTopicIds().isEmpty()
         || image.getPartitionCount() != previous.getPartitionCount()
-        || !isSameObject(image.getSecurity(), previous.getSecurity())) {
+        || !image.getSecurity().equals(previous.getSecurity())) {
       topicsVersion++;
     }
-  }
-
-  /** Images share the parts that a delta leaves unchanged. */
-  private static boolean isSameObject(Object first, Object second) {
-    return first == second;
   }
 }

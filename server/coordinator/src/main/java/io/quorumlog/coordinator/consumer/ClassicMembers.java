@@ -118,7 +118,7 @@ record ClassicMembers(
       }
     }
     boolean isAdmitted =
-        previous == null || requestedId.isEmpty()
+        (previous == null || requestedId.isEmpty())
             ? lifecycle.addMember(memberId, join.profile(), previous)
             : lifecycle.updateProfile(previous, join.profile());
     if (!isAdmitted) {

@@ -11,7 +11,6 @@ import io.quorumlog.protocol.ClientAddresses;
 import io.quorumlog.protocol.KafkaUuids;
 import io.quorumlog.protocol.RequestContext;
 import java.util.List;
-import java.util.TreeSet;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -35,6 +34,14 @@ public final class ConsumerMessages {
     return new ConsumerGroupHeartbeatResponseData()
         .setErrorCode(error.code())
         .setErrorMessage(message);
+  }
+
+  /** Returns about how many microseconds validating and sorting the subscription takes. */
+  public static long estimateWork(ConsumerGroupHeartbeatRequestData request) {
+    return (request.subscribedTopicNames() == null ? 0 : request.subscribedTopicNames().size())
+        + (request.subscribedTopicRegex() == null
+            ? 0
+            : TopicPatterns.estimateExpandedLength(request.subscribedTopicRegex()));
   }
 
   /** Returns the error response to a request that no group could accept, or null. */
@@ -85,7 +92,10 @@ public final class ConsumerMessages {
         context);
   }
 
-  /** A heartbeat omits the fields that have not changed. */
+  /**
+   * A heartbeat omits the fields that have not changed. Its topic names must be sorted and
+   * distinct.
+   */
   static Profile updateProfile(
       Profile profile, ConsumerGroupHeartbeatRequestData request, RequestContext context) {
     Subscription previous = profile.subscription();
@@ -100,7 +110,7 @@ public final class ConsumerMessages {
         new Subscription(
             request.subscribedTopicNames() == null
                 ? previous.topicNames()
-                : List.copyOf(new TreeSet<>(request.subscribedTopicNames())),
+                : request.subscribedTopicNames(),
             request.subscribedTopicRegex() == null
                 ? previous.topicRegex()
                 : request.subscribedTopicRegex(),

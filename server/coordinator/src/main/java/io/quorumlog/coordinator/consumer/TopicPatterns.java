@@ -19,14 +19,22 @@ final class TopicPatterns {
 
   private TopicPatterns() {}
 
-  /** Returns why {@code regex} is refused, or null. */
-  static @Nullable String validateRegex(String regex) {
+  /** Returns an upper bound on the compiled size of {@code regex}, or a value above the limit. */
+  static long estimateExpandedLength(String regex) {
     long expandedLength = regex.length();
+    if (expandedLength > MAX_LENGTH) {
+      return MAX_EXPANDED_LENGTH + 1;
+    }
     Matcher repetitions = REPETITION.matcher(regex);
     while (expandedLength <= MAX_EXPANDED_LENGTH && repetitions.find()) {
       expandedLength *= Math.max(1, Integer.parseInt(repetitions.group(1)));
     }
-    if (regex.length() > MAX_LENGTH || expandedLength > MAX_EXPANDED_LENGTH) {
+    return expandedLength;
+  }
+
+  /** Returns why {@code regex} is refused, or null. */
+  static @Nullable String validateRegex(String regex) {
+    if (estimateExpandedLength(regex) > MAX_EXPANDED_LENGTH) {
       return "the topic regex exceeds %d characters, or its repetition counts are too large"
           .formatted(MAX_LENGTH);
     }

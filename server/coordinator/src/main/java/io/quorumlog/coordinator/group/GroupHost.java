@@ -5,12 +5,15 @@ import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.SliceScheduler;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 
 /** What the leader of an offsets partition provides to its groups. */
 public interface GroupHost {
   EventLoop getLoop();
+
+  SliceScheduler getSlices();
 
   GroupLimits getLimits();
 

@@ -64,8 +64,11 @@ public final class OffsetsLogTrimmer {
       runtime.countEvent("coordinator.checkpoint_started");
       writing = true;
       long checkpointOffset = reader.getAppliedOffset();
-      background.runOnWorker(
-          store.captureCheckpoint(), checkpoint -> writeCheckpoint(checkpoint, checkpointOffset));
+      background
+          .worker()
+          .computeResult(
+              store.captureCheckpoint(),
+              checkpoint -> writeCheckpoint(checkpoint, checkpointOffset));
     }
   }
 

@@ -21,6 +21,7 @@ import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.SliceScheduler;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -240,6 +241,11 @@ public final class CoordinatorShard implements GroupHost {
   @Override
   public EventLoop getLoop() {
     return environment.loop();
+  }
+
+  @Override
+  public SliceScheduler getSlices() {
+    return environment.slices();
   }
 
   @Override

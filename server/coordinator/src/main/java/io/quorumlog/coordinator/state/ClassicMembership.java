@@ -1,7 +1,6 @@
 package io.quorumlog.coordinator.state;
 
 import io.quorumlog.common.wire.WireTag;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -77,10 +76,8 @@ public record ClassicMembership(
     return members.stream().map(Member::memberId).collect(Collectors.toSet());
   }
 
-  ClassicMembership removeMembers(List<String> memberIds) {
-    Set<String> removedIds = new HashSet<>(memberIds);
-    List<Member> remaining =
-        members.stream().filter(member -> !removedIds.contains(member.memberId())).toList();
+  /** Returns the membership after all members but {@code remaining} were removed. */
+  ClassicMembership retainMembers(List<Member> remaining) {
     return new ClassicMembership(
         generation,
         remaining.isEmpty() ? Phase.EMPTY : Phase.PREPARING_REBALANCE,

@@ -107,7 +107,7 @@ public final class GroupStore {
       }
       case GroupRecord.RemoveClassicMembers removal -> {
         if (group.getMembership() instanceof ClassicMembership classic) {
-          group.setMembership(classic.removeMembers(removal.memberIds()));
+          group.removeClassicMembers(classic, removal.memberIds());
           group.recordActivity(logOffset);
         }
       }

@@ -37,11 +37,7 @@ public final class HeapSizes {
   static long estimateMembership(Membership membership) {
     return switch (membership) {
       case ClassicMembership classic ->
-          classic.members().stream()
-              .mapToLong(
-                  member ->
-                      estimateClassicProfile(member.profile()) + 2L * member.assignment().length)
-              .sum();
+          classic.members().stream().mapToLong(HeapSizes::estimateClassicMember).sum();
       case ConsumerMembership consumer ->
           consumer.members().stream().mapToLong(HeapSizes::estimateConsumerMember).sum();
       case MixedMembership mixed ->
@@ -50,6 +46,10 @@ public final class HeapSizes {
                   .mapToLong(HeapSizes::estimateClassicProfile)
                   .sum();
     };
+  }
+
+  static long estimateClassicMember(ClassicMembership.Member member) {
+    return estimateClassicProfile(member.profile()) + 2L * member.assignment().length;
   }
 
   static long estimateConsumerMember(ConsumerMembership.@Nullable Member member) {

@@ -1,6 +1,7 @@
 package io.quorumlog.coordinator.state;
 
 import io.quorumlog.common.PartitionId;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -126,6 +127,21 @@ public final class StoredGroup {
 
   void setMembership(Membership newMembership) {
     setMembership(newMembership, HeapSizes.estimateMembership(newMembership));
+  }
+
+  /** The members of a large group often leave together, each with a record of its own. */
+  void removeClassicMembers(ClassicMembership classic, List<String> memberIds) {
+    Set<String> removedIds = new HashSet<>(memberIds);
+    List<ClassicMembership.Member> remaining = new ArrayList<>(classic.members().size());
+    long sizeBytes = membershipBytes;
+    for (ClassicMembership.Member member : classic.members()) {
+      if (removedIds.contains(member.memberId())) {
+        sizeBytes -= HeapSizes.estimateClassicMember(member);
+      } else {
+        remaining.add(member);
+      }
+    }
+    setMembership(classic.retainMembers(Collections.unmodifiableList(remaining)), sizeBytes);
   }
 
   void changeMembers(

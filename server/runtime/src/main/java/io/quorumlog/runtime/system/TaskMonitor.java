@@ -1,8 +1,8 @@
 package io.quorumlog.runtime.system;
 
-import java.util.function.LongSupplier;
 import io.quorumlog.common.LogThrottle;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

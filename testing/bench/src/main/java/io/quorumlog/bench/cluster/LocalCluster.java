@@ -1,6 +1,5 @@
 package io.quorumlog.bench.cluster;
 
-import java.util.Objects;
 import io.quorumlog.bench.workload.Workload;
 import io.quorumlog.launcher.ClusterDirectory;
 import io.quorumlog.launcher.ClusterManifest;
@@ -20,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

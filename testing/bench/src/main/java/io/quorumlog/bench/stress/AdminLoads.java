@@ -1,13 +1,13 @@
 package io.quorumlog.bench.stress;
 
-import org.apache.kafka.clients.admin.Admin;
-import java.util.stream.Collectors;
-import java.time.Duration;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
-import java.nio.charset.StandardCharsets;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 
 /** What monitoring systems and administrators do to a whole cluster. */

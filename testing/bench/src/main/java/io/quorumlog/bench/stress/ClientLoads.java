@@ -1,26 +1,25 @@
 package io.quorumlog.bench.stress;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
+import io.quorumlog.bench.cluster.ProduceRequests;
 import io.quorumlog.launcher.BrokerConnection;
-import org.apache.kafka.common.compress.Compression;
-import java.time.Duration;
-import org.apache.kafka.common.protocol.Errors;
-import java.util.concurrent.ExecutionException;
-import org.apache.kafka.common.message.FetchRequestData;
 import java.io.IOException;
-import org.apache.kafka.common.message.InitProducerIdRequestData;
-import org.apache.kafka.common.message.InitProducerIdResponseData;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.record.internal.MemoryRecords;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
-import io.quorumlog.bench.cluster.ProduceRequests;
 import org.apache.kafka.common.message.ProduceResponseData;
-import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-
 
 /** Many or slow producers and consumers, all on one broker. */
 final class ClientLoads {
@@ -99,7 +98,10 @@ final class ClientLoads {
     for (int index = 0; index < partitionCount; index++) {
       fetchTopic
           .partitions()
-          .add(new FetchRequestData.FetchPartition().setPartition(index).setPartitionMaxBytes(1 << 20));
+          .add(
+              new FetchRequestData.FetchPartition()
+                  .setPartition(index)
+                  .setPartitionMaxBytes(1 << 20));
     }
     byte[] frame =
         RawConnection.encodeFrame(
@@ -113,7 +115,8 @@ final class ClientLoads {
             try (var connection = new RawConnection(target, target.getMainBrokerId())) {
               int remainingBytes = 0;
               while (System.nanoTime() < endNanos) {
-                remainingBytes = remainingBytes > 0 ? remainingBytes : connection.startExchange(frame);
+                remainingBytes =
+                    remainingBytes > 0 ? remainingBytes : connection.startExchange(frame);
                 int chunkBytes = Math.min(remainingBytes, 20_000);
                 connection.skipBytes(chunkBytes);
                 remainingBytes -= chunkBytes;

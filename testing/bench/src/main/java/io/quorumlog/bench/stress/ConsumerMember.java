@@ -1,20 +1,21 @@
 package io.quorumlog.bench.stress;
 
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
 import io.quorumlog.launcher.BrokerConnection;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
-import org.apache.kafka.common.protocol.Errors;
-import java.io.IOException;
-import java.util.List;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
-import java.util.concurrent.TimeoutException;
-import java.util.UUID;
+import org.apache.kafka.common.protocol.Errors;
 
-
-/** A member with {@code group.protocol=consumer} that adopts each assignment, and fetches nothing. */
+/**
+ * A member with {@code group.protocol=consumer} that adopts each assignment, and fetches nothing.
+ */
 final class ConsumerMember {
   private final String groupId;
   private final String memberId = UUID.randomUUID().toString();
@@ -36,7 +37,9 @@ final class ConsumerMember {
     return owned.stream().mapToInt(topic -> topic.partitions().size()).sum();
   }
 
-  /** Sends heartbeats at the coordinator's interval while {@code condition} holds, and then leaves. */
+  /**
+   * Sends heartbeats at the coordinator's interval while {@code condition} holds, and then leaves.
+   */
   void runWhile(BrokerConnection connection, BooleanSupplier condition) throws Exception {
     long deadlineNanos = System.nanoTime() + StressTarget.TIMEOUT.toNanos();
     do {
@@ -79,7 +82,10 @@ final class ConsumerMember {
               .setTopicId(topic.topicId())
               .setPartitions(
                   topic.partitions().stream()
-                      .map(index -> new OffsetCommitRequestData.OffsetCommitRequestPartition().setPartitionIndex(index))
+                      .map(
+                          index ->
+                              new OffsetCommitRequestData.OffsetCommitRequestPartition()
+                                  .setPartitionIndex(index))
                       .toList()));
       partitionCount += topic.partitions().size();
       if (partitionCount >= 50_000 || topic.equals(owned.getLast())) {

@@ -1,12 +1,14 @@
 package io.quorumlog.bench.stress;
 
+import java.nio.ByteBuffer;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import java.nio.ByteBuffer;
-import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.MessageUtil;
 
-/** Counts the fields of a request as {@code request.max.fields} does: each number and each length. */
+/**
+ * Counts the fields of a request as {@code request.max.fields} does: each number and each length.
+ */
 final class FieldCounter extends ByteBufferAccessor {
   private int fieldCount;
 
@@ -55,5 +57,4 @@ final class FieldCounter extends ByteBufferAccessor {
     fieldCount++;
     return super.readUnsignedVarint();
   }
-
 }

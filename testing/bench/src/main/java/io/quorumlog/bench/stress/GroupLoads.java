@@ -1,22 +1,23 @@
 package io.quorumlog.bench.stress;
 
+import static io.quorumlog.bench.stress.StressTarget.runClients;
+
+import io.quorumlog.launcher.BrokerConnection;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import io.quorumlog.launcher.BrokerConnection;
-import org.apache.kafka.common.protocol.Errors;
-import java.io.IOException;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
-import java.util.List;
-import java.util.stream.Stream;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import static io.quorumlog.bench.stress.StressTarget.runClients;
+import org.apache.kafka.common.protocol.Errors;
 
 /** Large, many and changing consumer groups. */
 final class GroupLoads {
@@ -46,7 +47,8 @@ final class GroupLoads {
     long startNanos = System.nanoTime();
     BooleanSupplier isConverging =
         () -> {
-          if (members.stream().allMatch(member -> member.countPartitions() == 2 * topicNames.size())) {
+          if (members.stream()
+              .allMatch(member -> member.countPartitions() == 2 * topicNames.size())) {
             convergenceNanos.compareAndSet(0, System.nanoTime() - startNanos);
           }
           return convergenceNanos.get() == 0;
@@ -236,7 +238,12 @@ final class GroupLoads {
       second.leaveGroup(connection);
     }
     int offsetCount =
-        target.getAdmin().listConsumerGroupOffsets("mirror").partitionsToOffsetAndMetadata().get().size();
+        target
+            .getAdmin()
+            .listConsumerGroupOffsets("mirror")
+            .partitionsToOffsetAndMetadata()
+            .get()
+            .size();
     target.getAdmin().deleteConsumerGroups(List.of("mirror")).all().get();
     if (offsetCount != partitionCount) {
       throw new IllegalStateException(

@@ -1,16 +1,18 @@
 package io.quorumlog.bench.stress;
 
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
+import io.quorumlog.launcher.BrokerConnection;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.SocketException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
-import java.util.Arrays;
-import io.quorumlog.launcher.BrokerConnection;
-import java.util.function.Function;
-import java.io.IOException;
-import java.util.function.IntFunction;
-import java.util.List;
-import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.types.Schema;
 
 /**
@@ -19,6 +21,7 @@ import org.apache.kafka.common.protocol.types.Schema;
  */
 final class LargestRequests {
   private static final int MAX_FIELD_COUNT = 500_000;
+  private static final int MIN_FIELD_COUNT = 10_000;
   private static final int SAMPLE_ENTRY_COUNT = 1000;
 
   /**
@@ -44,16 +47,34 @@ final class LargestRequests {
                 .map(
                     shape ->
                         new StressLoad(
-                            "largest-" + shape.apiKey().name, target -> sendRequest(target, shape))),
+                            "largest-" + shape.apiKey().name,
+                            target -> sendLargestRequest(target, shape))),
             Stream.of(new StressLoad("largest-coverage", target -> checkCoverage(target, shapes))))
         .toList();
   }
 
-  private static String sendRequest(StressTarget target, Shape shape) throws IOException {
+  /**
+   * A broker with little memory has a lower limit, and closes the connection of a larger request.
+   */
+  private static String sendLargestRequest(StressTarget target, Shape shape) throws IOException {
+    int fieldLimit = Math.min(MAX_FIELD_COUNT, target.scaleCount(MAX_FIELD_COUNT));
+    while (true) {
+      try {
+        return sendRequest(target, shape, fieldLimit);
+      } catch (EOFException | SocketException e) {
+        fieldLimit = fieldLimit * 2 / 3;
+        if (fieldLimit < MIN_FIELD_COUNT) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static String sendRequest(StressTarget target, Shape shape, long fieldLimit)
+      throws IOException {
     IntFunction<ApiMessage> builder =
         count -> shape.builder().apply(new RequestEntries(target, count));
     short version = (short) shape.version();
-    long fieldLimit = Math.min(MAX_FIELD_COUNT, target.scaleCount(MAX_FIELD_COUNT));
     int entryCount = SAMPLE_ENTRY_COUNT;
     ApiMessage request = builder.apply(entryCount);
     long fieldCount = FieldCounter.countFields(request, version);

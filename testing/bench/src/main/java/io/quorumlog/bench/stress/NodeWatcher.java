@@ -1,25 +1,26 @@
 package io.quorumlog.bench.stress;
 
-import java.util.Comparator;
-import java.nio.file.Files;
-import java.util.HashMap;
+import io.quorumlog.bench.cluster.LocalCluster;
+import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import io.quorumlog.bench.cluster.LocalCluster;
 import java.util.Map;
 import java.util.regex.MatchResult;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import java.util.regex.Pattern;
-import java.nio.charset.StandardCharsets;
-import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import org.jspecify.annotations.Nullable;
 
 /** Follows the processes and logs of a cluster's nodes. */
 public final class NodeWatcher {
   private static final Pattern FENCING = Pattern.compile("Fencing broker .*");
   private static final Pattern LONG_TASK =
-      Pattern.compile("Task (\\S+) occupied event loop (\\S+) for (\\d+) ms, with at most (\\d+) ms");
+      Pattern.compile(
+          "Task (\\S+) occupied event loop (\\S+) for (\\d+) ms, with at most (\\d+) ms");
 
   private final LocalCluster cluster;
   private final Map<Path, Long> readPositions = new HashMap<>();

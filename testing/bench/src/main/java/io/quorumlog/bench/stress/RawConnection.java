@@ -1,15 +1,15 @@
 package io.quorumlog.bench.stress;
 
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
 import io.quorumlog.launcher.BrokerConnection;
-import java.nio.ByteBuffer;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
-import org.apache.kafka.common.requests.RequestUtils;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
 
 /** Sends encoded requests and discards the responses, whose decoding would dominate a load. */
 final class RawConnection implements Closeable {

@@ -1,12 +1,12 @@
 package io.quorumlog.bench.stress;
 
-import org.apache.kafka.common.utils.internals.ImplicitLinkedHashCollection;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.apache.kafka.common.utils.internals.ImplicitLinkedHashCollection;
 
 /** Supplies {@code count} entries for a request: the cluster's own, and then some that it lacks. */
 record RequestEntries(StressTarget target, int count) {
@@ -35,7 +35,8 @@ record RequestEntries(StressTarget target, int count) {
         .map(
             name ->
                 topicFactory.apply(
-                    name, IntStream.range(0, partitionsPerTopic).mapToObj(partitionFactory).toList()))
+                    name,
+                    IntStream.range(0, partitionsPerTopic).mapToObj(partitionFactory).toList()))
         .toList();
   }
 

@@ -2,18 +2,18 @@ package io.quorumlog.bench.stress;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.stream.IntStream;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.apache.kafka.common.TopicPartition;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 
 /** Loads that keep a broker's compaction, cleaner and cold reads busy. */
 final class StorageLoads {
@@ -30,14 +30,20 @@ final class StorageLoads {
   /** Writes 1.3 GB at 40 MB/s, of which a tenth replaces earlier records. */
   private static String fillCompactedPartition(StressTarget target) throws Exception {
     int recordCount = target.scaleCount(1_300_000);
-    return writeCompacted(target, "table", recordCount, 40_000, 1000, index -> index % (recordCount * 9L / 10 + 1));
+    return writeCompacted(
+        target, "table", recordCount, 40_000, 1000, index -> index % (recordCount * 9L / 10 + 1));
   }
 
   private static String updateKeys(StressTarget target) throws Exception {
     var random = new SplittableRandom(1);
     int keyCount = target.scaleCount(2_000_000);
     return writeCompacted(
-        target, "changelog", target.scaleCount(3_500_000), 50_000, 100, _ -> random.nextLong(keyCount));
+        target,
+        "changelog",
+        target.scaleCount(3_500_000),
+        50_000,
+        100,
+        _ -> random.nextLong(keyCount));
   }
 
   private static String writeCompacted(
@@ -59,7 +65,9 @@ final class StorageLoads {
                 startNanos + index * 1_000_000_000 / recordsPerSecond - System.nanoTime());
           }
           return new ProducerRecord<>(
-              topic, ByteBuffer.allocate(Long.BYTES).putLong(keys.applyAsLong(index)).array(), value);
+              topic,
+              ByteBuffer.allocate(Long.BYTES).putLong(keys.applyAsLong(index)).array(),
+              value);
         });
     long sizeBytes = readSizeBytes(target, new TopicPartition(topic, 0));
     target.deleteTopics(List.of(topic));
@@ -68,7 +76,13 @@ final class StorageLoads {
 
   private static long readSizeBytes(StressTarget target, TopicPartition partition)
       throws InterruptedException, ExecutionException {
-    return target.getAdmin().describeLogDirs(List.of(target.getMainBrokerId())).allDescriptions().get().values().stream()
+    return target
+        .getAdmin()
+        .describeLogDirs(List.of(target.getMainBrokerId()))
+        .allDescriptions()
+        .get()
+        .values()
+        .stream()
         .flatMap(directories -> directories.values().stream())
         .map(directory -> directory.replicaInfos().get(partition))
         .filter(Objects::nonNull)
@@ -91,7 +105,8 @@ final class StorageLoads {
             LockSupport.parkNanos(startNanos + index * 500_000 - System.nanoTime());
             var _ =
                 sparseProducer.send(
-                    new ProducerRecord<>("sparse", (int) index % partitionCount, null, new byte[200]));
+                    new ProducerRecord<>(
+                        "sparse", (int) index % partitionCount, null, new byte[200]));
             return new ProducerRecord<>("dense", denseValue);
           });
     }

@@ -1,16 +1,15 @@
 package io.quorumlog.bench.stress;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
+import io.quorumlog.common.StartupException;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
-import io.quorumlog.common.StartupException;
 import java.util.stream.Stream;
-
+import org.jspecify.annotations.Nullable;
 
 /** Runs the loads in turn, and prints each one's row as soon as it is known. */
 public final class StressRun {

@@ -1,41 +1,41 @@
 package io.quorumlog.bench.stress;
 
 import io.quorumlog.bench.api.ApiCalls;
-import java.util.concurrent.atomic.AtomicReference;
-import io.quorumlog.launcher.BrokerConnection;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import java.util.concurrent.Callable;
 import io.quorumlog.bench.cluster.ClusterClient;
 import io.quorumlog.bench.cluster.ClusterView;
-import java.util.Collections;
-import java.time.Duration;
-import io.quorumlog.common.Endpoint;
-import org.apache.kafka.common.protocol.Errors;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import org.apache.kafka.common.message.FindCoordinatorRequestData;
-import org.apache.kafka.common.message.FindCoordinatorResponseData;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import java.util.List;
 import io.quorumlog.bench.cluster.LocalCluster;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.errors.RetriableException;
 import io.quorumlog.bench.workload.TopicSet;
 import io.quorumlog.bench.workload.Workload;
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.launcher.BrokerConnection;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster under stress, and what the loads need to address it. Thread-safe. */
 public final class StressTarget implements AutoCloseable {
@@ -71,7 +71,8 @@ public final class StressTarget implements AutoCloseable {
     admin =
         Admin.create(
             createConfig(
-                Map.of("request.timeout.ms", timeoutMillis, "default.api.timeout.ms", timeoutMillis)));
+                Map.of(
+                    "request.timeout.ms", timeoutMillis, "default.api.timeout.ms", timeoutMillis)));
     calls =
         new ApiCalls(
             bootstrapServers, admin, client, topics, workload.topics() * workload.groupsPerTopic());
@@ -230,7 +231,8 @@ public final class StressTarget implements AutoCloseable {
     AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
     try (var producer = createProducer(Map.of("batch.size", 256 << 10, "linger.ms", 10))) {
       for (long index = 0; index < recordCount && failure.get() == null; index++) {
-        var _ = producer.send(records.apply(index), (_, error) -> failure.compareAndSet(null, error));
+        var _ =
+            producer.send(records.apply(index), (_, error) -> failure.compareAndSet(null, error));
       }
     }
     if (failure.get() != null) {

@@ -1,19 +1,18 @@
 package io.quorumlog.bench.stress;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import java.util.concurrent.TimeUnit;
-
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A default stock producer that writes to one partition on each broker in turn. Its load is open
@@ -66,7 +65,8 @@ final class UnrelatedProducer implements AutoCloseable {
       try {
         var _ =
             producer.send(
-                new ProducerRecord<>(TOPIC, (int) (recordIndex % partitionCount), null, new byte[100]),
+                new ProducerRecord<>(
+                    TOPIC, (int) (recordIndex % partitionCount), null, new byte[100]),
                 (_, error) -> {
                   maxLatencyNanos.accumulateAndGet(System.nanoTime() - scheduledNanos, Math::max);
                   failure.compareAndSet(null, error);
