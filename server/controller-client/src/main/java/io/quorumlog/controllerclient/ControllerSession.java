@@ -1,5 +1,6 @@
 package io.quorumlog.controllerclient;
 
+import java.util.stream.LongStream;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.raft.VoterChange;
 import java.util.List;
@@ -22,6 +23,11 @@ public interface ControllerSession {
 
   /** Returns whether a controller that knows a quorum leader has answered a heartbeat recently. */
   boolean isQuorumReachable();
+
+  /** Returns the wall clocks, in milliseconds, of the controllers that last answered heartbeats. */
+  default LongStream estimateControllerClocks() {
+    return LongStream.empty();
+  }
 
   /**
    * Sends a heartbeat at once, because a replication link has closed. The controller fences a

@@ -1,5 +1,6 @@
 package io.quorumlog.controllerclient;
 
+import java.util.concurrent.TimeUnit;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.controllerclient.message.ControllerStatus;
@@ -95,6 +96,11 @@ final class HeartbeatLink implements ConnectionHandler {
   /** Returns the round trip time of the latest answered heartbeat, or 0. */
   long getRoundTripNanos() {
     return roundTripNanos;
+  }
+
+  /** Returns what the wall clock in {@code status} showed when the monotonic clock here showed 0. */
+  long getClockOriginMillis(ControllerStatus status) {
+    return status.wallClockMillis() - TimeUnit.NANOSECONDS.toMillis(lastResponseNanos);
   }
 
   boolean reportsLeader(int leaderId, int leaderEpoch) {

@@ -1,5 +1,6 @@
 package io.quorumlog.controllerclient;
 
+import java.util.stream.LongStream;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.config.Settings;
@@ -49,6 +50,7 @@ public final class QuorumSession implements ControllerSession {
   private long registrationNanos;
   private Runnable heartbeatTrigger = () -> {};
   private boolean quorumReachable;
+  private List<Long> clockOriginsMillis = List.of();
 
   private boolean stopping;
   private int @Nullable [] unsentRemovalIds;
@@ -113,6 +115,12 @@ public final class QuorumSession implements ControllerSession {
   public long getBrokerEpoch() {
     BrokerRegistration registration = registrar.getRegistration();
     return registration == null ? UNREGISTERED : registration.brokerEpoch();
+  }
+
+  @Override
+  public LongStream estimateControllerClocks() {
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.getNanos());
+    return clockOriginsMillis.stream().mapToLong(originMillis -> originMillis + elapsedMillis);
   }
 
   @Override
@@ -325,6 +333,9 @@ public final class QuorumSession implements ControllerSession {
 
   private void applyView(QuorumView view) {
     quorumReachable = view.isQuorumReachable();
+    if (!view.clockOriginsMillis().isEmpty()) {
+      clockOriginsMillis = view.clockOriginsMillis();
+    }
     channel.setControllers(view.route(), view.connectedEndpoints());
     view.commitOffsets().forEach(observer::handleCommitHint);
   }

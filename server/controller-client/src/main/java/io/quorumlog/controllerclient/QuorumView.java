@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param route null while no active controller is known
  * @param isQuorumReachable whether a controller that knows a leader has answered recently
  * @param commitOffsets by controller id
+ * @param clockOriginsMillis each {@link HeartbeatLink#getClockOriginMillis}
  */
 record QuorumView(
     @Nullable ControllerRoute route,
     List<Endpoint> connectedEndpoints,
     boolean isQuorumReachable,
-    Map<Integer, Long> commitOffsets) {
-  static final QuorumView EMPTY = new QuorumView(null, List.of(), false, Map.of());
+    Map<Integer, Long> commitOffsets,
+ List<Long> clockOriginsMillis) {
+  static final QuorumView EMPTY = new QuorumView(null, List.of(), false, Map.of(), List.of());
 
   /** A link counts as responsive if its controller has answered since {@code sinceNanos}. */
   static QuorumView computeView(List<HeartbeatLink> links, long sinceNanos) {
@@ -29,6 +31,7 @@ record QuorumView(
     List<Endpoint> connectedEndpoints = new ArrayList<>();
     boolean isQuorumReachable = false;
     Map<Integer, Long> commitOffsets = new TreeMap<>();
+    List<Long> clockOriginsMillis = new ArrayList<>();
     for (HeartbeatLink link : links) {
       ControllerStatus status = link.getStatus();
       if (status == null) {
@@ -36,6 +39,7 @@ record QuorumView(
       }
       connectedEndpoints.add(link.getHop().endpoint());
       commitOffsets.put(link.getHop().controllerId(), status.commitOffset());
+      clockOriginsMillis.add(link.getClockOriginMillis(status));
       isQuorumReachable |=
           link.hasAnsweredSince(sinceNanos) && status.leaderId() != Voter.NO_LEADER;
       if (status.leaderId() != Voter.NO_LEADER
@@ -44,7 +48,7 @@ record QuorumView(
         route = candidate == null ? route : candidate;
       }
     }
-    return new QuorumView(route, connectedEndpoints, isQuorumReachable, commitOffsets);
+    return new QuorumView(route, connectedEndpoints, isQuorumReachable, commitOffsets, clockOriginsMillis);
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.quorumlog.simulation;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.broker.BrokerNode;
@@ -17,7 +19,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 class RetentionScenarioTest {
-  private final SimulatedCluster cluster =
+  private SimulatedCluster cluster =
       SimulatedCluster.builder()
           .seed(7)
           .setting("log.retention.check.interval.ms", 500)
@@ -71,6 +73,31 @@ class RetentionScenarioTest {
 
     cluster.getBroker(1).getMachine().getClock().jumpWallClock(Duration.ofDays(8));
     runForSeconds(5);
+
+    assertThat(listStartOffsets(partition)).containsOnly(0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-8, 8})
+  void deletesNothingEarlyWhenBrokerWithoutPeersStartsWithWrongClock(int offsetDays) {
+    cluster =
+        SimulatedCluster.builder()
+            .seed(7)
+            .brokerCount(1)
+            .setting("offsets.topic.replication.factor", 1)
+            .setting("log.retention.check.interval.ms", 500)
+            .build();
+    CreatableTopic topic =
+        new CreatableTopic().setName("events").setNumPartitions(1).setReplicationFactor((short) 1);
+    topic
+        .configs()
+        .add(new CreatableTopicConfig().setName("message.timestamp.type").setValue("LogAppendTime"));
+    TopicPartition partition = cluster.createTopic(topic).getFirst();
+    produceRecords(partition, offsetDays > 0 ? 5 : 0);
+
+    restartWithClockOffset(1, Duration.ofDays(offsetDays));
+    produceRecords(partition, 5);
+    restartWithClockOffset(1, Duration.ofDays(-offsetDays));
 
     assertThat(listStartOffsets(partition)).containsOnly(0L);
   }

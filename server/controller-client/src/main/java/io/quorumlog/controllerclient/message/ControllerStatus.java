@@ -10,12 +10,14 @@ import io.quorumlog.common.wire.WireCodec;
  *     names itself only once it has won the election.
  * @param commitOffset the end offset of the sender's committed image
  * @param heartbeatSendNanos copied from the heartbeat that this answers, or 0
+ * @param wallClockMillis the sender's clock, against which a broker without peers checks its own
  */
 public record ControllerStatus(
     int leaderEpoch,
     int leaderId,
     long commitOffset,
     boolean requestsHeartbeat,
-    long heartbeatSendNanos) {
+    long heartbeatSendNanos,
+    long wallClockMillis) {
   public static final WireCodec<ControllerStatus> CODEC = WireCodec.forType(ControllerStatus.class);
 }

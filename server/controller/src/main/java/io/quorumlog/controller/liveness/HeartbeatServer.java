@@ -1,5 +1,6 @@
 package io.quorumlog.controller.liveness;
 
+import io.quorumlog.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.controllerclient.message.ControllerStatus;
@@ -41,6 +42,7 @@ final class HeartbeatServer {
     void handleDisconnect();
   }
 
+  private final EventLoop loop;
   private final PauseAwareClock clock;
   private final LivenessTimeouts timeouts;
   private final HeartbeatTable table;
@@ -55,7 +57,8 @@ final class HeartbeatServer {
   private long commitOffset;
 
   HeartbeatServer(
-      PauseAwareClock clock, LivenessTimeouts timeouts, HeartbeatTable table, Listener listener) {
+      EventLoop loop, PauseAwareClock clock, LivenessTimeouts timeouts, HeartbeatTable table, Listener listener) {
+    this.loop = loop;
     this.timeouts = timeouts;
     this.clock = clock;
     this.table = table;
@@ -197,7 +200,7 @@ final class HeartbeatServer {
         connection.sendMessage(
             ControllerStatus.CODEC,
             new ControllerStatus(
-                leaderEpoch, leaderId, commitOffset, requestsHeartbeat, heartbeatSendNanos));
+                leaderEpoch, leaderId, commitOffset, requestsHeartbeat, heartbeatSendNanos, loop.getWallClockMillis()));
         sentCommitOffset = commitOffset;
         hasSkippedAnswer = false;
       }

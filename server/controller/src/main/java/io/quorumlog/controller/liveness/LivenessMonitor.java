@@ -86,7 +86,7 @@ public final class LivenessMonitor {
     Network network = loop.getNetwork();
     this.clock = new PauseAwareClock(loop, timeouts.getTickNanos());
     this.table = new HeartbeatTable(clock, timeouts);
-    this.server = new HeartbeatServer(clock, timeouts, table, new HeartbeatEvents());
+    this.server = new HeartbeatServer(loop, clock, timeouts, table, new HeartbeatEvents());
     this.standbys = new Standbys(network, clock, timeouts, table, this::scheduleEvaluation);
     this.crashDetector = new CrashDetector(loop, timeouts, this::scheduleEvaluation);
     this.detector = new FailureDetector(clock, timeouts, table, standbys, crashDetector, image);

@@ -101,7 +101,7 @@ public final class ReplicaManager implements Replicas {
     var tickClock = new TickClock(loop);
     var scheduler = new FlushScheduler(loop, store, tickInterval, tickClock);
     var confirmations = new LeadershipConfirmations(environment);
-    retentionClock = new RetentionClock(loop);
+    retentionClock = new RetentionClock(loop, session);
     peers =
         new Peers(
             environment,

@@ -1,5 +1,9 @@
 package io.quorumlog.replication.retention;
 
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.replication.ClockRange;
 import io.quorumlog.runtime.EventLoop;
 import java.util.Map;
@@ -9,9 +13,12 @@ import java.util.concurrent.TimeUnit;
 /**
  * The time by which records expire: this broker's wall clock, but no later than a second source
  * confirms. A clock that jumps forward on one broker therefore deletes nothing early.
+ *
+ * <p>The other sources are the replication peers. A broker without any has the controllers, which may
+ * share its machine and its clock, and so needs the monotonic clock to agree as well.
  */
 public final class RetentionClock {
-  /** The time if no peer has reported its clock. No record is older. */
+  /** The time if no other source has reported its clock. No record is older. */
   static final long UNKNOWN = 0;
 
   /** Without peers, the wall clock may gain one part in this many on the monotonic clock. */
@@ -20,11 +27,13 @@ public final class RetentionClock {
   private record Reading(long wallClockMillis, long nanos) {}
 
   private final EventLoop loop;
+  private final ControllerSession session;
   private final Map<Integer, Reading> readingsByPeerId = new TreeMap<>();
   private Reading ownReading;
 
-  public RetentionClock(EventLoop loop) {
+  public RetentionClock(EventLoop loop, ControllerSession session) {
     this.loop = loop;
+    this.session = session;
     this.ownReading = new Reading(loop.getWallClockMillis(), loop.getNanos());
   }
 
@@ -32,55 +41,42 @@ public final class RetentionClock {
     readingsByPeerId.put(peerId, new Reading(wallClockMillis, loop.getNanos()));
   }
 
-  /**
-   * Returns the time that one of {@code peerIds} confirms, or the monotonic clock if there is none.
-   */
+  /** Returns the time that a second source confirms. */
   long getConfirmedMillis(int[] peerIds) {
-    long confirmedMillis = UNKNOWN;
+    long confirmedMillis = estimateOtherClocks(peerIds).max().orElse(UNKNOWN);
     if (peerIds.length == 0) {
       long elapsedMillis = getElapsedMillis(ownReading);
       confirmedMillis =
-          ownReading.wallClockMillis() + elapsedMillis + elapsedMillis / MAX_DRIFT_DIVISOR;
-    }
-    for (int peerId : peerIds) {
-      confirmedMillis = Math.max(confirmedMillis, estimatePeerMillis(peerId));
+          Math.min(
+              confirmedMillis,
+              ownReading.wallClockMillis() + elapsedMillis + elapsedMillis / MAX_DRIFT_DIVISOR);
     }
     long ownMillis = loop.getWallClockMillis();
     if (ownMillis <= confirmedMillis
-        && ownMillis >= ownReading.wallClockMillis() + getElapsedMillis(ownReading)) {
+        && ownMillis >= getMonotonicMillis()) {
       ownReading = new Reading(ownMillis, loop.getNanos());
     }
     return Math.min(ownMillis, confirmedMillis);
   }
 
   /**
-   * Returns the latest time that this broker or one of {@code peerIds} shows. It dates the start of
-   * a retention period, which a clock that is behind must not shorten.
+   * Returns the latest time that this broker or another source shows. It dates the start of a
+   * retention period, which a clock that is behind must not shorten.
    */
   long getLatestMillis(int[] peerIds) {
-    long latestMillis =
-        Math.max(
-            loop.getWallClockMillis(), ownReading.wallClockMillis() + getElapsedMillis(ownReading));
-    for (int peerId : peerIds) {
-      latestMillis = Math.max(latestMillis, estimatePeerMillis(peerId));
-    }
-    return latestMillis;
+    return Math.max(
+        Math.max(loop.getWallClockMillis(), getMonotonicMillis()),
+        estimateOtherClocks(peerIds).max().orElse(UNKNOWN));
   }
 
   /**
-   * Returns the timestamp for a batch: {@code ownMillis}, but no earlier than all of {@code
-   * peerIds} show. Retention would delete a batch early that a clock which is behind has dated.
+   * Returns the timestamp for a batch: {@code ownMillis}, but no earlier than all other sources
+   * show. Retention would delete a batch early that a clock which is behind has dated.
    */
   public long getAppendTimeMillis(long ownMillis, int[] peerIds) {
-    long earliestMillis = Long.MAX_VALUE;
-    for (int peerId : peerIds) {
-      long peerMillis = estimatePeerMillis(peerId);
-      earliestMillis =
-          peerMillis == UNKNOWN ? earliestMillis : Math.min(earliestMillis, peerMillis);
-    }
-    return earliestMillis == Long.MAX_VALUE
-        ? getLatestMillis(peerIds)
-        : Math.max(ownMillis, earliestMillis);
+    long earliestMillis = estimateOtherClocks(peerIds).min().orElse(getMonotonicMillis());
+    return Math.max(
+        Math.max(ownMillis, earliestMillis), peerIds.length == 0 ? getMonotonicMillis() : UNKNOWN);
   }
 
   public ClockRange getRange(int[] peerIds) {
@@ -90,9 +86,19 @@ public final class RetentionClock {
         : new ClockRange(confirmedMillis, getLatestMillis(peerIds));
   }
 
-  private long estimatePeerMillis(int peerId) {
-    Reading reading = readingsByPeerId.get(peerId);
-    return reading == null ? UNKNOWN : reading.wallClockMillis() + getElapsedMillis(reading);
+  private LongStream estimateOtherClocks(int[] peerIds) {
+    if (peerIds.length == 0) {
+      return session.estimateControllerClocks();
+    }
+    return Arrays.stream(peerIds)
+        .mapToObj(readingsByPeerId::get)
+        .filter(Objects::nonNull)
+        .mapToLong(reading -> reading.wallClockMillis() + getElapsedMillis(reading));
+  }
+
+  /** Returns the last confirmed reading of this broker's wall clock, plus the time since. */
+  private long getMonotonicMillis() {
+    return ownReading.wallClockMillis() + getElapsedMillis(ownReading);
   }
 
   private long getElapsedMillis(Reading reading) {
