@@ -1,5 +1,11 @@
 package io.quorumlog.storage.engine;
 
+import java.util.stream.LongStream;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.segment.SegmentWriter;
@@ -20,32 +26,23 @@ final class BatchMover {
   /** The gap up to which one larger read is cheaper than two system calls. */
   private static final int MAX_READ_GAP_BYTES = 8 * 1024;
 
-  /** A batch and its index in the window. */
-  private static final class Copy {
-    final PartitionId partitionId;
-    final LogState log;
-    final int tailIndex;
-    final long position;
-    final int sizeBytes;
-    final int windowIndex;
-    boolean isDamaged;
-
-    Copy(PartitionId partitionId, LogState log, int tailIndex, int windowIndex) {
-      this.partitionId = partitionId;
-      this.log = log;
-      this.tailIndex = tailIndex;
-      this.position = log.tail.getPosition(tailIndex);
-      this.sizeBytes = log.tail.getSizeBytes(tailIndex);
-      this.windowIndex = windowIndex;
-    }
-  }
+  /** Consecutive batches of one log, from {@code firstTailIndex}, that are in the window. */
+  private record Run(PartitionId partitionId, LogState log, int firstTailIndex, int firstBatchIndex) {}
 
   private final List<WalFrame> frames;
   private final FrameReader reader;
   private final SegmentWriter writer;
-  private final List<Copy> copies = new ArrayList<>();
+  private final List<Run> runs = new ArrayList<>();
+
+  /** The WAL position of each batch in the window. */
+  private final LongArrayList positions = new LongArrayList();
+
+  /** Where each batch starts in the window, and where the last one ends. */
+  private final IntArrayList windowIndexes = IntArrayList.of(0);
+
+  private final Int2ObjectMap<DamagedDataException> damageByBatchIndex =
+      new Int2ObjectOpenHashMap<>();
   private ByteBuffer window;
-  private int windowBytes;
 
   BatchMover(List<WalFrame> frames, FrameReader reader, SegmentWriter writer) {
     this.frames = frames;
@@ -55,30 +52,33 @@ final class BatchMover {
   }
 
   /**
-   * Queues the batch at {@code tailIndex}. The log's tail must not change before {@link
-   * #flushWindow}.
+   * Queues the first {@code batchCount} batches of the log's tail, which must not change before
+   * {@link #flushWindow}.
    */
-  void addBatch(PartitionId partitionId, LogState log, int tailIndex) throws IOException {
-    if ((long) windowBytes + log.tail.getSizeBytes(tailIndex) > window.capacity()) {
-      flushWindow();
+  void addBatches(PartitionId partitionId, LogState log, int batchCount) throws IOException {
+    for (int tailIndex = 0; tailIndex < batchCount; tailIndex++) {
+      int sizeBytes = log.tail.getSizeBytes(tailIndex);
+      if ((long) windowIndexes.topInt() + sizeBytes > window.capacity()) {
+        flushWindow();
+      }
+      if (tailIndex == 0 || runs.isEmpty()) {
+        runs.add(new Run(partitionId, log, tailIndex, positions.size()));
+      }
+      positions.add(log.tail.getPosition(tailIndex));
+      windowIndexes.add(windowIndexes.topInt() + sizeBytes);
     }
-    copies.add(new Copy(partitionId, log, tailIndex, windowBytes));
-    windowBytes += log.tail.getSizeBytes(tailIndex);
   }
 
   void flushWindow() throws IOException {
+    int windowBytes = windowIndexes.topInt();
     boolean fitsWindow = windowBytes <= window.capacity();
     ByteBuffer target = fitsWindow ? window : ByteBuffer.allocate(windowBytes);
     readBatches(target);
-    ByteBuffer view = target.duplicate();
-    for (Copy copy : copies) {
-      view.limit(copy.windowIndex + copy.sizeBytes).position(copy.windowIndex);
-      writer.indexBatch(
-          copy.partitionId,
-          copy.log.tail.getEndOffset(copy.tailIndex),
-          copy.log.tail.getMaxTimestamp(copy.tailIndex),
-          view,
-          copy.isDamaged);
+    for (int index = 0; index < runs.size(); index++) {
+      indexRun(
+          runs.get(index),
+          index + 1 < runs.size() ? runs.get(index + 1).firstBatchIndex() : positions.size(),
+          target.duplicate());
     }
     if (fitsWindow) {
       writer.commitFreeSpace(windowBytes);
@@ -86,41 +86,70 @@ final class BatchMover {
       writer.writeBytes(target);
     }
     window = writer.getFreeSpace();
-    copies.clear();
-    windowBytes = 0;
+    runs.clear();
+    positions.clear();
+    windowIndexes.size(1);
+    damageByBatchIndex.clear();
+  }
+
+  private void indexRun(Run run, int endBatchIndex, ByteBuffer view) {
+    for (int index = run.firstBatchIndex(); index < endBatchIndex; index++) {
+      int tailIndex = run.firstTailIndex() + index - run.firstBatchIndex();
+      DamagedDataException damage = damageByBatchIndex.get(index);
+      if (damage != null) {
+        run.log().markUnreadable(run.partitionId(), damage);
+      }
+      writer.indexBatch(
+          run.partitionId(),
+          run.log().tail.getEndOffset(tailIndex),
+          run.log().tail.getMaxTimestamp(tailIndex),
+          view.limit(windowIndexes.getInt(index + 1)).position(windowIndexes.getInt(index)),
+          damage != null);
+    }
   }
 
   private void readBatches(ByteBuffer target) throws IOException {
-    List<Copy> sorted = new ArrayList<>(copies);
-    sorted.sort(Comparator.comparingLong(copy -> copy.position));
+    long[] sortedPositions = positions.toLongArray();
+    long[] batchIndexes = LongStream.range(0, sortedPositions.length).toArray();
+    LongArrays.radixSort(sortedPositions, batchIndexes);
     WalFrame frame = null;
     long readAheadPosition = 0;
-    for (int index = 0; index < sorted.size(); index++) {
-      Copy copy = sorted.get(index);
-      if (frame == null || copy.position >= readAheadPosition) {
-        frame = WalFrame.findFrame(frames, copy.position);
-        readAheadPosition = frame == null ? 0 : findReadAheadPosition(sorted, index, frame);
+    for (int rank = 0; rank < sortedPositions.length; rank++) {
+      long position = sortedPositions[rank];
+      int batchIndex = (int) batchIndexes[rank];
+      if (frame == null || position >= readAheadPosition) {
+        frame = WalFrame.findFrame(frames, position);
+        readAheadPosition =
+            frame == null ? 0 : findReadAheadPosition(sortedPositions, batchIndexes, rank, frame);
       }
       try {
         reader.readRange(
-            frame, copy.position, copy.sizeBytes, readAheadPosition, target, copy.windowIndex);
+            frame,
+            position,
+            getSizeBytes(batchIndex),
+            readAheadPosition,
+            target,
+            windowIndexes.getInt(batchIndex));
       } catch (DamagedDataException e) {
-        copy.isDamaged = true;
-        copy.log.markUnreadable(copy.partitionId, e);
+        damageByBatchIndex.put(batchIndex, e);
       }
     }
   }
 
-  private static long findReadAheadPosition(List<Copy> sorted, int firstIndex, WalFrame frame) {
-    long endPosition = sorted.get(firstIndex).position;
-    for (int index = firstIndex; index < sorted.size(); index++) {
-      Copy next = sorted.get(index);
-      if (next.position >= frame.getEndPosition()
-          || next.position - endPosition > MAX_READ_GAP_BYTES) {
+  private long findReadAheadPosition(
+      long[] sortedPositions, long[] batchIndexes, int firstRank, WalFrame frame) {
+    long endPosition = sortedPositions[firstRank];
+    for (int rank = firstRank; rank < sortedPositions.length; rank++) {
+      long position = sortedPositions[rank];
+      if (position >= frame.getEndPosition() || position - endPosition > MAX_READ_GAP_BYTES) {
         break;
       }
-      endPosition = next.position + next.sizeBytes;
+      endPosition = position + getSizeBytes((int) batchIndexes[rank]);
     }
     return endPosition;
+  }
+
+  private int getSizeBytes(int batchIndex) {
+    return windowIndexes.getInt(batchIndex + 1) - windowIndexes.getInt(batchIndex);
   }
 }

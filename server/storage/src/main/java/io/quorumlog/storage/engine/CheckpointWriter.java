@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.state.EntryReplay;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
@@ -139,16 +140,16 @@ final class CheckpointWriter {
   Result advanceTo(WalCursor end, List<SyncedFrame> knownFrames, long nowMillis)
       throws IOException {
     List<WalFrame> frames = new ArrayList<>(previous.tailFrames());
-    try (OpenFiles files = new OpenFiles(disk)) {
+    try (OpenFiles files = new OpenFiles(disk); EntryReplay replay = new EntryReplay(state, nowMillis)) {
       WalScanner scanner = new WalScanner(disk, files, readBuffer, previous.walStart());
       for (SyncedFrame known : knownFrames) {
-        scanner.replaySyncedFrames(state, frames, known.frame().position(), nowMillis);
+        scanner.replaySyncedFrames(replay, frames, known.frame().position());
         Objects.requireNonNull(known.headers())
-            .applyEntries(state, known.frame().position(), nowMillis);
+            .applyEntries(replay, known.frame().position());
         frames.add(known.frame());
         scanner.skipFrame(known.frame());
       }
-      scanner.replaySyncedFrames(state, frames, end.position(), nowMillis);
+      scanner.replaySyncedFrames(replay, frames, end.position());
     }
     return writeCheckpoint(frames, end, nowMillis);
   }
@@ -276,9 +277,7 @@ final class CheckpointWriter {
           LogState log = entry.getValue();
           int committedCount = countCommittedBatches(log);
           if (SegmentWriter.isSparse(log.tail.sumSizeBytes(0, committedCount)) == isSparse) {
-            for (int index = 0; index < committedCount; index++) {
-              mover.addBatch(entry.getKey(), log, index);
-            }
+            mover.addBatches(entry.getKey(), log, committedCount);
           }
         }
       }

@@ -231,6 +231,34 @@ public final class ProducerHistory {
 
   /** Removes the batches that no retry is expected for. Uncommitted batches supersede none. */
   void removeObsoleteBatches(long highWatermark) {
+    int count = getBatchCount();
+    if (count <= RETAINED_BATCH_COUNT) {
+      return;
+    }
+    if (getLeaderEpoch(0) != getLeaderEpoch(count - 1)) {
+      removeObsoleteBatchesByEpoch(highWatermark);
+      return;
+    }
+    // A busy producer gets here at nearly every append.
+    int obsoleteCount = 0;
+    while (obsoleteCount + RETAINED_BATCH_COUNT < count
+        && getEndOffset(obsoleteCount + RETAINED_BATCH_COUNT) <= highWatermark) {
+      obsoleteCount++;
+    }
+    removeFirstBatches(obsoleteCount);
+  }
+
+  private void removeFirstBatches(int removedCount) {
+    setSize(getBatchCapacity(), getBatchCount() - removedCount);
+    System.arraycopy(
+        fields,
+        getArrayIndex(removedCount),
+        fields,
+        getArrayIndex(0),
+        getBatchCount() * FIELD_COUNT);
+  }
+
+  private void removeObsoleteBatchesByEpoch(long highWatermark) {
     int earlierEpochLimit =
         getLastAppendMillis() - fields[startIndex + LEADER_CHANGE_MILLIS] < RETRY_PERIOD_MILLIS
             ? RETAINED_EARLIER_EPOCH_COUNT
@@ -257,13 +285,7 @@ public final class ProducerHistory {
             fields, getArrayIndex(index), fields, getArrayIndex(--firstKeptIndex), FIELD_COUNT);
       }
     }
-    setSize(getBatchCapacity(), getBatchCount() - firstKeptIndex);
-    System.arraycopy(
-        fields,
-        getArrayIndex(firstKeptIndex),
-        fields,
-        getArrayIndex(0),
-        getBatchCount() * FIELD_COUNT);
+    removeFirstBatches(firstKeptIndex);
   }
 
   void truncateTo(long endOffset) {

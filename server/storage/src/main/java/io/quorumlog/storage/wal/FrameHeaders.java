@@ -3,7 +3,7 @@ package io.quorumlog.storage.wal;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.storage.BatchHeader;
-import io.quorumlog.storage.state.StoreState;
+import io.quorumlog.storage.state.EntryReplay;
 import io.quorumlog.storage.state.WalEntry;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -74,11 +74,11 @@ public final class FrameHeaders {
   }
 
   /** Applies the entries of the complete frame that starts at {@code framePosition}. */
-  public void applyEntries(StoreState state, long framePosition, long nowMillis) {
+  public void applyEntries(EntryReplay replay, long framePosition) {
     long position = framePosition;
     for (int index = 0; index < sizeBytes; ) {
       int payloadBytes = view.getInt(index + WalEntry.PAYLOAD_SIZE);
-      state.applyEntry(view, index, position, nowMillis);
+      replay.applyEntry(view, index, position);
       position += WalEntry.HEADER_BYTES + (long) payloadBytes;
       index += getHeaderBytes(payloadBytes);
     }

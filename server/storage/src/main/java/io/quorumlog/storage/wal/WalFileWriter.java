@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class WalFileWriter implements Closeable {
   private static final int MIN_GROWTH_BYTES = 64 * 1024;
   private static final int MAX_GROWTH_BYTES = 1024 * 1024;
+  private static final int MIN_FILL_BYTES = 16 * 1024;
 
   private final Disk disk;
   private final int maxFileBytes;
@@ -68,8 +69,8 @@ public final class WalFileWriter implements Closeable {
     if (frameWriter == null || cursor.fileOffset() >= maxFileBytes) {
       frameWriter = startNextFile();
     }
-    allocateSpace(
-        cursor.fileOffset() + WalSector.roundUpToPage(WalSector.getEncodedBytes(sizeBytes)));
+    long frameBytes = WalSector.roundUpToPage(WalSector.getEncodedBytes(sizeBytes));
+    allocateSpace(cursor.fileOffset() + frameBytes, frameBytes);
     WalFrame frame = frameWriter.addFrame(cursor.position(), sources);
     frameWriter.syncFile();
     cursor = frame.getEndCursor();
@@ -121,7 +122,7 @@ public final class WalFileWriter implements Closeable {
    * Grows the file beyond {@code frameEndOffset}, with written zeros so that later syncs update no
    * file metadata.
    */
-  private void allocateSpace(long frameEndOffset) throws IOException {
+  private void allocateSpace(long frameEndOffset, long frameBytes) throws IOException {
     if (frameEndOffset < allocatedBytes) {
       return;
     }
@@ -134,9 +135,14 @@ public final class WalFileWriter implements Closeable {
     for (int index = 0; index < buffer.capacity(); index += WalSector.SIZE_BYTES) {
       sectors.fillWithZeros(index);
     }
-    for (long offset = frameEndOffset; offset < allocatedBytes; offset += buffer.capacity()) {
-      file.write(
-          offset, buffer.slice(0, (int) Math.min(buffer.capacity(), allocatedBytes - offset)));
+    // Linux caches each write in one folio, and a sync visits every block of a dirty folio. Folios
+    // that are much larger than the frames make each sync an eighth more expensive.
+    long writeBytes =
+        Math.min(buffer.capacity(), Math.max(MIN_FILL_BYTES, Long.highestOneBit(frameBytes)));
+    for (long offset = frameEndOffset; offset < allocatedBytes; ) {
+      long endOffset = Math.min(allocatedBytes, (offset / writeBytes + 1) * writeBytes);
+      file.write(offset, buffer.slice(0, (int) (endOffset - offset)));
+      offset = endOffset;
     }
     file.sync();
   }

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.wal;
 
+import io.quorumlog.storage.state.EntryReplay;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.storage.file.DamagedDataException;
@@ -51,6 +52,13 @@ public final class WalScanner {
   public void replayFrames(
       StoreState state, List<WalFrame> frames, long endPosition, long nowMillis)
       throws IOException {
+    try (EntryReplay replay = new EntryReplay(state, nowMillis)) {
+      replayFrames(replay, frames, endPosition);
+    }
+  }
+
+  private void replayFrames(EntryReplay replay, List<WalFrame> frames, long endPosition)
+      throws IOException {
     while (cursor.position() < endPosition) {
       int sectorIndex = loadSector(cursor.generation(), cursor.fileOffset());
       if (sectors.matches(sectorIndex, cursor.generation(), cursor.position())
@@ -64,17 +72,16 @@ public final class WalScanner {
         checkNoLaterWrite();
         return;
       }
-      frameHeaders.applyEntries(state, frame.position(), nowMillis);
+      frameHeaders.applyEntries(replay, frame.position());
       frames.add(frame);
       skipFrame(frame);
     }
   }
 
   /** Replays like {@link #replayFrames}, but an end before {@code endPosition} is damage too. */
-  public void replaySyncedFrames(
-      StoreState state, List<WalFrame> frames, long endPosition, long nowMillis)
+  public void replaySyncedFrames(EntryReplay replay, List<WalFrame> frames, long endPosition)
       throws IOException {
-    replayFrames(state, frames, endPosition, nowMillis);
+    replayFrames(replay, frames, endPosition);
     if (cursor.position() != endPosition) {
       throw new DamagedDataException(
           "the WAL ends at %s, before the synced position=%d".formatted(cursor, endPosition));

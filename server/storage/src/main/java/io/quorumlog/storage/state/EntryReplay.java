@@ -1,0 +1,116 @@
+package io.quorumlog.storage.state;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.storage.BatchHeader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Applies WAL entries to a {@link StoreState}, which is current once this is closed.
+ *
+ * <p>Consecutive entries belong to different logs, and applying a batch follows a dozen pointers
+ * that have left the CPU's cache by that log's next batch. So batches are collected, and applied
+ * log by log. Each log still gets its entries in WAL order.
+ */
+public final class EntryReplay implements AutoCloseable {
+  // A queued batch is its header, its WAL position and the high watermark before it.
+  private static final int POSITION = BatchHeader.SIZE_BYTES;
+  private static final int HIGH_WATERMARK = POSITION + Long.BYTES;
+  private static final int QUEUED_BATCH_BYTES = HIGH_WATERMARK + Long.BYTES;
+
+  /** Room for 18 batches of each of 1,500 logs. */
+  private static final int MAX_QUEUED_BYTES = 2 << 20;
+
+  /** A log, and the indexes of its batches in {@link #queuedBatches}. */
+  private record LogQueue(LogState log, IntArrayList batchIndexes) {}
+
+  private final StoreState state;
+  private final long nowMillis;
+  private final Map<PartitionId, LogQueue> queuesByPartition = new HashMap<>();
+  private final ByteBuf queuedBatches = Unpooled.buffer(0);
+
+  /** {@code nowMillis} dates the producers' batches. */
+  public EntryReplay(StoreState state, long nowMillis) {
+    this.state = state;
+    this.nowMillis = nowMillis;
+  }
+
+  /**
+   * Applies the entry at the WAL position {@code position}. Of a batch, only the header needs to be
+   * present.
+   */
+  public void applyEntry(ByteBuf entries, int entryIndex, long position) {
+    WalEntry.Type type = WalEntry.Type.fromCode(entries.getByte(entryIndex + WalEntry.TYPE));
+    PartitionId partitionId = WalEntry.getPartitionId(entries, entryIndex);
+    if (type == WalEntry.Type.BATCH) {
+      queueBatch(getQueue(partitionId), entries, entryIndex, position);
+    } else if (type == WalEntry.Type.DELETE) {
+      queuesByPartition.remove(partitionId);
+      state.logs.remove(partitionId);
+    } else if (type == WalEntry.Type.LOSS_ACKNOWLEDGED) {
+      state.hasUnacknowledgedLoss = false;
+    } else {
+      LogQueue queue = getQueue(partitionId);
+      drainQueue(queue);
+      queue.log().applyEntry(type, entries.getLong(entryIndex + WalEntry.VALUE));
+      if (type == WalEntry.Type.DELETED_BATCH
+          && entries.getInt(entryIndex + WalEntry.PAYLOAD_SIZE) == BatchHeader.SIZE_BYTES) {
+        queue.log().applyDeletedBatch(entries, entryIndex + WalEntry.HEADER_BYTES, nowMillis);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    drainAllQueues();
+  }
+
+  private LogQueue getQueue(PartitionId partitionId) {
+    LogQueue queue = queuesByPartition.get(partitionId);
+    if (queue == null) {
+      LogState log = state.logs.computeIfAbsent(partitionId, _ -> new LogState());
+      queue = new LogQueue(log, new IntArrayList());
+      queuesByPartition.put(partitionId, queue);
+    }
+    return queue;
+  }
+
+  private void queueBatch(LogQueue queue, ByteBuf entries, int entryIndex, long position) {
+    int payloadBytes = entries.getInt(entryIndex + WalEntry.PAYLOAD_SIZE);
+    int batchIndex = entryIndex + WalEntry.HEADER_BYTES;
+    if (payloadBytes < BatchHeader.SIZE_BYTES
+        || payloadBytes != BatchHeader.getBatchSizeBytes(entries, batchIndex)) {
+      throw new InvariantViolationException(
+          "the WAL entry at position=%d has payloadBytes=%d, which is not the size of its batch"
+              .formatted(position, payloadBytes));
+    }
+    if (queuedBatches.writerIndex() + QUEUED_BATCH_BYTES > MAX_QUEUED_BYTES) {
+      drainAllQueues();
+    }
+    queue.batchIndexes().add(queuedBatches.writerIndex());
+    queuedBatches
+        .writeBytes(entries, batchIndex, BatchHeader.SIZE_BYTES)
+        .writeLong(position + WalEntry.HEADER_BYTES)
+        .writeLong(entries.getLong(entryIndex + WalEntry.VALUE));
+  }
+
+  private void drainAllQueues() {
+    queuesByPartition.values().forEach(this::drainQueue);
+    queuedBatches.clear();
+  }
+
+  private void drainQueue(LogQueue queue) {
+    LogState log = queue.log();
+    for (int index = 0; index < queue.batchIndexes().size(); index++) {
+      int batchIndex = queue.batchIndexes().getInt(index);
+      log.applyEntry(WalEntry.Type.BATCH, queuedBatches.getLong(batchIndex + HIGH_WATERMARK));
+      log.applyBatch(
+          queuedBatches, batchIndex, queuedBatches.getLong(batchIndex + POSITION), nowMillis);
+    }
+    queue.batchIndexes().clear();
+  }
+}
