@@ -1,10 +1,10 @@
 package io.quorumlog.controllerclient;
 
-import java.util.stream.LongStream;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.raft.VoterChange;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** This broker process's session with the controller quorum. */

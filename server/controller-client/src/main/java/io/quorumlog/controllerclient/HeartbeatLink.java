@@ -1,6 +1,5 @@
 package io.quorumlog.controllerclient;
 
-import java.util.concurrent.TimeUnit;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.controllerclient.message.ControllerStatus;
@@ -11,6 +10,7 @@ import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Service;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +98,9 @@ final class HeartbeatLink implements ConnectionHandler {
     return roundTripNanos;
   }
 
-  /** Returns what the wall clock in {@code status} showed when the monotonic clock here showed 0. */
+  /**
+   * Returns what the wall clock in {@code status} showed when the monotonic clock here showed 0.
+   */
   long getClockOriginMillis(ControllerStatus status) {
     return status.wallClockMillis() - TimeUnit.NANOSECONDS.toMillis(lastResponseNanos);
   }

@@ -1,6 +1,5 @@
 package io.quorumlog.controllerclient;
 
-import java.util.stream.LongStream;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.config.Settings;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

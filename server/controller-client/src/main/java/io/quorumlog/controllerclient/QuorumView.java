@@ -22,7 +22,7 @@ record QuorumView(
     List<Endpoint> connectedEndpoints,
     boolean isQuorumReachable,
     Map<Integer, Long> commitOffsets,
- List<Long> clockOriginsMillis) {
+    List<Long> clockOriginsMillis) {
   static final QuorumView EMPTY = new QuorumView(null, List.of(), false, Map.of(), List.of());
 
   /** A link counts as responsive if its controller has answered since {@code sinceNanos}. */
@@ -48,7 +48,8 @@ record QuorumView(
         route = candidate == null ? route : candidate;
       }
     }
-    return new QuorumView(route, connectedEndpoints, isQuorumReachable, commitOffsets, clockOriginsMillis);
+    return new QuorumView(
+        route, connectedEndpoints, isQuorumReachable, commitOffsets, clockOriginsMillis);
   }
 
   /**

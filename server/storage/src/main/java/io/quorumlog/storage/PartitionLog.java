@@ -75,9 +75,10 @@ public interface PartitionLog extends ReadableLog {
   void markReadable();
 
   /**
-   * Returns the headers of the producers' recent batches that end at or below {@code endOffset}.
+   * Encodes the headers of the latest producers' recent batches that end at or below {@code
+   * endOffset}. The callback may run at once.
    */
-  byte[] encodeProducerBatches(long endOffset);
+  void encodeProducerBatches(long endOffset, Consumer<byte[]> callback);
 
   /**
    * Adds a result of {@link #encodeProducerBatches} to the producer state, so that a log that was

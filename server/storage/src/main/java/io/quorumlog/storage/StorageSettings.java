@@ -35,7 +35,7 @@ public final class StorageSettings {
           32 * MIB,
           4 * KIB,
           1024 * MIB,
-          "How much write-ahead log accumulates before a checkpoint moves it to a segment. Under heavy load, or with many partitions or producers, a checkpoint covers up to four times as much.");
+          "How much write-ahead log accumulates before a checkpoint moves it to a segment. Under heavy load, or with many partitions or producers, a checkpoint covers up to four times as much. With a small heap and small batches it covers less.");
   public static final Setting<Duration> CHECKPOINT_INTERVAL =
       Setting.ofMillis(
           "log.checkpoint.interval.ms",

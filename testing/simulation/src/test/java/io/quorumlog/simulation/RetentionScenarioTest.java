@@ -1,7 +1,5 @@
 package io.quorumlog.simulation;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.broker.BrokerNode;
@@ -17,6 +15,8 @@ import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionScenarioTest {
   private SimulatedCluster cluster =
@@ -91,7 +91,8 @@ class RetentionScenarioTest {
         new CreatableTopic().setName("events").setNumPartitions(1).setReplicationFactor((short) 1);
     topic
         .configs()
-        .add(new CreatableTopicConfig().setName("message.timestamp.type").setValue("LogAppendTime"));
+        .add(
+            new CreatableTopicConfig().setName("message.timestamp.type").setValue("LogAppendTime"));
     TopicPartition partition = cluster.createTopic(topic).getFirst();
     produceRecords(partition, offsetDays > 0 ? 5 : 0);
 

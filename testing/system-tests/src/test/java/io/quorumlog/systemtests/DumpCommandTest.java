@@ -76,6 +76,9 @@ class DumpCommandTest {
         .endsWith(" key=null value=\"größe\\n99\" headers=[]\n");
     assertThat(dumpRecords(brokerDirectory, "--batches").getSuccessfulOutput())
         .contains("baseSequence=99", "compression=\"zstd\"");
+    assertThat(dumpRecords(brokerDirectory, "--producers").getSuccessfulOutput())
+        .contains("ProducerBatch baseOffset=99 ")
+        .endsWith(" producerEpoch=0 baseSequence=99 lastSequence=99\n");
     assertThat(Commands.runQuorumlog("dump", "partitions", brokerDirectory).getSuccessfulOutput())
         .contains(
             "Log topic=\"topic-0\" partition=0 startOffset=0 highWatermark=100 endOffset=100");

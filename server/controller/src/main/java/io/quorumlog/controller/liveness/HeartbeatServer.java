@@ -1,6 +1,5 @@
 package io.quorumlog.controller.liveness;
 
-import io.quorumlog.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.controllerclient.message.ControllerStatus;
@@ -12,6 +11,7 @@ import io.quorumlog.controllerclient.message.StandbyReport;
 import io.quorumlog.raft.Voter;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.PauseAwareClock;
 import io.quorumlog.runtime.Service;
 import java.util.ArrayList;
@@ -57,7 +57,11 @@ final class HeartbeatServer {
   private long commitOffset;
 
   HeartbeatServer(
-      EventLoop loop, PauseAwareClock clock, LivenessTimeouts timeouts, HeartbeatTable table, Listener listener) {
+      EventLoop loop,
+      PauseAwareClock clock,
+      LivenessTimeouts timeouts,
+      HeartbeatTable table,
+      Listener listener) {
     this.loop = loop;
     this.timeouts = timeouts;
     this.clock = clock;
@@ -200,7 +204,12 @@ final class HeartbeatServer {
         connection.sendMessage(
             ControllerStatus.CODEC,
             new ControllerStatus(
-                leaderEpoch, leaderId, commitOffset, requestsHeartbeat, heartbeatSendNanos, loop.getWallClockMillis()));
+                leaderEpoch,
+                leaderId,
+                commitOffset,
+                requestsHeartbeat,
+                heartbeatSendNanos,
+                loop.getWallClockMillis()));
         sentCommitOffset = commitOffset;
         hasSkippedAnswer = false;
       }

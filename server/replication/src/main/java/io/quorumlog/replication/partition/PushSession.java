@@ -29,6 +29,8 @@ final class PushSession implements SendSession, CatchUpSession {
     AWAITING_REPAIR,
     /** Reads the leader's whole log before the follower discards its own. */
     VERIFYING,
+    /** Reads the spilled producers whose batches the follower will not receive. */
+    READING_PRODUCERS,
     CATCHING_UP,
     LIVE,
     /** The follower knows a later epoch. It still acknowledges the frames that it accepted. */
@@ -297,6 +299,24 @@ final class PushSession implements SendSession, CatchUpSession {
   }
 
   private void startSending(ControlMessage.Start start, boolean isLogEmpty) {
+    if (start.offset() == 0 || (!isLogEmpty && start.prefix() == ControlMessage.Prefix.MATCHING)) {
+      sendStart(start);
+      return;
+    }
+    state = State.READING_PRODUCERS;
+    leader
+        .getLog()
+        .encodeProducerBatches(
+            start.offset(),
+            headers -> {
+              if (state == State.READING_PRODUCERS && leader.isReplicating()) {
+                sendStart(start);
+                link.sendControl(new ControlMessage.ProducerBatches(id, headers));
+              }
+            });
+  }
+
+  private void sendStart(ControlMessage.Start start) {
     sentOffset = start.offset();
     caughtUpOffset = start.caughtUpOffset();
     // Writes wait for an ISR member, so its backlog is live traffic.
@@ -304,11 +324,6 @@ final class PushSession implements SendSession, CatchUpSession {
         follower.isInMaximalIsr() || sentOffset == caughtUpOffset ? State.LIVE : State.CATCHING_UP;
     ackNeeded = true;
     link.sendControl(start);
-    if (start.offset() > 0 && (isLogEmpty || start.prefix() != ControlMessage.Prefix.MATCHING)) {
-      link.sendControl(
-          new ControlMessage.ProducerBatches(
-              id, leader.getLog().encodeProducerBatches(start.offset())));
-    }
     enqueueEntry();
   }
 

@@ -1,21 +1,21 @@
 package io.quorumlog.replication.retention;
 
-import java.util.Arrays;
-import java.util.Objects;
-import java.util.stream.LongStream;
 import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.replication.ClockRange;
 import io.quorumlog.runtime.EventLoop;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 
 /**
  * The time by which records expire: this broker's wall clock, but no later than a second source
  * confirms. A clock that jumps forward on one broker therefore deletes nothing early.
  *
- * <p>The other sources are the replication peers. A broker without any has the controllers, which may
- * share its machine and its clock, and so needs the monotonic clock to agree as well.
+ * <p>The other sources are the replication peers. A broker without any has the controllers, which
+ * may share its machine and its clock, and so needs the monotonic clock to agree as well.
  */
 public final class RetentionClock {
   /** The time if no other source has reported its clock. No record is older. */
@@ -52,8 +52,7 @@ public final class RetentionClock {
               ownReading.wallClockMillis() + elapsedMillis + elapsedMillis / MAX_DRIFT_DIVISOR);
     }
     long ownMillis = loop.getWallClockMillis();
-    if (ownMillis <= confirmedMillis
-        && ownMillis >= getMonotonicMillis()) {
+    if (ownMillis <= confirmedMillis && ownMillis >= getMonotonicMillis()) {
       ownReading = new Reading(ownMillis, loop.getNanos());
     }
     return Math.min(ownMillis, confirmedMillis);

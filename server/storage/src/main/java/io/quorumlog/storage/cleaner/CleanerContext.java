@@ -29,6 +29,6 @@ record CleanerContext(
   }
 
   ProducerFileReader createProducerReader() {
-    return new ProducerFileReader(runtime, reader);
+    return ProducerFileReader.create(runtime, reader);
   }
 }

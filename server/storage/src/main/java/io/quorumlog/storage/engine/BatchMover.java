@@ -1,22 +1,21 @@
 package io.quorumlog.storage.engine;
 
-import java.util.stream.LongStream;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.segment.SegmentWriter;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.wal.FrameReader;
 import io.quorumlog.storage.wal.WalFrame;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Copies batches from the WAL into a segment through a window of memory. The batches of one window
@@ -27,7 +26,8 @@ final class BatchMover {
   private static final int MAX_READ_GAP_BYTES = 8 * 1024;
 
   /** Consecutive batches of one log, from {@code firstTailIndex}, that are in the window. */
-  private record Run(PartitionId partitionId, LogState log, int firstTailIndex, int firstBatchIndex) {}
+  private record Run(
+      PartitionId partitionId, LogState log, int firstTailIndex, int firstBatchIndex) {}
 
   private final List<WalFrame> frames;
   private final FrameReader reader;

@@ -1,6 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.state.EntryReplay;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
@@ -18,6 +17,7 @@ import io.quorumlog.storage.producer.ProducerFileSet;
 import io.quorumlog.storage.producer.ProducerFileWriter;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentWriter;
+import io.quorumlog.storage.state.EntryReplay;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.SpillState;
@@ -140,12 +140,12 @@ final class CheckpointWriter {
   Result advanceTo(WalCursor end, List<SyncedFrame> knownFrames, long nowMillis)
       throws IOException {
     List<WalFrame> frames = new ArrayList<>(previous.tailFrames());
-    try (OpenFiles files = new OpenFiles(disk); EntryReplay replay = new EntryReplay(state, nowMillis)) {
+    try (OpenFiles files = new OpenFiles(disk);
+        EntryReplay replay = new EntryReplay(state, nowMillis)) {
       WalScanner scanner = new WalScanner(disk, files, readBuffer, previous.walStart());
       for (SyncedFrame known : knownFrames) {
         scanner.replaySyncedFrames(replay, frames, known.frame().position());
-        Objects.requireNonNull(known.headers())
-            .applyEntries(replay, known.frame().position());
+        Objects.requireNonNull(known.headers()).applyEntries(replay, known.frame().position());
         frames.add(known.frame());
         scanner.skipFrame(known.frame());
       }

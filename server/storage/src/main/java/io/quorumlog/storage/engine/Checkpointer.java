@@ -4,6 +4,7 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Timer;
 import io.quorumlog.runtime.Worker;
@@ -63,6 +64,9 @@ final class Checkpointer {
   /** Each restart starts a WAL file, so restarts alone can accumulate files. */
   private static final int MAX_GENERATION_COUNT = 64;
 
+  /** A {@code TailIndex} entry with its spare capacity, and its share of the worker's copy. */
+  private static final int INDEX_BYTES_PER_BATCH = 64;
+
   private enum Phase {
     IDLE,
     APPENDING_HIGH_WATERMARKS,
@@ -77,7 +81,8 @@ final class Checkpointer {
   private final Settings settings;
   private final Disk disk;
   private final WriteAheadLog wal;
-  private final ProducerMemory producerMemory;
+  private final GrowthLimit producerGrowth;
+  private final GrowthLimit batchGrowth;
   private final Listener listener;
   private final Worker worker;
   private final CleanerScheduler cleanerScheduler;
@@ -118,7 +123,7 @@ final class Checkpointer {
       Settings settings,
       Recovery.Result recovered,
       WriteAheadLog wal,
-      ProducerMemory producerMemory,
+      GrowthLimit producerGrowth,
       Listener listener) {
     this.runtime = runtime;
     this.loop = loop;
@@ -126,7 +131,11 @@ final class Checkpointer {
     this.settings = settings;
     this.disk = recovered.disk();
     this.wal = wal;
-    this.producerMemory = producerMemory;
+    this.producerGrowth = producerGrowth;
+    long maxBatchCount =
+        runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.STORAGE_INDEXES)
+            / INDEX_BYTES_PER_BATCH;
+    this.batchGrowth = new GrowthLimit(maxBatchCount / 3, maxBatchCount);
     this.listener = listener;
     this.worker = loop.createWorker("checkpoint");
     this.checkpointBytes = settings.get(StorageSettings.CHECKPOINT_BYTES);
@@ -166,6 +175,10 @@ final class Checkpointer {
         runtime::halt);
   }
 
+  void countAppendedBatch() {
+    batchGrowth.addGrowth(1);
+  }
+
   void requestCleaning() {
     cleanerScheduler.requestCleaning();
   }
@@ -176,13 +189,15 @@ final class Checkpointer {
    */
   boolean isOverloaded() {
     return wal.getDiskBytesSinceCheckpoint() >= BACKPRESSURE_SIZE_FACTOR * checkpointBytes
-        || producerMemory.isOverloaded();
+        || producerGrowth.isOverloaded()
+        || batchGrowth.isOverloaded();
   }
 
   /** Returns whether more WAL waits than the running checkpoint and the next one should cover. */
   boolean isLagging() {
     return wal.getDiskBytesSinceCheckpoint() >= LAGGING_SIZE_FACTOR * checkpointBytes
-        || producerMemory.isLagging();
+        || producerGrowth.isLagging()
+        || batchGrowth.isLagging();
   }
 
   /** Ensures that a checkpoint starts within the configured interval. */
@@ -218,14 +233,16 @@ final class Checkpointer {
       isDue = false;
       cancelTimer();
       phase = Phase.APPENDING_HIGH_WATERMARKS;
-      producerMemory.startCheckpoint();
+      producerGrowth.startCheckpoint();
+      batchGrowth.startCheckpoint();
       listener.appendHighWatermarks(this::awaitSync);
     }
     WalCursor end = wal.getSyncedCursor();
     if (phase == Phase.AWAITING_SYNC && end.position() >= awaitedPosition) {
       phase = end.equals(lastWalStart) && !hasCleanerChanges ? Phase.IDLE : Phase.WRITING;
       if (phase == Phase.IDLE) {
-        producerMemory.finishCheckpoint();
+        producerGrowth.finishCheckpoint();
+        batchGrowth.finishCheckpoint();
         loop.execute(listener::handleCheckpoint);
       } else {
         lastStartNanos = loop.getNanos();
@@ -277,7 +294,8 @@ final class Checkpointer {
 
   private boolean hasEnoughData() {
     long walBytes = wal.getDiskBytesSinceCheckpoint();
-    return producerMemory.needsCheckpoint()
+    return producerGrowth.needsCheckpoint()
+        || batchGrowth.needsCheckpoint()
         || walBytes >= URGENT_SIZE_FACTOR * checkpointBytes
         || (walBytes >= checkpointBytes
             && walBytes >= MIN_WAL_TO_CHECKPOINT_RATIO * lastCheckpointFileBytes
@@ -333,7 +351,8 @@ final class Checkpointer {
     runtime.countEvent("storage.checkpoint_written");
     lastCheckpointFileBytes = result.checkpointFileBytes();
     wal.applyCheckpoint(result.checkpoint().walStart(), result.checkpoint().tailFrames());
-    producerMemory.finishCheckpoint();
+    producerGrowth.finishCheckpoint();
+    batchGrowth.finishCheckpoint();
     listener.handleCheckpoint();
     callbacks.forEach(loop::execute);
     List<String> closedNames = new ArrayList<>(result.obsoleteFileNames());

@@ -1,9 +1,13 @@
 package io.quorumlog.storage.engine;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import io.quorumlog.storage.state.LogState;
+import io.quorumlog.storage.state.SpillState;
 import io.quorumlog.storage.state.StoredProducer;
+import java.io.IOException;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +19,9 @@ import org.slf4j.LoggerFactory;
 final class PartitionProducers {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionProducers.class);
   private static final SequenceCheck NOT_IN_MEMORY = new SequenceCheck.NotInMemory();
+
+  /** A truncation or an eviction visits all of a log's producers in one task. */
+  private static final int MAX_CACHED_PRODUCER_COUNT = 32_768;
 
   private final ProducerMemory memory;
   private final ProducerLookup lookup;
@@ -74,14 +81,28 @@ final class PartitionProducers {
               StoredProducer.checkSequence(producer, producerEpoch, baseSequence, lastSequence));
         },
         error -> {
-          // The cause may be transient, such as the limit of open files.
-          LOG.warn("Cannot read the producers of partition {}: {}", partitionId, error.toString());
+          logReadFailure(error);
           callback.accept(NOT_IN_MEMORY);
         });
   }
 
-  int getProducerCount() {
-    return state.producers.getProducerCount();
+  void encodeHeaders(long endOffset, Consumer<byte[]> callback) {
+    byte[] recentHeaders = state.producers.encodeHeaders(endOffset);
+    if (state.spill.isEmpty()) {
+      callback.accept(recentHeaders);
+      return;
+    }
+    lookup.encodeHeaders(
+        partitionId,
+        state.spill,
+        endOffset,
+        spilledHeaders ->
+            callback.accept(
+                ByteBufUtil.getBytes(Unpooled.wrappedBuffer(spilledHeaders, recentHeaders))),
+        error -> {
+          logReadFailure(error);
+          callback.accept(recentHeaders);
+        });
   }
 
   void handleAppend() {
@@ -93,24 +114,41 @@ final class PartitionProducers {
     memory.addBytes(measureChange());
   }
 
-  void expireProducers(long cutoffMillis) {
-    removeProducers(cutoffMillis, state.highWatermark);
+  /**
+   * Adopts a checkpoint's {@code spill}, and returns how many producers it visited.
+   *
+   * @param expiryCutoffMillis {@link Long#MIN_VALUE} if the checkpoint expired no producer
+   */
+  int applyCheckpoint(SpillState spill, long expiryCutoffMillis) {
+    state.spill = spill;
+    int visitedCount = 0;
+    if (expiryCutoffMillis != Long.MIN_VALUE) {
+      visitedCount += removeProducers(expiryCutoffMillis, state.highWatermark);
+    }
+    if (state.producers.getProducerCount() > MAX_CACHED_PRODUCER_COUNT) {
+      visitedCount += removeProducers(Long.MAX_VALUE, spill.endOffset());
+    }
+    return visitedCount;
   }
 
   /** Evicts spilled producers if memory is short, and returns how many producers it visited. */
   int evictProducers() {
-    if (!memory.needsEviction() || state.spill.endOffset() == 0) {
-      return 0;
-    }
-    int producerCount = state.producers.getProducerCount();
-    removeProducers(memory.getEvictionCutoffMillis(), state.spill.endOffset());
-    return producerCount;
+    return memory.needsEviction() && state.spill.endOffset() > 0
+        ? removeProducers(memory.getEvictionCutoffMillis(), state.spill.endOffset())
+        : 0;
   }
 
-  private void removeProducers(long cutoffMillis, long endOffset) {
+  private int removeProducers(long cutoffMillis, long endOffset) {
+    int visitedCount = state.producers.getProducerCount();
     if (state.producers.removeIdleProducers(cutoffMillis, endOffset)) {
       handleRemoval();
     }
+    return visitedCount;
+  }
+
+  /** The cause is not damage, and may be transient, such as the limit of open files. */
+  private void logReadFailure(IOException error) {
+    LOG.warn("Cannot read the producers of partition {}: {}", partitionId, error.toString());
   }
 
   private long measureChange() {

@@ -16,15 +16,19 @@ import io.quorumlog.storage.StorageSettings;
 record ProducerLimits(
     long cacheBytes, long checkpointGrowthBytes, long maxGrowthBytes, long spillBytes) {
 
+  /** All growth may be in one partition, whose producers one task then visits. */
+  private static final long MAX_GROWTH_BYTES = 16 << 20;
+
   static ProducerLimits derive(Settings settings, MemoryBudget budget) {
     long poolBytes =
         Math.min(
             budget.getLimitBytes(MemoryBudget.Pool.PRODUCER_STATE),
             8L * settings.get(StorageSettings.CACHE_BYTES));
+    long maxGrowthBytes = Math.min(MAX_GROWTH_BYTES, poolBytes / 6);
     return new ProducerLimits(
         poolBytes / 3,
-        poolBytes / 12,
-        poolBytes / 6,
+        maxGrowthBytes / 2,
+        maxGrowthBytes,
         Math.min(poolBytes / 16, settings.get(StorageSettings.CHECKPOINT_BYTES) / 8));
   }
 }

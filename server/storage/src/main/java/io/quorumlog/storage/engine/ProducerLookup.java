@@ -10,6 +10,7 @@ import io.quorumlog.storage.producer.ProducerFile;
 import io.quorumlog.storage.producer.ProducerFileReader;
 import io.quorumlog.storage.producer.SpilledProducers;
 import io.quorumlog.storage.segment.SegmentReader;
+import io.quorumlog.storage.state.ProducerTable;
 import io.quorumlog.storage.state.SpillState;
 import io.quorumlog.storage.state.StoredProducer;
 import java.io.IOException;
@@ -46,7 +47,8 @@ final class ProducerLookup {
     this.clock = clock;
     this.expirationMillis = expirationMillis;
     this.reader =
-        new ProducerFileReader(runtime, new SegmentReader(new OpenFiles(disk), PAGE_CACHE_BYTES));
+        ProducerFileReader.create(
+            runtime, new SegmentReader(new OpenFiles(disk), PAGE_CACHE_BYTES));
     this.spilled = spilled;
   }
 
@@ -65,18 +67,36 @@ final class ProducerLookup {
       long producerId,
       Consumer<Optional<StoredProducer>> onFound,
       Consumer<IOException> onFailure) {
-    if (worker == null) {
-      worker = loop.createWorker("producer-read");
-    }
     runtime.countEvent("storage.producer_lookup");
     List<ProducerFile> files = spilled.files();
     long cutoffMillis = clock.getMillis() - expirationMillis;
-    worker.submit(
-        () ->
-            Optional.ofNullable(
-                reader.findProducer(files, partitionId, spill, producerId, cutoffMillis)),
-        onFound,
-        onFailure);
+    getWorker()
+        .submit(
+            () ->
+                Optional.ofNullable(
+                    reader.findProducer(files, partitionId, spill, producerId, cutoffMillis)),
+            onFound,
+            onFailure);
+  }
+
+  /** Implements {@link ProducerTable#encodeHeaders} for the spilled producers of one log. */
+  void encodeHeaders(
+      PartitionId partitionId,
+      SpillState spill,
+      long endOffset,
+      Consumer<byte[]> onEncoded,
+      Consumer<IOException> onFailure) {
+    List<ProducerFile> files = spilled.files();
+    long cutoffMillis = clock.getMillis() - expirationMillis;
+    getWorker()
+        .submit(
+            () ->
+                new ProducerTable(
+                        reader.listLatestProducers(
+                            files, partitionId, spill, endOffset, cutoffMillis))
+                    .encodeHeaders(endOffset),
+            onEncoded,
+            onFailure);
   }
 
   /** Closes all files and calls {@code onClosed}, both after all lookups submitted so far. */
@@ -92,5 +112,12 @@ final class ProducerLookup {
         },
         _ -> onClosed.run(),
         runtime::halt);
+  }
+
+  private Worker getWorker() {
+    if (worker == null) {
+      worker = loop.createWorker("producer-read");
+    }
+    return worker;
   }
 }

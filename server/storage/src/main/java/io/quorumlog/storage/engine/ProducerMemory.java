@@ -6,13 +6,8 @@ import io.quorumlog.storage.state.ProducerHistory;
 final class ProducerMemory {
   private final ProducerLimits limits;
   private final RunningClock clock;
+  private final GrowthLimit growth;
   private long usedBytes;
-
-  /** The growth since the running or the last checkpoint started. */
-  private long recentGrowthBytes;
-
-  /** The growth that the running checkpoint covers. */
-  private long coveredGrowthBytes;
 
   /** Whether evicting the idle producers did not suffice after the last checkpoint. */
   private boolean evictsActiveProducers;
@@ -20,6 +15,11 @@ final class ProducerMemory {
   ProducerMemory(ProducerLimits limits, RunningClock clock) {
     this.limits = limits;
     this.clock = clock;
+    this.growth = new GrowthLimit(limits.checkpointGrowthBytes(), limits.maxGrowthBytes());
+  }
+
+  GrowthLimit getGrowth() {
+    return growth;
   }
 
   long getUsedBytes() {
@@ -29,30 +29,11 @@ final class ProducerMemory {
   /** Records the effect of appends, which only a checkpoint can make evictable. */
   void addAppendedBytes(long changeBytes) {
     usedBytes += changeBytes;
-    recentGrowthBytes += changeBytes;
+    growth.addGrowth(changeBytes);
   }
 
   void addBytes(long changeBytes) {
     usedBytes += changeBytes;
-  }
-
-  boolean needsCheckpoint() {
-    return recentGrowthBytes >= limits.checkpointGrowthBytes();
-  }
-
-  boolean isOverloaded() {
-    return coveredGrowthBytes + recentGrowthBytes >= limits.maxGrowthBytes();
-  }
-
-  /** Turns true before {@link #isOverloaded} does, and only when a checkpoint is due or running. */
-  boolean isLagging() {
-    return 2 * (coveredGrowthBytes + recentGrowthBytes)
-        >= limits.checkpointGrowthBytes() + limits.maxGrowthBytes();
-  }
-
-  void startCheckpoint() {
-    coveredGrowthBytes = recentGrowthBytes;
-    recentGrowthBytes = 0;
   }
 
   boolean needsEviction() {
@@ -70,9 +51,5 @@ final class ProducerMemory {
   boolean finishEvictionPass() {
     evictsActiveProducers = !evictsActiveProducers && needsEviction();
     return evictsActiveProducers;
-  }
-
-  void finishCheckpoint() {
-    coveredGrowthBytes = 0;
   }
 }

@@ -1,6 +1,7 @@
 package io.quorumlog.storage.engine;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.runtime.Disk;
@@ -9,11 +10,14 @@ import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.file.OpenFiles;
+import io.quorumlog.storage.producer.ProducerFileReader;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentReader;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
+import io.quorumlog.storage.state.ProducerTable;
 import io.quorumlog.storage.state.StoreState;
+import io.quorumlog.storage.state.StoredProducer;
 import io.quorumlog.storage.state.TailIndex;
 import io.quorumlog.storage.wal.FrameReader;
 import io.quorumlog.storage.wal.WalFrame;
@@ -113,6 +117,25 @@ public final class StoredLogs implements Closeable {
       scan.visitExtent(partitionId, extent);
     }
     scan.visitTail(log.tail);
+  }
+
+  /**
+   * Returns the headers of the latest producers' recent batches in a listed log, spilled ones
+   * included. Only the fields that recognize a retry are set.
+   */
+  public ByteBuf readProducerBatches(PartitionId partitionId) throws IOException {
+    LogState log = Objects.requireNonNull(state.logs.get(partitionId));
+    List<StoredProducer> spilled =
+        new ProducerFileReader(segmentReader, onDamage)
+            .listLatestProducers(
+                checkpoint.spilledProducers().files(),
+                partitionId,
+                log.spill,
+                Long.MAX_VALUE,
+                Long.MIN_VALUE);
+    return Unpooled.wrappedBuffer(
+        new ProducerTable(spilled).encodeHeaders(Long.MAX_VALUE),
+        log.producers.encodeHeaders(Long.MAX_VALUE));
   }
 
   @Override

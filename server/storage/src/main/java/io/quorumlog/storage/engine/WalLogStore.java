@@ -104,7 +104,7 @@ public final class WalLogStore implements LogStore {
             settings,
             recovered,
             wal,
-            producerMemory,
+            producerMemory.getGrowth(),
             new CheckpointListener());
     this.diskSpace =
         new DiskSpaceMonitor(
@@ -314,8 +314,9 @@ public final class WalLogStore implements LogStore {
     return coarseTimeMillis;
   }
 
-  void syncIfBufferFull() {
-    if (wal.isBufferFull() || producerMemory.isOverloaded()) {
+  /** Only a sync, or the checkpoint that follows it, lets appends resume. */
+  void syncIfOverloaded() {
+    if (!isAcceptingAppends()) {
       wal.requestSync();
     }
   }
@@ -393,13 +394,7 @@ public final class WalLogStore implements LogStore {
           result.logs(),
           logResult -> {
             WalPartitionLog log = logs.get(logResult.partitionId());
-            if (log == null) {
-              return 0;
-            }
-            log.applyCheckpoint(logResult, result);
-            return logResult.hasExpiredProducers()
-                ? log.getProducers().getProducerCount() / PRODUCERS_PER_UNIT
-                : 0;
+            return log == null ? 0 : log.applyCheckpoint(logResult, result) / PRODUCERS_PER_UNIT;
           },
           () -> evictProducers(result.logs(), onComplete));
     }

@@ -217,11 +217,12 @@ final class WalPartitionLog implements PartitionLog {
       markStored();
       long position = wal.appendBatch(partitionId, state.highWatermark, batches, index, sizeBytes);
       state.applyBatch(batches, index, position, store.getCoarseTimeMillis());
+      store.getCheckpointer().countAppendedBatch();
       loggedHighWatermark = state.highWatermark;
       index += sizeBytes;
     }
     producers.handleAppend();
-    store.syncIfBufferFull();
+    store.syncIfOverloaded();
   }
 
   @Override
@@ -299,8 +300,8 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   @Override
-  public byte[] encodeProducerBatches(long endOffset) {
-    return state.producers.encodeHeaders(endOffset);
+  public void encodeProducerBatches(long endOffset, Consumer<byte[]> callback) {
+    producers.encodeHeaders(endOffset, callback);
   }
 
   @Override
@@ -359,18 +360,14 @@ final class WalPartitionLog implements PartitionLog {
 
   /**
    * Adopts the extents of a new checkpoint, and drops the index entries of batches that are now
-   * only in segments.
+   * only in segments. Returns how many producers it visited.
    */
-  void applyCheckpoint(CheckpointWriter.LogResult stored, CheckpointWriter.Result result) {
+  int applyCheckpoint(CheckpointWriter.LogResult stored, CheckpointWriter.Result result) {
     if (resetPosition > result.checkpoint().walStart().position()) {
-      return;
+      return 0;
     }
     state.extents = stored.extents();
     reader.setSegments(result.checkpoint().segments());
-    state.spill =
-        restorePosition > result.checkpoint().walStart().position()
-            ? stored.spill().withoutEndOffset()
-            : stored.spill();
     TailIndex tail = state.tail;
     state.tombstones = stored.tombstones();
     // The cache must not serve a record whose tombstone is gone.
@@ -379,13 +376,15 @@ final class WalPartitionLog implements PartitionLog {
         Math.min(
             tail.findBatch(state.getCheckpointedOffset()),
             tail.countBatchesBefore(wal.getBuffer().getStartPosition())));
-    if (stored.hasExpiredProducers()) {
-      producers.expireProducers(result.producerCutoffMillis());
-    }
     if (stored.damage() == Damage.UNREADABLE_RANGE
         && repairPosition <= result.checkpoint().walStart().position()) {
       markUnreadable("a checkpoint could not copy them");
     }
+    return producers.applyCheckpoint(
+        restorePosition > result.checkpoint().walStart().position()
+            ? stored.spill().withoutEndOffset()
+            : stored.spill(),
+        stored.hasExpiredProducers() ? result.producerCutoffMillis() : Long.MIN_VALUE);
   }
 
   private void markUnreadable(String cause) {

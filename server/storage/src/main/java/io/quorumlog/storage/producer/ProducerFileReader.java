@@ -8,18 +8,30 @@ import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentBlock;
 import io.quorumlog.storage.segment.SegmentReader;
+import io.quorumlog.storage.state.ProducerTable;
 import io.quorumlog.storage.state.SpillState;
 import io.quorumlog.storage.state.StoredProducer;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reads producer files, from the second copy where the first is damaged. Blocks. */
-public record ProducerFileReader(NodeRuntime runtime, SegmentReader segmentReader) {
+public record ProducerFileReader(SegmentReader segmentReader, Consumer<String> onDamage) {
   private static final Logger LOG = LoggerFactory.getLogger(ProducerFileReader.class);
+
+  /** Returns a reader that counts damaged copies as events. */
+  public static ProducerFileReader create(NodeRuntime runtime, SegmentReader segmentReader) {
+    return new ProducerFileReader(
+        segmentReader, _ -> runtime.countEvent("storage.producer_file_damage_found"));
+  }
 
   /** The entries of one block, sorted by producer id. */
   public record Block(PartitionId partitionId, List<StoredProducer> producers) {}
@@ -52,6 +64,42 @@ public record ProducerFileReader(NodeRuntime runtime, SegmentReader segmentReade
     return producer;
   }
 
+  /**
+   * Returns the batches that end at or below {@code endOffset} of the producers that wrote last
+   * before it. The other parameters are those of {@link #findProducer}.
+   */
+  public List<StoredProducer> listLatestProducers(
+      List<ProducerFile> files,
+      PartitionId partitionId,
+      SpillState spill,
+      long endOffset,
+      long cutoffMillis)
+      throws IOException {
+    Map<Long, StoredProducer> producersById = new HashMap<>();
+    SegmentReader.BlockVisitor visitor =
+        (copy, block) -> {
+          for (StoredProducer entry : decodeBlock(copy, block, 0, Long.MAX_VALUE)) {
+            StoredProducer part = entry.truncateTo(endOffset);
+            if (part != null && part.lastAppendMillis() >= cutoffMillis) {
+              producersById.merge(part.producerId(), part, StoredProducer::joinParts);
+            }
+          }
+          if (producersById.size() > 2 * ProducerTable.MAX_ENCODED_COUNT) {
+            selectLatest(producersById.values(), Integer.MAX_VALUE).stream()
+                .skip(ProducerTable.MAX_ENCODED_COUNT)
+                .forEach(producer -> producersById.remove(producer.producerId()));
+          }
+          return true;
+        };
+    for (ProducerFile file : files) {
+      if (file.isValidFor(spill)) {
+        readIntactCopy(
+            file, copy -> segmentReader.visitBlocks(List.of(copy), partitionId, -1, visitor));
+      }
+    }
+    return selectLatest(producersById.values(), ProducerTable.MAX_ENCODED_COUNT);
+  }
+
   /** Returns null if the block is damaged in both copies. */
   public @Nullable Block readBlock(ProducerFile file, int blockIndex) throws IOException {
     return readIntactCopy(
@@ -60,6 +108,14 @@ public record ProducerFileReader(NodeRuntime runtime, SegmentReader segmentReade
           SegmentBlock block = segmentReader.readEntry(copy, blockIndex);
           return new Block(block.partitionId(), decodeBlock(copy, block, 1, Long.MAX_VALUE));
         });
+  }
+
+  private static List<StoredProducer> selectLatest(
+      Collection<StoredProducer> producers, int count) {
+    return producers.stream()
+        .sorted(Comparator.comparingLong(StoredProducer::getLastEndOffset).reversed())
+        .limit(count)
+        .toList();
   }
 
   private @Nullable StoredProducer findPart(Segment copy, PartitionId partitionId, long producerId)
@@ -101,8 +157,7 @@ public record ProducerFileReader(NodeRuntime runtime, SegmentReader segmentReade
       try {
         return read.readCopy(copy);
       } catch (DamagedDataException e) {
-        runtime.countEvent("storage.producer_file_damage_found");
-        LOG.debug("Skipping a damaged copy of producer state: {}", e.getMessage());
+        onDamage.accept(String.valueOf(e.getMessage()));
       }
     }
     LOG.error(

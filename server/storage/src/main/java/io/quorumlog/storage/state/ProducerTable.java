@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
 /** The idempotent producers of one partition, as far as they are in memory. */
 public final class ProducerTable {
 
-  /** Bounds the result of {@link #encodeHeaders} to about 300 KB, or 1,000 producers. */
-  private static final int MAX_ENCODED_BYTES = 5000 * BatchHeader.SIZE_BYTES;
+  /** Bounds the result of {@link #encodeHeaders} to about 300 KB, or 1,000 busy producers. */
+  public static final int MAX_ENCODED_COUNT = 5000;
+
+  private static final int MAX_ENCODED_BYTES = MAX_ENCODED_COUNT * BatchHeader.SIZE_BYTES;
 
   private final ProducerArena producers = new ProducerArena();
 
-  ProducerTable(List<StoredProducer> storedProducers) {
+  public ProducerTable(List<StoredProducer> storedProducers) {
     for (StoredProducer stored : storedProducers) {
       ProducerHistory.restoreHistory(stored, producers);
     }

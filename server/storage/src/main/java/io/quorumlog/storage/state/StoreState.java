@@ -4,7 +4,10 @@ import io.quorumlog.common.PartitionId;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** The state of all logs at one WAL position, as {@link EntryReplay} builds it. It belongs to one thread. */
+/**
+ * The state of all logs at one WAL position, as {@link EntryReplay} builds it. It belongs to one
+ * thread.
+ */
 public final class StoreState {
   public final Map<PartitionId, LogState> logs = new LinkedHashMap<>();
 

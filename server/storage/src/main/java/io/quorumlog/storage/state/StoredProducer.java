@@ -43,6 +43,10 @@ public record StoredProducer(
     return batchFields.length / ProducerHistory.FIELD_COUNT;
   }
 
+  public long getLastEndOffset() {
+    return ProducerHistory.fromStored(this).getLastEndOffset();
+  }
+
   public int getNewestBaseSequence() {
     return ProducerHistory.fromStored(this).getNewestBaseSequence();
   }
@@ -55,7 +59,7 @@ public record StoredProducer(
   }
 
   /** Returns the batches that end at or below {@code endOffset}, or null if there are none. */
-  @Nullable StoredProducer truncateTo(long endOffset) {
+  public @Nullable StoredProducer truncateTo(long endOffset) {
     ProducerHistory history = ProducerHistory.fromStored(this);
     history.truncateTo(endOffset);
     return history.isEmpty() ? null : history.toStored();

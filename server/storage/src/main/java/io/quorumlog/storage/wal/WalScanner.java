@@ -1,11 +1,11 @@
 package io.quorumlog.storage.wal;
 
-import io.quorumlog.storage.state.EntryReplay;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.file.OpenFiles;
+import io.quorumlog.storage.state.EntryReplay;
 import io.quorumlog.storage.state.StoreState;
 import java.io.IOException;
 import java.nio.ByteBuffer;

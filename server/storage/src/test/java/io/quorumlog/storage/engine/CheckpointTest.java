@@ -2,6 +2,8 @@ package io.quorumlog.storage.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.runtime.MemoryBudget;
+import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TestBatch;
 import io.quorumlog.storage.file.FileNames;
@@ -131,6 +133,26 @@ class CheckpointTest {
     harness.store.deleteLog(StoreHarness.getPartitionId(0));
     harness.simulator.waitUntil(
         "the disk has space again", Duration.ofSeconds(5), () -> !harness.store.isDiskNearlyFull());
+  }
+
+  @Test
+  void boundsUncheckpointedBatchesByTheHeap() {
+    MemoryBudget budget = new MemoryBudget(8 << 20, 1L << 30);
+    harness.machine.setMemoryBudget(budget);
+    harness.setValue(StorageSettings.CACHE_BYTES, 64 << 20);
+    harness.setValue(StorageSettings.CHECKPOINT_BYTES, 32 << 20);
+    harness.startStore();
+    PartitionLog log = harness.openLog(0);
+    long maxBatchCount = budget.getLimitBytes(MemoryBudget.Pool.STORAGE_INDEXES) / 64;
+
+    while (harness.store.isAcceptingAppends() && log.getEndOffset() <= maxBatchCount) {
+      log.appendBatches(TestBatch.createPlain(log.getEndOffset(), 0, 1).encode());
+      log.advanceHighWatermark(log.getEndOffset());
+    }
+
+    assertThat(log.getEndOffset()).isEqualTo(maxBatchCount);
+    harness.simulator.waitUntil(
+        "appends resume", Duration.ofSeconds(1), harness.store::isAcceptingAppends);
   }
 
   @Test

@@ -3,18 +3,21 @@ package io.quorumlog.storage.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.CompactionPolicy;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TestBatch;
 import io.quorumlog.storage.file.FileNames;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -100,6 +103,42 @@ class ProducerSpillTest {
     for (int round = 0; round < 10; round++) {
       assertThat(checkSequence(0, 1, 0)).isEqualTo(new SequenceCheck.Duplicate(0, 1, 5));
       runProducers(50);
+    }
+  }
+
+  @Test
+  void passesSpilledProducersToReplicaThatLacksTheirBatches() {
+    appendBatch(0, 1, 0);
+    appendBatch(0, 1, 1);
+    runProducers(100);
+    harness.waitForCheckpoint();
+    harness.restartAfterPowerLoss();
+    appendBatch(0, 1, 2);
+    long endOffset = harness.openLog(0).getEndOffset();
+
+    byte[] headers =
+        harness.waitForResult(
+            callback -> harness.openLog(0).encodeProducerBatches(endOffset, callback));
+    PartitionLog copy = harness.openLog(PARTITION_COUNT);
+    copy.resetTo(endOffset);
+    copy.restoreProducerBatches(Unpooled.wrappedBuffer(headers));
+
+    assertThat(appends)
+        .filteredOn(append -> append.partitionIndex() == 0)
+        .allMatch(
+            append ->
+                harness.checkSequence(copy, append.batch()) instanceof SequenceCheck.Duplicate);
+  }
+
+  @Test
+  void showsSpilledProducersToOfflineTools() throws IOException {
+    runProducers(100);
+    harness.waitForCheckpoint();
+    harness.machine.losePower();
+
+    try (StoredLogs logs = new StoredLogs(harness.disk.openRoot(), Assertions::fail)) {
+      assertThat(logs.readProducerBatches(StoreHarness.getPartitionId(0)).readableBytes())
+          .isEqualTo(100 * BatchHeader.SIZE_BYTES);
     }
   }
 

@@ -1,0 +1,62 @@
+# Producer state that does not fit in memory
+
+## The problem
+
+At 0d59a36, about 3,000 idempotent producers in a day, each writing to a broker's 1,500 partitions, made two of three brokers exit with
+`OutOfMemoryError`. An entry cost about 800 bytes: the event loop and the checkpoint worker each held it, and every checkpoint encoded
+all entries again (86 MB per checkpoint with 1,000 producers). The only bound was a limit per client, which refuses producers.
+The requirement is 20,000 such producers, 30 million entries, in a process of 2 GiB, whose heap is 512 MiB.
+
+A second fault was in the same state. Entries were dated and expired by the wall clock, so a clock that was two days ahead during one
+checkpoint forgot every producer, and a retry was stored twice.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Shrink idle entries to a sequence number | Not built. Even 8 bytes each are 240 MB, the original offsets are lost, and the next load is larger. |
+| Evict the oldest producers | Not built. An evicted producer's retry is stored twice. |
+| Files sorted by producer | Not built. A returning producer is one read, but compaction and a replica's rebuild need one partition's producers, and would read everything. |
+| Spill at every checkpoint | Not built. It is simpler, but every broker would read the disk for its first batches after a restart. |
+| Files sorted by partition and producer, once the state is large | Built. |
+
+The files reuse the segment layout with producer ids as offsets, so the writer, the index search and the checksums already existed.
+
+**A history is the concatenation of its parts.** A follower never checks sequences, so it never reads the disk: it starts a new part in
+memory. Truncation removes uncommitted batches only, which are never only on disk. Nothing that a lookup has read is cached, because the
+batch that follows it creates a part in memory that answers the next check.
+
+That broke the old test for "this log has seen the producer's whole sequence", which was the highest forgotten producer id: a follower
+cannot tell a spilled producer from one that resumes in the middle. Each part now records the sequence from which it is contiguous,
+which is exact, also across the gaps of a compacted log.
+
+**New producers need no lookup.** A broker epoch issues ascending ids, so the highest spilled id per epoch proves that a higher one is new.
+That takes 8 KiB, where a Bloom filter would grow with the entries.
+
+**Two copies.** A damaged record can be fetched from a peer, but no protocol repairs producer state, and forgetting it can duplicate a batch.
+
+**Running time.** Producers age by the monotonic clock, continued from the checkpoint. Peers' clocks would also have worked, but the
+state is local and keeping it longer costs only disk space. Checking retention for the same fault found another: a leader whose clock was
+eight days behind gave batches a `LogAppendTime` at which they expired at once. That time is now raised to the earliest of the peers'.
+A broker without peers had only its monotonic clock, and deleted its records if it started with a wrong time. It now checks the controllers' clocks.
+
+## Measurements
+
+One run with one broker, `-Xmx512m`, on a machine that other work loaded beyond its cores. Each producer sent one request with a batch for each of 1,500 partitions.
+
+| | After 1,000 producers | After 20,000 |
+|---|---|---|
+| Errors or wrong offsets | 0 | 0 |
+| Peak RSS | 314 MB | 547 MB |
+| Checkpoint file | 1.1 MB | 1.8 MB, nearly all extents |
+| Producer files, both copies | 44 MB | 481 MB: 8 bytes per entry and copy |
+
+The day took 378 s. Afterwards 150,000 retries from 100 of the producers all got their original offsets, at 8,300 lookups per second, and
+30,000 following batches were appended. At this rate, 230 times the day's, the growth of the state starts a checkpoint for every 2 MB
+of records. The broker then writes 4.8 bytes per stored byte, appends wait for up to 0.9 s, and merges fell behind by up to 109 files.
+
+`ProducerSpillTest` bounds the checkpoint to 16 KiB; before the change it failed at 196 KB after the first checkpoint. The two clock tests in
+`ProducerStateTest`, and the two new ones in `RetentionScenarioTest`, failed before their fixes too.
+
+**An omission in the first version.** A leader sends a rebuilt replica the state of producers whose batches are deleted, and took it from
+memory, which is empty after a spill and a restart. The session now waits while a worker reads the files.
