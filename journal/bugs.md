@@ -138,4 +138,3 @@ All are fixed unless the last section lists them.
 | A librdkafka 2.14 consumer hung in a synchronous commit while brokers failed. | Probably a [deadlock in the client](dependency-contracts.md#a-librdkafka-consumer-that-hangs-in-a-commit), which scripted brokers reproduce. |
 | An isolated broker can answer a Metadata request just after its first refused write, because its last peer times out after the followers of that partition. | It failed `ClientRecoveryTest.stopsNamingItselfAsLeaderWhileIsolated` under one schedule. Refusing Metadata as soon as one leader is isolated would disconnect the clients of healthy partitions during a controller outage. |
 | With 12 brokers per core, overload or noise still causes an occasional election or false fencing. | See [docs/performance.md](../docs/performance.md#400-brokers-on-one-machine). |
-| A change to one or two voters becomes stable only through witnesses. If all brokers but one have lost their metadata or never caught up by then, no later entry becomes stable. | [Seed 5980](raft-quorum.md#rare-timeouts-of-randomfaulttest) of `RandomFaultTest` fails, 1 of 24,000. Seen in no whole-cluster simulation. No data is lost. |

@@ -39,3 +39,9 @@ both versions. The cluster then started with the new build after a full stop.
   refused now, like every other file.
 - **A wrong guess:** an upgrade was expected to complete across a crash of the active controller. If the crash precedes the append, the
   successor refuses the repeated request, because a voter is down. The test now checks that the answer matches the level.
+
+## Level 3
+
+The node-to-node protocol changed after 0d59a36, so no older node can run beside this release. It supports only level 3, and its first active controller raises an
+older log. The checks of single records against the level could then never fail, and were deleted with `feature.level.max`. The tests of the gate now imitate a
+future release with level 4, through a key that no configuration file can set.

@@ -112,4 +112,4 @@ elections, and did so from the start. The traces showed three causes. Correcting
 | 9701, 10011, 20715 | Product | The leader added a controller that had passed its barrier but had not yet cleared `hasLostData` on its disk. | A voter change counts only followers that report themselves as verified. |
 | 5980 | Product, open | Two of three observers were not yet witnesses when one voter became two. The change becomes stable only through two witnesses, and an observer becomes one only by applying a stable entry. | None. Counting such observers, or the two voters alone, weakens a rule that protects against rollbacks, and neither was shown to be safe. |
 
-With these changes, 5980 is the only failure among seeds 0 to 23,999.
+With these changes, 5980 was the only failure among seeds 0 to 23,999. [One quorum rule](witness-quorum.md) later removed its cause.

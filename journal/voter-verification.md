@@ -1,5 +1,7 @@
 # Voters with empty, old or damaged disks
 
+The election rules, stable entries and reserved epochs of this entry were later [replaced](witness-quorum.md).
+
 ## Problem
 
 Raft assumes that a voter remembers its votes and entries. With three voters, an entry on A and B is lost if B comes back without it

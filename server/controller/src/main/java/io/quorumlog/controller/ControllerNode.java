@@ -67,8 +67,8 @@ public final class ControllerNode implements Node {
   private @Nullable Leadership leadership;
 
   /**
-   * The requests that wait between a victory and the activation, at most one per connection. Null
-   * at other times.
+   * The requests that wait between a won election and the activation, at most one per connection.
+   * Null at other times.
    */
   private @Nullable List<Runnable> heldRequests;
 
@@ -206,7 +206,7 @@ public final class ControllerNode implements Node {
     @Override
     public void handleElectionWon(int leaderEpoch) {
       heldRequests = new ArrayList<>();
-      context.liveness().announceVictory(leaderEpoch);
+      context.liveness().announceWonElection(leaderEpoch);
     }
 
     @Override

@@ -234,9 +234,9 @@ final class Leadership {
 
   private void changeVoters(
       VoterChange change, QuorumDescription quorum, Consumer<ControllerResponse> responder) {
-    VoterChange.Result obstacle = VoterAdmission.findObstacle(pipeline.getImage(), quorum, change);
-    if (obstacle != null) {
-      responder.accept(new ControllerResponse.VoterChangeResult(obstacle));
+    VoterChange.Result refusal = VoterAdmission.findRefusal(pipeline.getImage(), quorum, change);
+    if (refusal != null) {
+      responder.accept(new ControllerResponse.VoterChangeResult(refusal));
       return;
     }
     context

@@ -6,11 +6,13 @@ import io.quorumlog.raft.QuorumDescription;
 import io.quorumlog.raft.VoterChange;
 import org.jspecify.annotations.Nullable;
 
-/** The obstacles to a voter change that depend on the metadata, which the quorum does not know. */
+/**
+ * The reasons to refuse a voter change that depend on the metadata, which the quorum does not know.
+ */
 final class VoterAdmission {
   private VoterAdmission() {}
 
-  static VoterChange.@Nullable Result findObstacle(
+  static VoterChange.@Nullable Result findRefusal(
       ClusterImage image, QuorumDescription quorum, VoterChange change) {
     int voterId = change.voterId();
     if (voterId < 0 || (change.endpoint() != null && image.getBroker(voterId) != null)) {

@@ -1,7 +1,7 @@
 package io.quorumlog.raft;
 
 import io.quorumlog.common.config.Settings;
-import io.quorumlog.raft.observer.MetadataFetcher;
+import io.quorumlog.raft.observer.MetadataObserver;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.runtime.NodeRuntime;
@@ -20,6 +20,7 @@ public final class RaftObserver {
       NodeIdentity identity,
       EventLoop applicationLoop,
       StateMachine stateMachine) {
-    return new MetadataFetcher(runtime, settings, identity.nodeId(), applicationLoop, stateMachine);
+    return new MetadataObserver(
+        runtime, settings, identity.nodeId(), applicationLoop, stateMachine);
   }
 }

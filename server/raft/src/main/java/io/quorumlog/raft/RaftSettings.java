@@ -11,7 +11,7 @@ public final class RaftSettings {
           "controller.quorum.election.timeout.ms",
           300,
           30,
-          "How long a voter hears nothing from the leader before it starts an election. The leader sends ten heartbeats in this time, and resigns after 1.1 times this time without a majority. The first elections after the loss of a leader are abandoned after half this time without progress.");
+          "How long a voter receives nothing from the leader before it starts an election. The leader sends ten heartbeats in this time, and resigns after 1.1 times this time without a majority. The first elections after the loss of a leader are abandoned after half this time without progress.");
   public static final Setting<Duration> RECOVERY_WAIT =
       Setting.ofMillis(
           "controller.quorum.recovery.wait.ms",

@@ -120,9 +120,7 @@ class ElectionTest {
     assertThat(quorum.checker.getLatestEpoch()).isEqualTo(epoch);
   }
 
-  /**
-   * Followers that heard from the leader a moment ago still support the successor that it names.
-   */
+  /** Followers that received a heartbeat a moment ago still support the successor that it names. */
   @Test
   void electsNamedSuccessorInOneRound() {
     var quorum = startQuorum(5, 5, 0);

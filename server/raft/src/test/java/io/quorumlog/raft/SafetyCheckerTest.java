@@ -17,7 +17,7 @@ class SafetyCheckerTest {
   }
 
   @Test
-  void rejectsSecondVictoryInOneEpoch() {
+  void rejectsSecondLeaderInOneEpoch() {
     checker.checkActivation(4, 1);
     assertThatThrownBy(() -> checker.checkActivation(4, 1)).hasMessageContaining("again");
   }

@@ -126,7 +126,7 @@ public final class LivenessMonitor {
   }
 
   /** Directs the brokers' requests to this controller, which is about to become active. */
-  public void announceVictory(int wonEpoch) {
+  public void announceWonElection(int wonEpoch) {
     loop.execute(() -> server.setLeader(wonEpoch, nodeId, true));
   }
 

@@ -1,21 +1,18 @@
 package io.quorumlog.raft.cluster;
 
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.PauseAwareClock;
 import io.quorumlog.runtime.Timer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Monotonic time that nearly stands still while the event loop does not run. A node that was paused
- * has heard nothing from its peers, which must not count as their silence.
- */
+/** A {@link PauseAwareClock} with its own timer, whose ticks an idle owner can skip. */
 public final class ActiveClock {
   /** A tick's lateness counts up to this many periods. */
   private static final int MAX_LATE_TICK_COUNT = 2;
 
   private final EventLoop loop;
   private final long tickNanos;
-  private long lastTickLoopNanos;
-  private long lastTickActiveNanos = 1;
+  private final PauseAwareClock clock;
   private Runnable onTick = () -> {};
   private @Nullable Timer timer;
   private int skippedTickCount;
@@ -23,7 +20,7 @@ public final class ActiveClock {
   public ActiveClock(EventLoop loop, long tickNanos) {
     this.loop = loop;
     this.tickNanos = tickNanos;
-    this.lastTickLoopNanos = loop.getNanos();
+    clock = new PauseAwareClock(loop, MAX_LATE_TICK_COUNT * tickNanos);
   }
 
   /** Starts the clock, which then calls {@code onTick} once per tick. */
@@ -40,22 +37,13 @@ public final class ActiveClock {
   /** Undoes {@link #skipTicks}. */
   public void resumeTicks() {
     if (skippedTickCount > 0) {
-      advanceClock();
+      scheduleTick(0);
     }
   }
 
   /** Returns a positive time. */
   public long getNanos() {
-    return lastTickActiveNanos
-        + Math.min(
-            loop.getNanos() - lastTickLoopNanos,
-            (skippedTickCount + 1 + MAX_LATE_TICK_COUNT) * tickNanos);
-  }
-
-  private void advanceClock() {
-    lastTickActiveNanos = getNanos();
-    lastTickLoopNanos = loop.getNanos();
-    scheduleTick(0);
+    return clock.getNanos();
   }
 
   private void scheduleTick(int skippedTickCount) {
@@ -63,11 +51,12 @@ public final class ActiveClock {
       timer.cancel();
     }
     this.skippedTickCount = skippedTickCount;
+    clock.recordTick((skippedTickCount + 1) * tickNanos);
     timer =
         loop.scheduleAligned(
             (skippedTickCount + 1) * tickNanos,
             () -> {
-              advanceClock();
+              scheduleTick(0);
               onTick.run();
             });
   }

@@ -1,6 +1,6 @@
 /**
- * What voters and observers share in reaching the quorum: the voter set, a connection to each voter
- * and the agreement on the cluster id.
+ * What voters and observers share in reaching the quorum: the voter set, the quorum rule, a
+ * connection to each voter and the agreement on the cluster id.
  *
  * <p>Thread: each object is confined to the event loop of its owner.
  *

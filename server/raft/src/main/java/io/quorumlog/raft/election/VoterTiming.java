@@ -38,8 +38,8 @@ public record VoterTiming(
     return 3 * getHeartbeatIntervalNanos();
   }
 
-  /** Returns how long a witness, whose event loop also serves clients, may be silent. */
-  public long getWitnessTimeoutNanos() {
+  /** Returns how long a connection or a witness may be silent before it counts as lost. */
+  public long getConnectionTimeoutNanos() {
     return 2 * electionTimeoutNanos;
   }
 

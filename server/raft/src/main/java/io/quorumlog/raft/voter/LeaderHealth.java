@@ -71,7 +71,7 @@ final class LeaderHealth {
     } else if (getMajoritySilenceNanos()
         > context.timeouts().getSilenceTimeoutNanos() + timing.getHeartbeatIntervalNanos()) {
       return formatReason("no majority has responded for", getMajoritySilenceNanos());
-    } else if (commits.getWaitNanos() > timing.getWitnessTimeoutNanos() && !reachesQuorum()) {
+    } else if (commits.getWaitNanos() > timing.getConnectionTimeoutNanos() && !reachesQuorum()) {
       return formatReason(
           "too few voters and witnesses have responded for", commits.getWaitNanos());
     } else if (activationStartNanos != 0 && activationNanos > timing.electionTimeoutNanos()) {
@@ -83,7 +83,7 @@ final class LeaderHealth {
   }
 
   private boolean reachesQuorum() {
-    long recentNanos = context.clock().getNanos() - context.timing().getWitnessTimeoutNanos();
+    long recentNanos = context.clock().getNanos() - context.timing().getConnectionTimeoutNanos();
     return context
         .getQuorumRule()
         .isCommitQuorum(

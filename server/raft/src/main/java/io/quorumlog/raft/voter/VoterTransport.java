@@ -42,6 +42,11 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
   private static final Logger LOG = LoggerFactory.getLogger(VoterTransport.class);
   private static final int REFUSED_PINGS_BEFORE_WARNING = 10;
   private static final int TICKS_PER_LINK_UPDATE = 10;
+  private static final int RECONNECT_TICK_COUNT = 5;
+
+  /** An announcement outlasts this many connection timeouts of its sender. */
+  private static final int ANNOUNCEMENT_TIMEOUT_FACTOR = 5;
+
   private static final int MAX_ANNOUNCEMENT_COUNT = 2 * VoterSet.MAX_SIZE;
 
   private record Announcement(Endpoint endpoint, long pingNanos) {}
@@ -119,16 +124,15 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
     directoryIds.put(identity.nodeId(), identity.directoryId());
     supportedLevels.put(identity.nodeId(), ownLevels);
     racks.put(identity.nodeId(), ownRack);
-    long timeoutNanos = timing.electionTimeoutNanos();
     var protocol =
         new VoterLink.Protocol<>(
             Service.RAFT,
             Envelope.CODEC,
-            timeoutNanos * 3 / 10,
-            2 * timeoutNanos,
-            2 * timeoutNanos,
-            timeoutNanos / 6);
-    announcementTimeoutNanos = 10 * timeoutNanos;
+            timing.getResponseTimeoutNanos(),
+            timing.getConnectionTimeoutNanos(),
+            timing.getConnectionTimeoutNanos(),
+            RECONNECT_TICK_COUNT * timing.getTickNanos());
+    announcementTimeoutNanos = ANNOUNCEMENT_TIMEOUT_FACTOR * timing.getConnectionTimeoutNanos();
     links = new VoterLinks<>(network, clock, protocol, this);
     VoterMessage.linkFailoverCodecs();
     network.serve(Service.RAFT, InboundHandler::new);

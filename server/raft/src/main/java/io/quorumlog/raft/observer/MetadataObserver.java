@@ -1,0 +1,230 @@
+package io.quorumlog.raft.observer;
+
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.raft.Observer;
+import io.quorumlog.raft.StateMachine;
+import io.quorumlog.raft.cluster.ActiveClock;
+import io.quorumlog.raft.cluster.ControllerDirectory;
+import io.quorumlog.raft.cluster.VoterLink;
+import io.quorumlog.raft.cluster.VoterLinks;
+import io.quorumlog.raft.cluster.VoterReport;
+import io.quorumlog.raft.log.MetadataLog;
+import io.quorumlog.raft.message.FetchMessage;
+import io.quorumlog.raft.message.FetchMessage.Chunk;
+import io.quorumlog.raft.message.FetchMessage.Entries;
+import io.quorumlog.raft.message.FetchMessage.ObserverStatus;
+import io.quorumlog.raft.message.FetchMessage.SourceStatus;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.Service;
+import java.util.SortedMap;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A broker's side of the quorum. It stays connected to all controllers, so that its {@link
+ * MetadataFetcher} can switch at once and its {@link Witness} can answer any of them.
+ */
+public final class MetadataObserver implements Observer, VoterLink.Listener<FetchMessage> {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataObserver.class);
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** While a majority of controllers answers, the others are dialed less often than each tick. */
+  private static final long IDLE_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  private static final VoterLink.Protocol<FetchMessage> PROTOCOL =
+      new VoterLink.Protocol<>(
+          Service.METADATA_FETCH,
+          FetchMessage.CODEC,
+          /* keepaliveIntervalNanos= */ TimeUnit.MILLISECONDS.toNanos(500),
+          /* timeoutNanos= */ TimeUnit.MILLISECONDS.toNanos(1500),
+          /* maxTimeoutNanos= */ TimeUnit.SECONDS.toNanos(12),
+          /* reconnectBackoffNanos= */ TICK_NANOS / 2);
+
+  private final NodeRuntime runtime;
+  private final int observerId;
+  private final MetadataLog log;
+  private final ControllerDirectory directory;
+  private final VoterLinks<FetchMessage> links;
+  private final DivergenceDetector divergence;
+  private final MetadataFetcher fetcher;
+  private final Witness witness;
+
+  private boolean isJoining;
+  private boolean mayLinksBeOutdated;
+  private Consumer<SortedMap<Integer, Endpoint>> controllerListener = _ -> {};
+
+  /** Recovers the local log, which blocks, and starts fetching on {@code loop}. */
+  public MetadataObserver(
+      NodeRuntime runtime,
+      Settings settings,
+      int observerId,
+      EventLoop loop,
+      StateMachine stateMachine) {
+    this.runtime = runtime;
+    this.observerId = observerId;
+    ActiveClock clock = new ActiveClock(loop, TICK_NANOS);
+    log = MetadataLog.openLog(runtime, loop, clock, _ -> true);
+    UUID pinnedId = ClusterIdPin.recoverClusterId(runtime.getDisk(), log.getState().clusterId());
+    directory =
+        new ControllerDirectory(
+            observerId,
+            null,
+            settings.get(NodeSettings.VOTERS),
+            () -> log.getState().clusterId(),
+            log::findLatestVoters);
+    links = new VoterLinks<>(loop.getNetwork(), clock, PROTOCOL, this);
+    divergence = new DivergenceDetector(log, directory);
+    fetcher =
+        new MetadataFetcher(
+            runtime,
+            settings,
+            observerId,
+            loop,
+            log,
+            stateMachine,
+            links,
+            voterId -> isUsableSource(voterId) && !divergence.hasDiverged(voterId));
+    witness = new Witness(log);
+    log.setSyncListener(this::handleSync);
+    loop.execute(
+        () -> {
+          if (pinnedId != null) {
+            log.setState(log.getState().withClusterId(pinnedId));
+          }
+          log.advanceCommitOffset(log.getEntries().getEndOffset());
+          handleSync();
+          updateLinks();
+          clock.startTicks(this::handleTick);
+        });
+  }
+
+  @Override
+  public void handleCommitHint(int voterId, long commitOffset) {
+    fetcher.getSelector().handleCommitHint(voterId, commitOffset);
+  }
+
+  @Override
+  public void watchControllers(Consumer<SortedMap<Integer, Endpoint>> listener) {
+    controllerListener = listener;
+    listener.accept(directory.collectEndpoints());
+  }
+
+  @Override
+  public void prioritizeFetch() {
+    sendMessage(fetcher.getSelector().getSourceId(), new FetchMessage.PrioritizeFetch());
+  }
+
+  @Override
+  public void markCaughtUp() {
+    log.setState(log.getState().withWitnessRole());
+    runtime.countEvent("raft.observer_caught_up");
+  }
+
+  @Override
+  public FetchMessage createKeepalive() {
+    return new ObserverStatus(
+        observerId, log.getState().clusterId(), log.getEntries().getEndPosition());
+  }
+
+  @Override
+  public void handleMessage(int voterId, FetchMessage message) {
+    mayLinksBeOutdated |=
+        !((message instanceof SourceStatus || message instanceof Entries)
+            && isUsableSource(voterId));
+    switch (message) {
+      case SourceStatus status -> handleStatus(voterId, status);
+      case FetchMessage.Voters(VoterReport voters) -> {
+        directory.recordVoters(voterId, voters);
+        updateLinks();
+      }
+      case Entries response when isUsableSource(voterId) ->
+          fetcher.handleEntries(voterId, response);
+      case Chunk response when isUsableSource(voterId) -> fetcher.handleChunk(voterId, response);
+      case FetchMessage.WitnessVoteRequest request when isUsableSource(voterId) ->
+          witness.handleVoteRequest(request, response -> sendMessage(voterId, response));
+      case FetchMessage.WitnessAppendRequest request when isUsableSource(voterId) ->
+          witness.handleAppendRequest(request, response -> sendMessage(voterId, response));
+      case FetchMessage other ->
+          throw new MalformedMessageException(
+              "unexpected %s from voterId=%d".formatted(other.getClass().getSimpleName(), voterId));
+    }
+  }
+
+  @Override
+  public long getReconnectDelayNanos() {
+    long usableCount = links.getIds().stream().filter(this::isUsableSource).count();
+    return 2 * usableCount > links.getIds().size() ? IDLE_RECONNECT_DELAY_NANOS : 0;
+  }
+
+  @Override
+  public void handleDisconnect(int voterId) {
+    mayLinksBeOutdated = true;
+    fetcher.handleDisconnect(voterId);
+    directory.removeReports(voterId);
+    divergence.removeController(voterId);
+    fetcher.getSelector().selectUsableSource();
+  }
+
+  private void handleTick() {
+    if (mayLinksBeOutdated) {
+      updateLinks();
+    }
+    links.handleTick();
+  }
+
+  private void handleSync() {
+    mayLinksBeOutdated = true;
+    fetcher.handleSync();
+  }
+
+  private void updateLinks() {
+    mayLinksBeOutdated = false;
+    SortedMap<Integer, Endpoint> endpoints = directory.collectEndpoints();
+    fetcher.getSelector().setVoterIds(endpoints.keySet());
+    if (links.setEndpoints(endpoints)) {
+      controllerListener.accept(endpoints);
+    }
+  }
+
+  private boolean isUsableSource(int voterId) {
+    return directory.hasReported(voterId, log.getState().clusterId());
+  }
+
+  private void handleStatus(int voterId, SourceStatus status) {
+    directory.recordClusterId(voterId, status.clusterId());
+    UUID pinnedId = log.getState().clusterId();
+    UUID majorityId = directory.findClusterToJoin();
+    if (pinnedId != null) {
+      directory.checkPinnedClusterId(pinnedId, runtime.getDisk());
+    } else if (majorityId != null && !isJoining) {
+      isJoining = true;
+      log.submitTask(
+          () -> ClusterIdPin.writeClusterId(runtime.getDisk(), majorityId), this::joinCluster);
+    }
+    if (isUsableSource(voterId)) {
+      divergence.checkPosition(voterId, status.committedPosition());
+    }
+    fetcher.getSelector().selectUsableSource();
+    fetcher.getSelector().handleCommitHint(voterId, status.committedPosition().endOffset());
+  }
+
+  private void joinCluster(UUID clusterId) {
+    LOG.info("Joining the cluster with clusterId={}", clusterId);
+    log.setState(log.getState().withClusterId(clusterId));
+    links.sendKeepalives();
+  }
+
+  private void sendMessage(int voterId, FetchMessage message) {
+    VoterLink<FetchMessage> link = links.findLink(voterId);
+    if (link != null && isUsableSource(voterId)) {
+      link.sendMessage(message);
+    }
+  }
+}
