@@ -1,5 +1,7 @@
 # Electing a leader after every candidate has restarted
 
+The rule and the 2 s wait below were replaced: see [recovery-on-proof.md](recovery-on-proof.md).
+
 ## Problem
 
 A restarted replica may have an empty disk, which its directory id reveals, or an old copy of its disk, which looks

@@ -11,14 +11,13 @@ import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Uses the image of a broker that holds no replica, and would therefore defer all changes. */
 class RecoveryStatesTest {
   private static final UUID TOPIC_ID = new UUID(1, 1);
   private static final PartitionId PARTITION_ID = new PartitionId(TOPIC_ID, 0);
   private static final RecoveryState STATE =
       new RecoveryState(PARTITION_ID, 3, new CommitBound(4, 100));
 
-  private ClusterImage image = ClusterImages.createEmptyForBroker(9);
+  private ClusterImage image = ClusterImages.createEmpty();
 
   @BeforeEach
   void recordState() {

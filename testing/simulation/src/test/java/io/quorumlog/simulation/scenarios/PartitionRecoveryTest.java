@@ -1,5 +1,9 @@
 package io.quorumlog.simulation.scenarios;
 
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
+import io.quorumlog.simulation.client.AdminRequests;
+import java.util.Objects;
+import io.quorumlog.broker.BrokerNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.BrokerRegistration;
@@ -218,6 +222,29 @@ class PartitionRecoveryTest {
     scenario.waitForIsr(1, 2, 3);
     assertThat(scenario.readLog(3)).isEqualTo(values.subList(0, 2));
     assertThat(readDivergedValues(3)).isEqualTo(lostValues);
+  }
+
+  @Test
+  void keepsLogOfPartitionThatMovedAwayAfterElectionWithoutIt() {
+    produceValues(1);
+    rollBackTwoReplicasInPowerLoss();
+    startAllNodesExcept(3);
+    scenario.assertStaysLeaderless();
+    scenario.electUncleanLeaders();
+    scenario.<AlterPartitionReassignmentsResponseData>callClient(
+        callback ->
+            new AdminRequests(scenario.client, 4)
+                .reassignPartition(scenario.partition, List.of(1, 2, 4), callback));
+    scenario.cluster.waitUntil(
+        "broker 3 is removed", () -> scenario.getState().getReplicaBit(3) == 0);
+
+    scenario.startBrokers(3);
+    scenario.waitUntilConverged();
+
+    BrokerNode broker = Objects.requireNonNull(scenario.cluster.getBroker(3).findBrokerNode());
+    assertThat(broker.getLogStore().openLog(scenario.partitionId).getEndOffset())
+        .isEqualTo(values.size());
+    assertThat(scenario.getEventCount("replication.unassigned_log_kept")).isOne();
   }
 
   private static SimulatedCluster.Builder createBuilder() {
