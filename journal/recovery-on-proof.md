@@ -103,7 +103,24 @@ the only ISR member, so every partition needed one or two more changes before it
 | The same with one broker missing, from the command | 24 before, 4 after |
 | 48 brokers, 24,000 partitions, power returns; from the command | 89; 3 |
 
-REAL_RUNS
+Real processes could only be timed on a machine with a load average of 50 to 95 on 32 cores, with 12 brokers and 3 controllers confined to 6 cores and 6,000
+partitions. Each is a single run, in which the power loss was a kill that also deleted the shared memory. They do not show a gain or a loss.
+
+| Build | Event | Until a producer had written to every partition |
+|---|---|---|
+| 0d59a36 | All nodes start | 24 s |
+| Proofs, before the larger ISR | All nodes start | 28 s, of which 12 s until a controller was active, and 7 s until the last broker was unfenced |
+| Proofs and the larger ISR | `recover` for 1,525 partitions | 5.5 s, of which 3.9 s until the command's request was decided |
+
+In the second run the elections took 1.8 s and the ISR expansions 1.5 s more. Starting the JVMs dominates. Why the elections took 15 s at 48 brokers was not
+reproduced, and that size has not been measured again.
+
+## Checking the checks
+
+The simulator now rolls back any number of brokers by any amount, where it had allowed one unnoticed rollback at a time. Six mutants each break one rule, and
+`ReplicaInvariants` or another checker catches each within 87 seeds of the disk profile: `recovery-without-candidate` (87), `stale-commit-bound` (42),
+`wal-position-rollback` (21), `stale-shared-position` (13), `unknown-final-position` (2) and `recovery-isr` (2). One exemption remains: the intact replica
+must not be one whose removal is in flight, because a former member needs an operator.
 
 ## Bugs found
 

@@ -43,6 +43,20 @@ final class ElectionAdministration {
         TopicResult.SUCCESS);
   }
 
+  /** Logs one line for a whole request, which can cover thousands of partitions. */
+  static <T> Decision<T> logUncleanElections(Decision<T> decision) {
+    long partitionCount =
+        decision.records().stream()
+            .filter(MetadataRecord.SetRecoveryStates.class::isInstance)
+            .count();
+    if (partitionCount > 0) {
+      LOG.warn(
+          "Electing leaders in {} partitions at the operator's request, without a proof that their logs are complete",
+          partitionCount);
+    }
+    return decision;
+  }
+
   /** An absent registration is a success, because the request may be a repeat. */
   static Decision<TopicResult> unregisterBroker(ClusterImage image, int brokerId) {
     BrokerRegistration broker = image.getBroker(brokerId);
@@ -86,13 +100,8 @@ final class ElectionAdministration {
     return switch (RecoveryRule.evaluateAnswers(image, partitionId, state, answers)) {
       case Outcome.Electable(Election election) ->
           RecoveryRule.planElections(image, List.of(election));
-      case Outcome.AwaitsBrokers(Election election, _) -> {
-        LOG.warn(
-            "Electing broker {} for partition {} at the operator's request, without the brokers that are down",
-            election.leaderId(),
-            partitionId);
-        yield OperatorElections.planUncleanElections(image, List.of(election));
-      }
+      case Outcome.AwaitsBrokers(Election election, _) ->
+          OperatorElections.planUncleanElections(image, List.of(election));
       case Outcome.AwaitsAnswers _, Outcome.NoCompleteReplica _ ->
           electBestIncompleteLog(image, answers, partitionId, state);
     };

@@ -120,11 +120,13 @@ public final class TopicAdministration implements AdminOperations {
           case AdminRequest.ChangeSecurity change ->
               security.decideChanges(image.getSecurity(), change);
           case AdminRequest.ElectLeaders election ->
-              decideEach(
-                  election.partitionIds(),
-                  partitionId -> partitionId,
-                  partitionId ->
-                      ElectionAdministration.electLeader(image, answers, election, partitionId));
+              ElectionAdministration.logUncleanElections(
+                  decideEach(
+                      election.partitionIds(),
+                      partitionId -> partitionId,
+                      partitionId ->
+                          ElectionAdministration.electLeader(
+                              image, answers, election, partitionId)));
           case AdminRequest.UnregisterBrokers(List<Integer> brokerIds) ->
               decideEach(
                   brokerIds,

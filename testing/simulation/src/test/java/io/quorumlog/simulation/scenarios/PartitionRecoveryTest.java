@@ -1,11 +1,8 @@
 package io.quorumlog.simulation.scenarios;
 
-import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
-import io.quorumlog.simulation.client.AdminRequests;
-import java.util.Objects;
-import io.quorumlog.broker.BrokerNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.LeaderlessSummary;
 import io.quorumlog.replication.DivergedFile;
@@ -13,12 +10,15 @@ import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
+import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.Outcome;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
 import org.apache.kafka.common.message.UnregisterBrokerRequestData;
 import org.apache.kafka.common.message.UnregisterBrokerResponseData;
 import org.apache.kafka.common.protocol.Errors;
