@@ -79,7 +79,6 @@ final class Acceptor {
   void bindInternalPort(Endpoint endpoint) {
     internalListener =
         bind(endpoint, new ChannelInboundHandlerAdapter(), loop, this::startHandshake);
-    SocketCloseOrder.closeFirstOnExit(loop, internalListener);
   }
 
   void startAcceptingNodes() {
@@ -234,8 +233,7 @@ final class Acceptor {
         channel.config().setAutoRead(false);
         var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(response), channel.voidPromise());
         loop.runtime.getMovingChannels().add(channel);
-        boolean isFromVoter = handshake.getServiceOrdinal() == Service.RAFT.ordinal();
-        channel.deregister().addListener(_ -> moveChannel(channel, proofCheck, isFromVoter));
+        channel.deregister().addListener(_ -> moveChannel(channel, proofCheck));
       }
     }
 
@@ -246,7 +244,7 @@ final class Acceptor {
       rejectPeer(channel, status.description);
     }
 
-    private void moveChannel(Channel channel, ProofCheck proofCheck, boolean isFromVoter) {
+    private void moveChannel(Channel channel, ProofCheck proofCheck) {
       if (!channel.isActive()) {
         loop.runtime.getMovingChannels().remove(channel);
         return;
@@ -264,9 +262,6 @@ final class Acceptor {
                 }
                 if (registration.isSuccess()) {
                   proofCheck.loop.runFailStop(() -> proofCheck.awaitProof(channel));
-                  if (isFromVoter) {
-                    SocketCloseOrder.closeFirstOnExit(proofCheck.loop, channel);
-                  }
                 }
               });
     }

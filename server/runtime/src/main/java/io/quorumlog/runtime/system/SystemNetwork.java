@@ -123,9 +123,6 @@ record SystemNetwork(SystemEventLoop loop, Transport transport) implements Netwo
       return;
     }
     SystemConnection.configureChannel(channel, loop);
-    if (service == Service.HEARTBEAT) {
-      SocketCloseOrder.closeFirstOnExit(loop, channel);
-    }
     NetworkSecurity security = loop.runtime.getSecurity();
     TlsContext tls = security.findNodeTls();
     if (tls != null) {

@@ -64,21 +64,6 @@ class SystemRuntimeTest {
     }
   }
 
-  @Test
-  @Timeout(60)
-  void givesTheInternalPortAHighDescriptorUntilItCloses() throws Exception {
-    assumeTrue(Transport.selectFastest() == Transport.EPOLL);
-    Endpoint endpoint = findFreeEndpoint();
-    Path duplicate = Path.of("/proc/self/fd/" + SocketCloseOrder.getMinDescriptor());
-    try (var _ = open(endpoint, Transport.EPOLL)) {
-      while (!Files.isSymbolicLink(duplicate)) {
-        Thread.sleep(10);
-      }
-    }
-    assertThat(Files.isSymbolicLink(duplicate)).isFalse();
-    open(endpoint, Transport.EPOLL).close();
-  }
-
   @ParameterizedTest
   @MethodSource("listTransports")
   void releasesAClientPortBeforeTheLoopsStart(Transport transport) throws IOException {
