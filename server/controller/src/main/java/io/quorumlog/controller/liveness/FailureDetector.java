@@ -12,7 +12,6 @@ import io.quorumlog.runtime.PauseAwareClock;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +28,8 @@ final class FailureDetector {
    * @param awaitsReports whether reports on a broker that has just disconnected are still due
    */
   record Evaluation(FencingDecision decision, boolean awaitsReports) {}
+
+  private record Suspect(BrokerRegistration broker, FencingRule.BrokerReports reports) {}
 
   private final PauseAwareClock clock;
   private final LivenessTimeouts timeouts;
@@ -101,7 +102,7 @@ final class FailureDetector {
     if (2 * aliveCount <= unfencedBrokers.size() && !unfencedBrokers.isEmpty()) {
       lastMinorityAliveNanos = clock.getNanos();
     }
-    if (aliveCount == 0 && unfencedBrokers.size() > 1 && table.listLiveHeartbeats().isEmpty()) {
+    if (aliveCount == 0 && unfencedBrokers.size() > 1 && !table.hasLiveProcess()) {
       lastNoneAliveNanos = clock.getNanos();
     }
   }
@@ -116,13 +117,13 @@ final class FailureDetector {
             clock.hasElapsed(lastMinorityAliveNanos, timeouts.maxSessionNanos()),
             clock.hasElapsed(lastNoneAliveNanos, timeouts.maxSessionNanos()));
     Map<Integer, List<Observation>> peerObservations = collectPeerObservations();
-    Map<BrokerRegistration, FencingRule.BrokerReports> suspects = new LinkedHashMap<>();
+    List<Suspect> suspects = new ArrayList<>();
     Set<String> silentRacks = new HashSet<>();
     for (BrokerRegistration broker : unfencedBrokers) {
       List<Observation> peers = peerObservations.get(broker.brokerId());
       if (peers != null) {
         FencingRule.BrokerReports reports = collectReports(broker, peers);
-        suspects.put(broker, reports);
+        suspects.add(new Suspect(broker, reports));
         if (isOverdue(broker) && FencingRule.findFailure(reports, fleet) != null) {
           silentRacks.add(broker.rack());
         }
@@ -131,10 +132,10 @@ final class FailureDetector {
     Set<Integer> suspectedBrokerIds = new HashSet<>();
     List<FencingDecision.Failure> failures = new ArrayList<>();
     boolean awaitsReports = false;
-    for (var suspect : suspects.entrySet()) {
-      BrokerRegistration broker = suspect.getKey();
+    for (Suspect suspect : suspects) {
+      BrokerRegistration broker = suspect.broker();
       Heartbeat heartbeat = table.getHeartbeat(broker.incarnationId());
-      FencingRule.BrokerReports reports = suspect.getValue();
+      FencingRule.BrokerReports reports = suspect.reports();
       // The last heartbeats of brokers that fell silent together are up to one interval apart.
       if (heartbeat != null && silentRacks.contains(broker.rack())) {
         reports =
@@ -217,17 +218,10 @@ final class FailureDetector {
         controllers,
         peers,
         crashDetector.hasRefused(incarnationId),
-        broker.state() == State.SHUTTING_DOWN || (!isAlive(broker) && hasLiveSuccessor(broker)),
+        broker.state() == State.SHUTTING_DOWN
+            || (!isAlive(broker) && table.hasLiveSuccessor(broker)),
         table.getSessionTimeoutNanos(incarnationId),
         findStall(broker));
-  }
-
-  private boolean hasLiveSuccessor(BrokerRegistration broker) {
-    return table.listLiveHeartbeats().stream()
-        .anyMatch(
-            heartbeat ->
-                heartbeat.brokerId() == broker.brokerId()
-                    && !heartbeat.incarnationId().equals(broker.incarnationId()));
   }
 
   private FencingRule.@Nullable Stall findStall(BrokerRegistration broker) {
@@ -256,7 +250,7 @@ final class FailureDetector {
   /** A missing standby could contradict, and a peer's report comes with its ISR proposals. */
   private boolean lacksReports(FencingRule.BrokerReports reports) {
     return reports.controllers().size() <= standbys.countResponsive()
-        || reports.peers().stream().anyMatch(peer -> peer.status() == Status.ALIVE);
+        || FencingRule.countStatus(reports.peers(), Status.ALIVE) > 0;
   }
 
   private List<BrokerRegistration> findRecoveredBrokers() {

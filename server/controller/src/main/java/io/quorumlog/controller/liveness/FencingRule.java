@@ -2,6 +2,7 @@ package io.quorumlog.controller.liveness;
 
 import io.quorumlog.controllerclient.message.Observation;
 import io.quorumlog.controllerclient.message.Observation.Status;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The pure function that decides whether a broker has failed. docs/failure-detection.md states the
  * same rule for operators.
+ *
+ * <p>Failures are rare, so this code runs cold. It uses loops, because each stream and lambda takes
+ * milliseconds to link.
  */
 final class FencingRule {
   /** A stall counts only if it is this many times as long as the delays of comparable brokers. */
@@ -34,13 +38,12 @@ final class FencingRule {
       @Nullable Stall stall) {
     /** Returns the reports as if the controllers' silence had begun {@code nanos} earlier. */
     BrokerReports addSilence(long nanos) {
+      List<Observation> agedControllers = new ArrayList<>();
+      for (Observation observation : controllers) {
+        agedControllers.add(observation.addAge(nanos));
+      }
       return new BrokerReports(
-          controllers.stream().map(observation -> observation.addAge(nanos)).toList(),
-          peers,
-          refusesConnections,
-          hasAnnouncedExit,
-          sessionTimeoutNanos,
-          stall);
+          agedControllers, peers, refusesConnections, hasAnnouncedExit, sessionTimeoutNanos, stall);
     }
   }
 
@@ -85,8 +88,10 @@ final class FencingRule {
             || (broker.peers().isEmpty() && fleet.reachesAnyBroker()))) {
       return "its connections closed and its process no longer listens on its internal port";
     }
-    long silenceNanos =
-        broker.controllers().stream().mapToLong(Observation::silenceNanos).min().orElseThrow();
+    long silenceNanos = Long.MAX_VALUE;
+    for (Observation controller : broker.controllers()) {
+      silenceNanos = Math.min(silenceNanos, controller.silenceNanos());
+    }
     if (silenceNanos < broker.sessionTimeoutNanos()) {
       return null;
     }
@@ -124,8 +129,12 @@ final class FencingRule {
     return balance;
   }
 
-  private static long countStatus(List<Observation> observations, Status status) {
-    return observations.stream().filter(observation -> observation.status() == status).count();
+  static int countStatus(List<Observation> observations, Status status) {
+    int matchCount = 0;
+    for (Observation observation : observations) {
+      matchCount += observation.status() == status ? 1 : 0;
+    }
+    return matchCount;
   }
 
   private static String describeSilence(long silenceNanos, String detail) {

@@ -8,7 +8,6 @@ import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.runtime.PauseAwareClock;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -165,12 +164,22 @@ final class HeartbeatTable {
         && entry.disconnectNanos > clock.getNanos() - periodNanos;
   }
 
-  /** Returns the heartbeats of the processes, registered or not, that are observed alive here. */
-  List<Heartbeat> listLiveHeartbeats() {
+  /** Returns whether any process, registered or not, is observed alive here. */
+  boolean hasLiveProcess() {
     return entries.values().stream()
-        .filter(entry -> observeEntry(entry).status() == Status.ALIVE)
-        .map(entry -> entry.heartbeat)
-        .toList();
+        .anyMatch(entry -> observeEntry(entry).status() == Status.ALIVE);
+  }
+
+  /** Returns whether another process with the id of {@code broker} is observed alive here. */
+  boolean hasLiveSuccessor(BrokerRegistration broker) {
+    for (Entry entry : entries.values()) {
+      if (entry.heartbeat.brokerId() == broker.brokerId()
+          && !entry.heartbeat.incarnationId().equals(broker.incarnationId())
+          && observeEntry(entry).status() == Status.ALIVE) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Forgets the processes that are neither connected nor registered in {@code image}. */

@@ -3,6 +3,7 @@ package io.quorumlog.controller.liveness;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import io.quorumlog.controllerclient.message.Observation.Status;
+import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.controllerclient.message.ProbeRequest;
 import io.quorumlog.controllerclient.message.RelayRequest;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -336,8 +337,12 @@ public final class LivenessMonitor {
     }
 
     private static boolean reportsLostLink(Heartbeat heartbeat) {
-      return heartbeat.peers().stream()
-          .anyMatch(peer -> peer.observation().status() == Status.DISCONNECTED);
+      for (PeerObservation peer : heartbeat.peers()) {
+        if (peer.observation().status() == Status.DISCONNECTED) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 }

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * serves one leadership. docs/failure-detection.md states the same rule for operators.
  */
 public final class SlowBrokerDetector {
-  /** A broker is slow at this multiple of the typical latency, and recovers below half of it. */
+  /** A broker is slow at this multiple of the typical latency. */
   private static final int SLOW_PER_TYPICAL_LATENCY = 4;
 
   private static final long ONSET_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -72,7 +72,7 @@ public final class SlowBrokerDetector {
     for (Heartbeat heartbeat : heartbeats.values()) {
       History history = Objects.requireNonNull(histories.get(heartbeat.brokerId()));
       boolean isSlow = slowBrokerIds.contains(heartbeat.brokerId());
-      boolean exceedsLimit = exceedsLimit(heartbeat, isSlow, fleetLatencyNanos, referenceLatencies);
+      boolean exceedsLimit = exceedsLimit(heartbeat, fleetLatencyNanos, referenceLatencies);
       exceedingCount += isSlow || exceedsLimit ? 1 : 0;
       if (exceedsLimit == isSlow) {
         history.lastConfirmedNanos = nowNanos;
@@ -119,11 +119,8 @@ public final class SlowBrokerDetector {
 
   /** Idle brokers measure no syncs, so the broker's peers, which share its traffic, count too. */
   private boolean exceedsLimit(
-      Heartbeat heartbeat,
-      boolean isSlow,
-      long fleetLatencyNanos,
-      Map<Integer, Long> referenceLatencies) {
-    long latencyNanos = heartbeat.timing().latencyNanos() * (isSlow ? 2 : 1);
+      Heartbeat heartbeat, long fleetLatencyNanos, Map<Integer, Long> referenceLatencies) {
+    long latencyNanos = heartbeat.timing().latencyNanos();
     if (latencyNanos < minLatencyNanos) {
       return false;
     }

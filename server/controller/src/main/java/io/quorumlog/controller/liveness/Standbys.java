@@ -73,8 +73,12 @@ final class Standbys {
     links.forEach(link -> link.sendQuery(incarnationIds, periodNanos));
   }
 
-  long countResponsive() {
-    return links.stream().filter(StandbyLink::isResponsive).count();
+  int countResponsive() {
+    int responsiveCount = 0;
+    for (StandbyLink link : links) {
+      responsiveCount += link.isResponsive() ? 1 : 0;
+    }
+    return responsiveCount;
   }
 
   /** Returns the recent observations of {@code incarnationId}, in a mutable list. */

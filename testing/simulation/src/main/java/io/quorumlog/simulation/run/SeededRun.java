@@ -185,6 +185,8 @@ final class SeededRun {
             .setting("group.min.session.timeout.ms", GroupMember.SESSION_TIMEOUT_MILLIS)
             .setting("group.consumer.session.timeout.ms", GroupMember.SESSION_TIMEOUT_MILLIS)
             .setting("group.consumer.heartbeat.interval.ms", 250)
+            // The slowest disks of a run take several syncs of up to 30 ms for each write.
+            .setting("broker.slow.latency.ms", 120)
             .setting("offsets.commit.timeout.ms", drawValue(500, 5000))
             .setting("max.incremental.fetch.session.cache.slots", drawValue(1, 1000))
             .setting("max.incremental.fetch.session.cache.partitions", drawValue(2, 250_000))

@@ -3,9 +3,11 @@ package io.quorumlog.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulation.ClusterNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +120,29 @@ class FalseFencingTest {
     scenario.runForMillis(1000);
 
     assertThat(scenario.getEventCount("controller.broker_fenced")).isOne();
+  }
+
+  /** Pauses of 200 ms, busy CPUs, 50 ms syncs and 1% packet loss, on every node at once. */
+  @Test
+  void fencesNobodyUnderNoise() {
+    List<ClusterNode> nodes = scenario.cluster.getNodes();
+    scenario.network.setDelaySpikes(0.01, Duration.ofMillis(220));
+    for (ClusterNode node : nodes) {
+      node.getMachine().setThreadStalls(0.1, Duration.ofMillis(30));
+      node.getMachine().getDisk().setSyncLatency(Duration.ofMillis(1), Duration.ofMillis(50));
+    }
+    RandomGenerator random = scenario.simulator.createRandom();
+    for (int round = 0; round < 100; round++) {
+      SimulatedMachine machine = nodes.get(random.nextInt(nodes.size())).getMachine();
+      scenario.startProduce(scenario.getState().leaderId(), "value-" + round);
+      machine.pause();
+      scenario.runForMillis(200);
+      machine.resume();
+      scenario.runForMillis(random.nextInt(50, 2000));
+    }
+
+    assertThat(scenario.getEventCount("controller.broker_fenced")).isZero();
+    assertThat(scenario.getEventCount("controller.broker_slow")).isZero();
   }
 
   private boolean isAnotherControllerActive() {

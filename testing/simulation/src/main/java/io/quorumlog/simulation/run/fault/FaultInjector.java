@@ -111,7 +111,7 @@ final class FaultInjector {
       }
       case SLOW_MACHINE ->
           runThen(
-              () -> machine.setSendDelay(Duration.ofMillis(random.nextInt(50, 200))),
+              () -> machine.setSendDelay(Duration.ofMillis(random.nextInt(100, 250))),
               () -> machine.setSendDelay(Duration.ZERO));
       case HOST_FAILURE -> stopGroup(findGroup(cluster.getTopology().hosts(), node), duration);
       case RACK_FAILURE -> stopGroup(findGroup(cluster.getTopology().racks(), node), duration);
