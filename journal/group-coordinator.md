@@ -7,6 +7,9 @@ never return an offset older than the last acknowledged commit, and should cost 
 leader change itself. Kafka's new coordinator first reads its whole offsets partition, and relies on
 key compaction to keep that short. Quorumlog's storage has no compaction.
 
+Expiry and the order of commits were redesigned later ([offset-expiry-and-lag.md](offset-expiry-and-lag.md)), as was the timing of
+assignments ([long-tasks.md](long-tasks.md)).
+
 ## Decisions
 
 The alternatives below were rejected by reasoning. None was built or measured.

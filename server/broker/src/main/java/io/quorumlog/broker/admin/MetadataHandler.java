@@ -136,7 +136,9 @@ final class MetadataHandler {
     Access access = context.getAccess();
     worker.runSizedTask(
         context,
-        request.topics() == null ? 0 : request.topics().size(),
+        request.topics() != null
+            ? request.topics().size()
+            : access.equals(Access.UNRESTRICTED) ? 0 : image.getTopics().size(),
         () -> TopicSelection.selectTopics(image, request, version, access, absenceErrorFunction),
         callback);
   }

@@ -3,7 +3,7 @@ package io.quorumlog.broker.security;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.ApiBinding;
-import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,20 +117,23 @@ public final class ApiAuthorization {
    * each has a rule.
    */
   static List<ApiBinding<?>> guardBindings(
-      List<ApiBinding<?>> bindings, boolean enforcesAcls, NodeRuntime runtime) {
+      List<ApiBinding<?>> bindings,
+      boolean enforcesAcls,
+      NodeRuntime runtime,
+      ResponseWorker worker) {
     List<ApiBinding<?>> guarded = new ArrayList<>();
     for (ApiBinding<?> binding : bindings) {
       Rule rule = getRule(binding.apiKey());
       guarded.add(
           enforcesAcls && !rule.equals(CHECKED_PER_RESOURCE)
-              ? guardBinding(binding, rule, runtime)
+              ? guardBinding(binding, rule, runtime, worker)
               : binding);
     }
     return guarded;
   }
 
   private static <T extends ApiMessage> ApiBinding<T> guardBinding(
-      ApiBinding<T> binding, Rule rule, NodeRuntime runtime) {
+      ApiBinding<T> binding, Rule rule, NodeRuntime runtime, ResponseWorker worker) {
     return binding.withHandler(
         (request, context) -> {
           Errors error = rule.checkRequest(request, context.getAccess());
@@ -138,34 +141,29 @@ public final class ApiAuthorization {
             binding.handler().accept(request, context);
           } else {
             runtime.countEvent("security.request_denied");
-            sendError(request, error, context);
+            short version = context.getApiVersion();
+            worker.sendResponse(context, () -> createErrorResponse(request, version, error));
           }
         });
   }
 
-  private static void sendError(ApiMessage request, Errors error, RequestContext context) {
-    short version = context.getApiVersion();
+  /**
+   * Decodes the request again, which may be slow. Kafka's classes throw for invalid ACL codes or
+   * tags, and the worker then closes the connection.
+   */
+  private static ApiMessage createErrorResponse(ApiMessage request, short version, Errors error) {
     if (request instanceof DescribeUserScramCredentialsRequestData described
         && described.users() == null) {
       // Null means all users, but Kafka's error response fails on it.
       described.setUsers(List.of());
     }
-    ApiMessage response;
-    try {
-      response =
-          AbstractRequest.parseRequest(
-                  ApiKeys.forId(request.apiKey()),
-                  version,
-                  MessageUtil.toByteBufferAccessor(request, version))
-              .request
-              .getErrorResponse(0, error.exception())
-              .data();
-    } catch (RuntimeException _) {
-      // Kafka's classes validate ACL codes and the order of tags, with several exception types.
-      context.closeConnection("it sent an invalid request that it is not authorized for");
-      return;
-    }
-    context.sendResponse(response);
+    return AbstractRequest.parseRequest(
+            ApiKeys.forId(request.apiKey()),
+            version,
+            MessageUtil.toByteBufferAccessor(request, version))
+        .request
+        .getErrorResponse(0, error.exception())
+        .data();
   }
 
   private static Rule requireOnCluster(AclOperation operation) {

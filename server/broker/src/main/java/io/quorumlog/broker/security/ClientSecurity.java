@@ -12,6 +12,7 @@ import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.Authorizer;
 import io.quorumlog.protocol.ClientSession;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
@@ -87,7 +88,8 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
             2,
             (request, context) ->
                 SaslAuthenticator.handleAuthenticate(getAuthenticator(context), request, context)));
-    return ApiAuthorization.guardBindings(all, enforcesAcls, runtime);
+    return ApiAuthorization.guardBindings(
+        all, enforcesAcls, runtime, new ResponseWorker(sasl.loop(), "denials"));
   }
 
   @Override

@@ -45,6 +45,8 @@ final class SystemConnection implements Connection {
   private final Runnable flushTask = this::flushOutput;
   private final Runnable deliveryTask = this::deliverInput;
   private final Runnable postponedDeliveryTask = this::deliverPostponedInput;
+  private final PostponedDeliveries.DeliveryCost deliveryCost =
+      new PostponedDeliveries.DeliveryCost();
   private final Runnable resumeTask = this::resumeInput;
   private @Nullable ConnectionHandler handler;
   private @Nullable ChannelFuture connectAttempt;
@@ -119,9 +121,9 @@ final class SystemConnection implements Connection {
     reader.append(input, readEnabled);
     if (!isClient) {
       loop.runFailStop(deliveryTask);
-    } else if (!deliveryPostponed && !loop.tryDeliverClientInput(deliveryTask)) {
+    } else if (!deliveryPostponed && !loop.tryDeliverClientInput(deliveryTask, deliveryCost)) {
       deliveryPostponed = true;
-      loop.postponeDelivery(postponedDeliveryTask);
+      loop.postponeDelivery(postponedDeliveryTask, deliveryCost);
       reader.trim();
       updateReadRequested();
     }
@@ -144,7 +146,9 @@ final class SystemConnection implements Connection {
 
   private void deliverPostponedInput() {
     deliveryPostponed = false;
+    long startNanos = loop.getNanos();
     deliverInput();
+    deliveryCost.recordDelivery(loop.getNanos() - startNanos);
   }
 
   private void updateReadRequested() {

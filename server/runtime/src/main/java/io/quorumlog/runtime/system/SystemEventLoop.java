@@ -55,7 +55,7 @@ final class SystemEventLoop implements EventLoop {
   private final Network network;
   private final TimerQueue timers = new TimerQueue();
   private final TimerQueue deferredInputs = new TimerQueue();
-  private final ArrayDeque<Runnable> postponedDeliveries = new ArrayDeque<>();
+  private final PostponedDeliveries postponedDeliveries = new PostponedDeliveries();
   private final ArrayDeque<Runnable> nodeFlushes = new ArrayDeque<>();
   private final ArrayDeque<Runnable> clientFlushes = new ArrayDeque<>();
   private final ArrayDeque<Runnable> sharedChunkWrites = new ArrayDeque<>();
@@ -208,16 +208,18 @@ final class SystemEventLoop implements EventLoop {
   /**
    * Runs a client's {@code delivery} now, or returns false if this iteration has no time for it.
    */
-  boolean tryDeliverClientInput(Runnable delivery) {
+  boolean tryDeliverClientInput(Runnable delivery, PostponedDeliveries.DeliveryCost cost) {
     if (clientInputNanos >= CLIENT_INPUT_NANOS || !postponedDeliveries.isEmpty()) {
       return false;
     }
-    clientInputNanos += runFailStop(delivery);
+    long durationNanos = runFailStop(delivery);
+    cost.recordDelivery(durationNanos);
+    clientInputNanos += durationNanos;
     return true;
   }
 
-  void postponeDelivery(Runnable delivery) {
-    postponedDeliveries.add(delivery);
+  void postponeDelivery(Runnable delivery, PostponedDeliveries.DeliveryCost cost) {
+    postponedDeliveries.addDelivery(delivery, cost);
   }
 
   /**
@@ -287,8 +289,9 @@ final class SystemEventLoop implements EventLoop {
     runExpired(timers, nowNanos);
     runQueuedTasks();
     runFlushes(nodeFlushes);
+    postponedDeliveries.switchQueues();
     while (clientInputNanos < CLIENT_INPUT_NANOS && !postponedDeliveries.isEmpty()) {
-      clientInputNanos += runFailStop(postponedDeliveries.remove());
+      clientInputNanos += runFailStop(postponedDeliveries.removeDelivery());
     }
     runFlushes(clientFlushes);
     for (int count = 0;
