@@ -10,15 +10,25 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class TickIntervalTest {
   @ParameterizedTest
-  @CsvSource({"0, 0", "1200, 0", "3000, 1000", "5000, 4000", "6500, 8000", "100000, 8000"})
-  void growsInPowersOfTwoWithLoad(int appendsPerSecond, long expectedMicros) {
+  @CsvSource({
+    "0, 2, 0",
+    "1200, 8, 0",
+    "3000, 2, 1000",
+    "5000, 2, 4000",
+    "6500, 2, 8000",
+    "100000, 2, 8000",
+    "5000, 4, 8000",
+    "100000, 3, 16000"
+  })
+  void growsInPowersOfTwoWithLoadAndPeerCount(
+      int appendsPerSecond, int peerCount, long expectedMicros) {
     var interval = new TickInterval(ReplicationConfig.parseSettings(new Settings(Map.of())), 0);
 
     for (long second = 1; second <= 10; second++) {
       for (int count = 0; count < appendsPerSecond; count++) {
         interval.countAppend();
       }
-      interval.adaptToLoad(second * 1_000_000_000);
+      interval.adaptToLoad(second * 1_000_000_000, peerCount);
     }
 
     assertThat(interval.getNanos()).isEqualTo(expectedMicros * 1000);

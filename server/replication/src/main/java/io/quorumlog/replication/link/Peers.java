@@ -114,6 +114,10 @@ public final class Peers {
     }
   }
 
+  public int getPeerCount() {
+    return peersById.size();
+  }
+
   public void checkPeers() {
     peersById.values().removeIf(Peer::closeIfUnused);
     updateMedianDelay();

@@ -430,7 +430,7 @@ public final class ReplicaManager implements Replicas {
         .scheduleAligned(environment.config().getMonitorIntervalNanos(), this::runMonitor);
     environment.clock().recordTick(environment.config().getMonitorIntervalNanos());
     unconfirmedPartitions.invalidate();
-    services.tickInterval().adaptToLoad(environment.loop().getNanos());
+    services.tickInterval().adaptToLoad(environment.loop().getNanos(), peers.getPeerCount());
     peers.checkPeers();
 
     services.proposer().reviewLeaders();

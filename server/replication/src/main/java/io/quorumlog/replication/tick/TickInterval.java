@@ -10,9 +10,12 @@ public final class TickInterval {
   /** The share of the busy rate below which the interval is 0. */
   private static final double LIGHT_LOAD = 0.15;
 
+  /** A tick costs four messages per peer, so with more peers than this the interval is doubled. */
+  private static final int MAX_NOMINAL_PEER_COUNT = 2;
+
   private static final int MAX_HALVING_COUNT = 6;
 
-  private final long maxNanos;
+  private final long nominalNanos;
   private final int busyAppendsPerSecond;
   private long intervalNanos;
   private long appendCount;
@@ -20,7 +23,7 @@ public final class TickInterval {
   private double appendsPerSecond;
 
   public TickInterval(ReplicationConfig config, long nowNanos) {
-    this.maxNanos = config.maxTickNanos();
+    this.nominalNanos = config.maxTickNanos();
     this.busyAppendsPerSecond = config.busyAppendsPerSecond();
     this.sampleStartNanos = nowNanos;
   }
@@ -40,7 +43,7 @@ public final class TickInterval {
   }
 
   /** Derives the interval from the load since the previous call. */
-  public void adaptToLoad(long nowNanos) {
+  public void adaptToLoad(long nowNanos, int peerCount) {
     double sampleRate = appendCount * 1e9 / Math.max(1, nowNanos - sampleStartNanos);
     appendsPerSecond = (appendsPerSecond + sampleRate) / 2;
     appendCount = 0;
@@ -50,6 +53,7 @@ public final class TickInterval {
             (appendsPerSecond / busyAppendsPerSecond - LIGHT_LOAD) / (1 - LIGHT_LOAD), 0.0, 1.0);
     // The square keeps the interval short for a lone producer, whose rate the round trip limits.
     long halvingCount = Math.round(-Math.log(load * load) / Math.log(2));
-    intervalNanos = halvingCount > MAX_HALVING_COUNT ? 0 : maxNanos >> halvingCount;
+    long fullNanos = peerCount > MAX_NOMINAL_PEER_COUNT ? 2 * nominalNanos : nominalNanos;
+    intervalNanos = halvingCount > MAX_HALVING_COUNT ? 0 : fullNanos >> halvingCount;
   }
 }
