@@ -14,7 +14,6 @@ import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
-import io.quorumlog.controllerclient.FailoverWarmup;
 import io.quorumlog.controllerclient.IncarnationHistory;
 import io.quorumlog.controllerclient.QuorumSession;
 import io.quorumlog.controllerclient.SessionSettings;
@@ -150,7 +149,7 @@ public final class BrokerNode implements Node {
         });
     server.setFeatureDescriber(adminApis::describeFeatures);
     clientGate = new ClientGate(services, server, listeners, security);
-    metadata.addListener(new FailoverWarmup(loop, metadata, brokerId)::handleDelta);
+
     LoadReporter.startReporting(services, observer);
     session.start(replicas);
   }

@@ -61,7 +61,7 @@ public final class ControllerNode implements Node {
 
   private final int nodeId;
   private final ControllerContext context;
-  private final FencingWarmup warmup;
+
   private final LoadReports loadReports;
   private ControllerObserver observer = new ControllerObserver() {};
   private @Nullable Leadership leadership;
@@ -109,7 +109,7 @@ public final class ControllerNode implements Node {
             new PartitionTracker(),
             liveness,
             adminOperations);
-    this.warmup = new FencingWarmup(loop, settings);
+
     this.loadReports = new LoadReports(runtime.createEventLoop("balancer"), settings);
     loop.getNetwork().serve(Service.CONTROLLER, RequestHandler::new);
   }
@@ -194,7 +194,6 @@ public final class ControllerNode implements Node {
     context.tracker().applyDelta(delta, context.loop().getNanos());
     context.adminOperations().applyDelta(delta, context.loop().getNanos());
     context.liveness().handleDelta(delta);
-    warmup.handleImage(delta.image());
 
     if (leadership != null) {
       leadership.handleDelta(delta);

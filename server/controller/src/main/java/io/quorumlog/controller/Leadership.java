@@ -2,7 +2,6 @@ package io.quorumlog.controller;
 
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.controller.leadership.BrokerTransitions;
-import io.quorumlog.controller.leadership.IsrChanges;
 import io.quorumlog.controller.leadership.PartitionTracker;
 import io.quorumlog.controller.leadership.Registrations;
 import io.quorumlog.controller.leadership.RemovalProposals;
@@ -44,6 +43,7 @@ final class Leadership {
 
   private final ControllerContext context;
   private final DecisionPipeline pipeline;
+  private final IsrProposalQueue isrProposals;
   private final AdminQueue adminQueue;
   private final QuorumQueries queries;
   private final PartitionRecovery recovery;
@@ -56,6 +56,7 @@ final class Leadership {
   Leadership(ControllerContext context, int leaderEpoch) {
     this.context = context;
     this.pipeline = new DecisionPipeline(context.voter(), leaderEpoch, context.committed());
+    this.isrProposals = new IsrProposalQueue(pipeline, context.tracker());
     this.originFilter = new OriginFilter(leaderEpoch);
     this.queries = new QuorumQueries(context, pipeline);
     this.recovery = new PartitionRecovery(context, pipeline);
@@ -134,8 +135,7 @@ final class Leadership {
                   register),
               responder);
       case ControllerRequest.ChangeIsrs changeIsrs ->
-          pipeline.submitDecision(
-              IsrChanges.decideProposals(image, tracker::getLeaderCount, changeIsrs), responder);
+          isrProposals.addRequest(changeIsrs, responder);
       case ControllerRequest.ProposeRemovals proposal -> {
         pipeline.appendRecords(removals.recordProposal(image, proposal));
         responder.accept(new ControllerResponse.Completed());

@@ -106,8 +106,9 @@ final class MaintenanceTasks {
             pipeline.getImage(),
             context.tracker(),
             brokerId ->
-                healthyHeartbeats.containsKey(brokerId)
-                    && !pipeline.getImage().getSlowBrokerIds().contains(brokerId),
+                pipeline.getImage().getSlowBrokerIds().contains(brokerId)
+                    ? Failback.Capacity.NONE
+                    : Failback.assessCapacity(healthyHeartbeats.get(brokerId)),
             nowNanos);
     if (!records.isEmpty()) {
       LOG.info(

@@ -79,6 +79,19 @@ class AuthorityTest {
   }
 
   @Test
+  void isNotIsolatedByPeersThatNoticeTheLossOfTheQuorumLater() {
+    cluster.runMillis(2_000);
+    cluster.getBroker(1).session().setQuorumReachable(false);
+    for (int step = 0; step < 100; step++) {
+      cluster.runMillis(10);
+      if (step == 10) {
+        cluster.setQuorumReachable(false);
+      }
+      assertThat(cluster.getBroker(1).replicas().isIsolated()).isFalse();
+    }
+  }
+
+  @Test
   void keepsServingAsOnlyReplicaWhileIsolated() {
     PartitionId unreplicated = cluster.createPartition(1);
     cluster.getBroker(1).session().setQuorumReachable(false);

@@ -50,8 +50,8 @@ class CatchUpTest {
 
   @Test
   void admitsSlowestFollowerOfBusyPartition() {
-    cluster.crashAndFence(3);
-    cluster.restartBroker(3);
+    cluster.controller.fenceBroker(3);
+    cluster.controller.activateBroker(3);
     cluster.getMachine(3).getDisk().setSyncLatency(Duration.ofMillis(15), Duration.ofMillis(15));
 
     runLoad(List.of(partition), 500);

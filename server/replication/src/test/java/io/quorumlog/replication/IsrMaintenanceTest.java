@@ -149,6 +149,24 @@ class IsrMaintenanceTest {
   }
 
   @Test
+  void admitsRestartedFollowerOnceItAcknowledgesPromptly() {
+    cluster.crashAndFence(3);
+    cluster.restartBroker(3);
+    cluster.getMachine(3).getDisk().setSyncLatency(Duration.ofMillis(80), Duration.ofMillis(80));
+    for (int value = 0; value < 30; value++) {
+      assertThat(
+              cluster.startAppend(1, partition, value).waitForResult(Duration.ofMillis(40)).error())
+          .isEqualTo(Errors.NONE);
+      cluster.runMillis(40);
+    }
+    assertThat(cluster.getIsr(partition)).containsExactly(1, 2);
+
+    cluster.getMachine(3).getDisk().setSyncLatency(Duration.ofMillis(1), Duration.ofMillis(1));
+    cluster.runMillis(800);
+    assertThat(cluster.getIsr(partition)).containsExactly(1, 2, 3);
+  }
+
+  @Test
   void blamesNoFollowerForLeadersOwnPause() {
     TestCluster.Pending<TestCluster.AppendResult> append = cluster.startAppend(1, partition, 10);
     cluster.simulator.waitUntil(

@@ -317,4 +317,32 @@ class LeaderChangeTest {
   private static ByteBuf createSequencedBatch(int sequence) {
     return TestBatches.createBatch(sequence, 77, sequence, 1, 0);
   }
+
+  @Test
+  void startsEqualLogsWithoutAskingForTheirPositions() {
+    cluster.appendValues(partition, 10);
+    cluster.simulator.getNetwork().setDelay(Duration.ofMillis(10), Duration.ofMillis(10));
+    cluster.crashAndFence(1);
+    cluster.waitForLeader(partition, 2);
+
+    assertThat(cluster.startAppend(2, partition, 11).waitForResult(Duration.ofMillis(30)).error())
+        .isEqualTo(Errors.NONE);
+    assertThat(cluster.getEventCount("direct_start_refused")).isZero();
+  }
+
+  @Test
+  void countsNoEntryThatFollowedARefusedDirectStart() {
+    cluster.appendValues(partition, 10);
+    cluster.cutLinks(1, 3);
+    cluster.startAppend(1, partition, 11);
+    cluster.runMillis(20);
+    cluster.simulator.getNetwork().setDelay(Duration.ofMillis(10), Duration.ofMillis(10));
+    cluster.crashAndFence(1);
+    cluster.waitForLeader(partition, 2);
+
+    assertThat(cluster.startAppend(2, partition, 12).waitForResult().error())
+        .isEqualTo(Errors.NONE);
+    assertThat(cluster.getEventCount("direct_start_refused")).isOne();
+    assertThat(cluster.getBroker(3).getLog(partition).getEndOffset()).isEqualTo(3);
+  }
 }

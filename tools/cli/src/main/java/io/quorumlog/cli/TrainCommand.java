@@ -30,7 +30,9 @@ import picocli.CommandLine.Mixin;
 /**
  * The training run for the JVM's ahead-of-time cache (JEP 483 and JEP 515). The cache is recorded
  * from a process that runs a whole cluster, and this command takes that cluster through the events
- * that must be fast in a cold JVM: start-up, failover, recovery, catch-up and failback.
+ * that must be fast in a cold JVM: start-up, failover, recovery, catch-up and failback. It is the
+ * only warm-up: a node that starts with the cache has those classes linked, and compiles their hot
+ * methods before it needs them.
  */
 @Command(
     name = "train",
@@ -38,7 +40,10 @@ import picocli.CommandLine.Mixin;
     description = "Writes the file 'cache' for bin/aot-cache create.")
 final class TrainCommand implements Callable<Integer> {
   private static final int NODES_PER_ROLE = 3;
-  private static final int PARTITION_COUNT = 120;
+
+  /** Enough that the JVM records the per-partition code of a failover as hot. */
+  private static final int PARTITION_COUNT = 1000;
+
   private static final int RECORDS_PER_SECOND = 5000;
   private static final String TOPIC = "training";
   private static final String SHORT_LIVED_TOPIC = "short-lived";
@@ -108,11 +113,13 @@ final class TrainCommand implements Callable<Integer> {
           new RecordStream(manifest.bootstrapServers(), TOPIC, RECORDS_PER_SECOND);
       runPhase(stream);
 
-      NodeEntry broker = manifest.listNodes(NodeRole.BROKER).getFirst();
-      runAction(host, "crash", broker);
-      runPhase(stream);
-      runAction(host, "broker", broker);
-      waitUntilAnswering(broker);
+      for (NodeEntry broker : manifest.listNodes(NodeRole.BROKER)) {
+        runAction(host, "crash", broker);
+        runPhase(stream);
+        runAction(host, "broker", broker);
+        waitUntilAnswering(broker);
+        waitUntilLeading(admin, broker);
+      }
       runPhase(stream);
 
       NodeEntry controller =
@@ -122,7 +129,7 @@ final class TrainCommand implements Callable<Integer> {
       runAction(host, "controller", controller);
       runPhase(stream);
 
-      runAction(host, "stop", broker);
+      runAction(host, "stop", manifest.listNodes(NodeRole.BROKER).getFirst());
       reader.finishReading(stream.finishStream());
     }
   }
@@ -156,6 +163,22 @@ final class TrainCommand implements Callable<Integer> {
   private static void runPhase(RecordStream stream) throws InterruptedException {
     Thread.sleep(PHASE_DURATION);
     stream.flush();
+  }
+
+  /** Waits for the first step of the failback, which follows the return to all ISRs. */
+  private static void waitUntilLeading(Admin admin, NodeEntry broker)
+      throws InterruptedException, ExecutionException {
+    while (admin
+        .describeTopics(List.of(TOPIC))
+        .topicNameValues()
+        .get(TOPIC)
+        .get()
+        .partitions()
+        .stream()
+        .noneMatch(
+            partition -> partition.leader() != null && partition.leader().id() == broker.id())) {
+      Thread.sleep(POLL_INTERVAL);
+    }
   }
 
   /** The calling script limits the time of the whole run. */

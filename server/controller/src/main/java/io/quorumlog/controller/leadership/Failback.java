@@ -1,22 +1,33 @@
 package io.quorumlog.controller.leadership;
 
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionState;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Returns leadership to preferred replicas, with a slow start for each broker. A restarted broker
- * runs interpreted code and has no client connections, so all its leaderships at once would stall
- * its event loop.
+ * Returns leadership to preferred replicas, in steps that each broker's own state determines. A
+ * restarted broker has neither compiled code nor client connections, so all its leaderships at once
+ * would stall its event loop.
+ *
+ * <p>A step moves all the partitions of a topic together. Their clients are then redirected once,
+ * and no refusal waits in a response for the commit of a partition that has stayed.
  *
  * @param delayNanos how long a partition must have been unchanged, with its preferred replica in
  *     sync
- * @param maxChangeCount the most leaderships that one batch moves
+ * @param maxChangeCount the most leaderships that one step moves to one broker
  */
 public record Failback(long delayNanos, int maxChangeCount) {
   /**
@@ -25,10 +36,23 @@ public record Failback(long delayNanos, int maxChangeCount) {
    */
   public static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private static final int MIN_GAIN_COUNT = 20;
+  /** What a broker's heartbeats show about its capacity for further leaderships. */
+  public enum Capacity {
+    NONE,
+    /** Its event loop or disk has recently been late, so its steps keep their initial size. */
+    LIMITED,
+    /** Each step may double its leaderships. */
+    AMPLE
+  }
 
-  /** One batch adds at most this multiple of the leaderships that a broker holds. */
-  private static final int GROWTH_FACTOR = 4;
+  /** A broker whose recent work was delayed by more than this has limited capacity. */
+  private static final long MAX_WORK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** The most partitions of one topic that placement gives to one leader. */
+  private static final int INITIAL_STEP_SIZE = 64;
+
+  /** Keeps the steps of all brokers together below the size limit of an entry. */
+  private static final int MAX_ENTRY_CHANGE_COUNT = 100_000;
 
   /**
    * A broker that is still copying logs would be a slow leader, so its leaderships wait for this
@@ -43,35 +67,78 @@ public record Failback(long delayNanos, int maxChangeCount) {
         && nowNanos - candidates.iterator().next().appliedNanos() >= delayNanos;
   }
 
-  /**
-   * Plans the next batch. It moves leaderships only to the brokers that {@code isHealthy} accepts.
-   */
+  /** Returns the capacity of a broker that is not known to be slow. */
+  public static Capacity assessCapacity(@Nullable Heartbeat heartbeat) {
+    if (heartbeat == null) {
+      return Capacity.NONE;
+    }
+    return heartbeat.timing().workDelayNanos() > MAX_WORK_DELAY_NANOS
+        ? Capacity.LIMITED
+        : Capacity.AMPLE;
+  }
+
+  /** Plans the next step of every broker. {@code capacities} maps a broker id to its capacity. */
   public List<MetadataRecord> planBatch(
-      ClusterImage image, PartitionTracker tracker, IntPredicate isHealthy, long nowNanos) {
+      ClusterImage image,
+      PartitionTracker tracker,
+      IntFunction<Capacity> capacities,
+      long nowNanos) {
     ChangeBatch batch = new ChangeBatch(image);
-    Map<Integer, Integer> gainCounts = new HashMap<>();
-    Map<Integer, Boolean> catchUpStates = new HashMap<>();
     int changeCount = 0;
-    for (var candidate : tracker.getFailbackCandidates().entrySet()) {
-      if (changeCount == maxChangeCount
-          || nowNanos - candidate.getValue().appliedNanos() < delayNanos) {
-        break;
-      }
-      PartitionState state = image.getPartition(candidate.getKey());
-      if (state != null
-          && state.partitionEpoch() == candidate.getValue().partitionEpoch()
-          && isHealthy.test(state.replicas()[0])
-          && ((nowNanos - candidate.getValue().appliedNanos()) / MAX_CATCH_UP_DELAY_COUNT
-                  >= delayNanos
-              || !catchUpStates.computeIfAbsent(
-                  state.replicas()[0], brokerId -> isCatchingUp(image, brokerId)))
-          && gainCounts.merge(state.replicas()[0], 1, Integer::sum)
-              <= MIN_GAIN_COUNT + tracker.getLeaderCount(state.replicas()[0]) * GROWTH_FACTOR) {
-        batch.addIsrChange(candidate.getKey(), state, state.replicas()[0], state.isrMask());
+    for (var broker : groupDuePartitions(image, tracker, nowNanos).entrySet()) {
+      int brokerId = broker.getKey();
+      int stepSize =
+          switch (capacities.apply(brokerId)) {
+            case NONE -> 0;
+            case LIMITED -> INITIAL_STEP_SIZE;
+            case AMPLE -> Math.max(INITIAL_STEP_SIZE, tracker.getLeaderCount(brokerId));
+          };
+      stepSize = Math.min(stepSize, Math.min(maxChangeCount, MAX_ENTRY_CHANGE_COUNT - changeCount));
+      for (PartitionId partitionId : selectStep(broker.getValue().values(), stepSize)) {
+        PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
+        batch.addIsrChange(partitionId, state, brokerId, state.isrMask());
         changeCount++;
       }
     }
     return batch.buildRecords();
+  }
+
+  /** Returns the partitions that may move now, by preferred broker id and topic id. */
+  private Map<Integer, Map<UUID, List<PartitionId>>> groupDuePartitions(
+      ClusterImage image, PartitionTracker tracker, long nowNanos) {
+    Map<Integer, Map<UUID, List<PartitionId>>> groups = new LinkedHashMap<>();
+    Map<Integer, Boolean> catchUpStates = new HashMap<>();
+    for (var candidate : tracker.getFailbackCandidates().entrySet()) {
+      long ageNanos = nowNanos - candidate.getValue().appliedNanos();
+      if (ageNanos < delayNanos) {
+        break;
+      }
+      PartitionId partitionId = candidate.getKey();
+      PartitionState state = image.getPartition(partitionId);
+      if (state != null
+          && state.partitionEpoch() == candidate.getValue().partitionEpoch()
+          && (ageNanos / MAX_CATCH_UP_DELAY_COUNT >= delayNanos
+              || !catchUpStates.computeIfAbsent(
+                  state.replicas()[0], brokerId -> isCatchingUp(image, brokerId)))) {
+        groups
+            .computeIfAbsent(state.replicas()[0], _ -> new LinkedHashMap<>())
+            .computeIfAbsent(partitionId.topicId(), _ -> new ArrayList<>())
+            .add(partitionId);
+      }
+    }
+    return groups;
+  }
+
+  /** Takes whole topics up to {@code stepSize}. Only a topic that is larger by itself is split. */
+  private static List<PartitionId> selectStep(Collection<List<PartitionId>> topics, int stepSize) {
+    List<PartitionId> step = new ArrayList<>();
+    for (List<PartitionId> topic : topics) {
+      if (step.size() + topic.size() > stepSize) {
+        return step.isEmpty() ? topic.subList(0, stepSize) : step;
+      }
+      step.addAll(topic);
+    }
+    return step;
   }
 
   /** A reassignment's copies do not count, because they are throttled. */

@@ -1,13 +1,13 @@
 package io.quorumlog.controller.leadership;
 
 import io.quorumlog.common.PartitionId;
-import io.quorumlog.controller.Decision;
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.controllerclient.IsrProposal.Outcome;
 import io.quorumlog.controllerclient.message.ControllerRequest.ChangeIsrs;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.PartitionChange;
 import io.quorumlog.metadata.PartitionState;
 import java.util.ArrayList;
@@ -23,25 +23,28 @@ public final class IsrChanges {
   private final LeaderSelector selector;
   private final Set<PartitionId> changedPartitions = new HashSet<>();
 
-  private IsrChanges(ClusterImage image, IntUnaryOperator leaderCounts) {
+  /** Starts one batch, which may serve several requests. */
+  public IsrChanges(ClusterImage image, IntUnaryOperator leaderCounts) {
     this.image = image;
     this.batch = new ChangeBatch(image);
     this.selector = new LeaderSelector(leaderCounts);
   }
 
   /**
-   * A deposed controller may misjudge a proposal that is ahead of its image, but it can neither
-   * commit nor confirm its leadership, so that outcome is never sent.
+   * Adds the accepted proposals to the batch. A deposed controller may misjudge a proposal that is
+   * ahead of its image, but it can neither commit nor confirm its leadership, so that outcome is
+   * never sent.
    */
-  public static Decision<ControllerResponse> decideProposals(
-      ClusterImage image, IntUnaryOperator leaderCounts, ChangeIsrs request) {
-    IsrChanges changes = new IsrChanges(image, leaderCounts);
+  public ControllerResponse.IsrOutcomes decideProposals(ChangeIsrs request) {
     List<Outcome> outcomes = new ArrayList<>();
     for (IsrProposal proposal : request.proposals()) {
-      outcomes.add(changes.decideProposal(request, proposal));
+      outcomes.add(decideProposal(request, proposal));
     }
-    return new Decision<>(
-        changes.batch.buildRecords(), new ControllerResponse.IsrOutcomes(outcomes));
+    return new ControllerResponse.IsrOutcomes(outcomes);
+  }
+
+  public List<MetadataRecord> buildRecords() {
+    return batch.buildRecords();
   }
 
   private Outcome decideProposal(ChangeIsrs request, IsrProposal proposal) {
@@ -64,8 +67,7 @@ public final class IsrChanges {
     int isrMask = computeEligibleMask(state, proposal);
     if (isrMask == 0 && !proposal.isr().isEmpty()) {
       // An ineligible member can become eligible, and then a delayed duplicate would commit after
-      // the
-      // leader has stopped counting that member. Consuming the partition epoch rules that out.
+      // the leader has stopped counting that member. Consuming the partition epoch rules that out.
       batch.addChange(
           partitionId, PartitionTransitions.keepState(partitionId.partitionIndex(), state));
       return Outcome.SUPERSEDED;

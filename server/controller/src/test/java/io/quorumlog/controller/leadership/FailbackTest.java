@@ -3,6 +3,7 @@ package io.quorumlog.controller.leadership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.controller.leadership.Failback.Capacity;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
 import io.quorumlog.metadata.ClusterImage;
@@ -29,9 +30,10 @@ class FailbackTest {
   void growsBatchesWithTheLeadershipsThatTheBrokerHolds() {
     createDisplacedPartitions(500);
 
-    List<Integer> batchSizes = returnAllLeaderships(new Failback(DELAY_NANOS, 1250));
+    List<Integer> batchSizes =
+        returnAllLeaderships(new Failback(DELAY_NANOS, 1250), Capacity.AMPLE);
 
-    assertThat(batchSizes).containsExactly(20, 100, 380);
+    assertThat(batchSizes).containsExactly(64, 64, 128, 244);
     assertThat(tracker.getLeaderCount(RESTARTED_BROKER_ID)).isEqualTo(500);
   }
 
@@ -39,8 +41,28 @@ class FailbackTest {
   void neverExceedsTheBatchSize() {
     createDisplacedPartitions(500);
 
-    assertThat(Collections.max(returnAllLeaderships(new Failback(DELAY_NANOS, 20)))).isEqualTo(20);
+    assertThat(Collections.max(returnAllLeaderships(new Failback(DELAY_NANOS, 20), Capacity.AMPLE)))
+        .isEqualTo(20);
     assertThat(tracker.getLeaderCount(RESTARTED_BROKER_ID)).isEqualTo(500);
+  }
+
+  @Test
+  void keepsInitialStepSizeForBrokerThatIsLate() {
+    createDisplacedPartitions(200);
+
+    assertThat(returnAllLeaderships(new Failback(DELAY_NANOS, 1250), Capacity.LIMITED))
+        .containsExactly(64, 64, 64, 8);
+  }
+
+  @Test
+  void movesThePartitionsOfATopicTogether() {
+    createDisplacedPartitions(50);
+    for (int index = 1; index < 10; index++) {
+      createDisplacedTopic(new UUID(4, index), "topic-" + index, 50);
+    }
+
+    assertThat(returnAllLeaderships(new Failback(DELAY_NANOS, 1250), Capacity.AMPLE))
+        .containsExactly(50, 50, 100, 200, 100);
   }
 
   @Test
@@ -48,8 +70,8 @@ class FailbackTest {
     createDisplacedPartitions(10);
     Failback failback = new Failback(DELAY_NANOS, 250);
 
-    assertThat(failback.planBatch(image, tracker, _ -> true, DELAY_NANOS - 1)).isEmpty();
-    assertThat(failback.planBatch(image, tracker, _ -> false, DELAY_NANOS)).isEmpty();
+    assertThat(failback.planBatch(image, tracker, _ -> Capacity.AMPLE, DELAY_NANOS - 1)).isEmpty();
+    assertThat(failback.planBatch(image, tracker, _ -> Capacity.NONE, DELAY_NANOS)).isEmpty();
   }
 
   @Test
@@ -60,8 +82,10 @@ class FailbackTest {
     applyRecords(List.of(new MetadataRecord.AddPartitions(new UUID(3, 3), List.of(lagging))));
     Failback failback = new Failback(DELAY_NANOS, 250);
 
-    assertThat(failback.planBatch(image, tracker, _ -> true, 299 * DELAY_NANOS)).isEmpty();
-    assertThat(failback.planBatch(image, tracker, _ -> true, 300 * DELAY_NANOS)).isNotEmpty();
+    assertThat(failback.planBatch(image, tracker, _ -> Capacity.AMPLE, 299 * DELAY_NANOS))
+        .isEmpty();
+    assertThat(failback.planBatch(image, tracker, _ -> Capacity.AMPLE, 300 * DELAY_NANOS))
+        .isNotEmpty();
   }
 
   /** Creates partitions whose preferred replica is in sync but does not lead. */
@@ -85,21 +109,25 @@ class FailbackTest {
                       0,
                       false))));
     }
-    UUID topicId = new UUID(3, 3);
+    createDisplacedTopic(new UUID(3, 3), "orders", partitionCount);
+  }
+
+  private void createDisplacedTopic(UUID topicId, String name, int partitionCount) {
+    int[] replicas = {RESTARTED_BROKER_ID, OTHER_BROKER_ID};
     applyRecords(
         List.of(
-            new MetadataRecord.CreateTopic(topicId, "orders", Map.of()),
+            new MetadataRecord.CreateTopic(topicId, name, Map.of()),
             new MetadataRecord.AddPartitions(
                 topicId,
                 Collections.nCopies(
                     partitionCount, new NewPartition(replicas, OTHER_BROKER_ID, 0b11)))));
   }
 
-  private List<Integer> returnAllLeaderships(Failback failback) {
+  private List<Integer> returnAllLeaderships(Failback failback, Capacity capacity) {
     List<Integer> batchSizes = new ArrayList<>();
     while (failback.isDue(tracker, DELAY_NANOS)) {
       int previousCount = tracker.getLeaderCount(RESTARTED_BROKER_ID);
-      applyRecords(failback.planBatch(image, tracker, _ -> true, DELAY_NANOS));
+      applyRecords(failback.planBatch(image, tracker, _ -> capacity, DELAY_NANOS));
       batchSizes.add(tracker.getLeaderCount(RESTARTED_BROKER_ID) - previousCount);
       assertThat(batchSizes.getLast()).isPositive();
     }

@@ -233,17 +233,14 @@ final class PartitionModel {
             .filter(broker -> (isrMask & state.getReplicaBit(broker.id)) != 0)
             .map(broker -> new IsrProposal.Member(broker.id, getRegistration(broker).brokerEpoch()))
             .toList();
-    applyRecords(
-        IsrChanges.decideProposals(
-                image,
-                tracker::getLeaderCount,
-                new ControllerRequest.ChangeIsrs(
-                    leader.id,
-                    getRegistration(leader).brokerEpoch(),
-                    List.of(
-                        new IsrProposal(
-                            PARTITION_ID, state.leaderEpoch(), state.partitionEpoch(), isr))))
-            .records());
+    var changes = new IsrChanges(image, tracker::getLeaderCount);
+    changes.decideProposals(
+        new ControllerRequest.ChangeIsrs(
+            leader.id,
+            getRegistration(leader).brokerEpoch(),
+            List.of(
+                new IsrProposal(PARTITION_ID, state.leaderEpoch(), state.partitionEpoch(), isr))));
+    applyRecords(changes.buildRecords());
   }
 
   private void recordPositions() {

@@ -3,6 +3,7 @@ package io.quorumlog.replication.link;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The messages that set up and end a session: one partition's replication from a leader to a
@@ -18,10 +19,32 @@ public sealed interface ControlMessage {
    *     replica that was removed and added again could otherwise join the ISR with a log that it
    *     deletes when it learns of the removal. And one that has not learned of an unclean election
    *     would discard the records that the leader lacks.
+   * @param directStart where the leader expects the follower's log to continue, or null. Entries
+   *     from there follow at once. The follower answers with {@link Accept}, or ignores them and
+   *     reports its {@link Position}.
    */
   @WireTag(1)
-  record Open(long sessionId, PartitionId partitionId, int leaderEpoch, int minPartitionEpoch)
-      implements ControlMessage {}
+  record Open(
+      long sessionId,
+      PartitionId partitionId,
+      int leaderEpoch,
+      int minPartitionEpoch,
+      @Nullable LogEnd directStart)
+      implements ControlMessage {
+    Open withoutDirectStart() {
+      return new Open(sessionId, partitionId, leaderEpoch, minPartitionEpoch, null);
+    }
+  }
+
+  /** The end of a log, and the leader epoch of its last batch. */
+  record LogEnd(int lastEpoch, long endOffset) {}
+
+  /**
+   * From a follower: its log contains the direct start of an {@link Open}, so it takes all the
+   * session's entries. It precedes their acknowledgement.
+   */
+  @WireTag(8)
+  record Accept(long sessionId) implements ControlMessage {}
 
   /**
    * From a follower: where its last epoch ends, or its last one at or below that of a {@link

@@ -2,6 +2,7 @@ package io.quorumlog.replication.link;
 
 import io.quorumlog.common.DelayHistory;
 import io.quorumlog.common.NodeEvent;
+import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.controllerclient.message.Observation;
 import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -59,7 +60,15 @@ public final class Peer {
   private long lastRequestNumber;
   private long confirmedRequestNumber;
   private boolean hasLostLink;
-  private boolean reachesQuorum;
+  private long linkedBrokerEpoch = ControllerSession.UNREGISTERED;
+
+  /** Set from the first link to a restarted peer until that peer may join ISRs. */
+  private @Nullable PeerWarmup warmup;
+
+  /**
+   * When the peer last reported that it reaches a controller quorum, unless it has denied it since.
+   */
+  private long quorumReportNanos = PauseAwareClock.NEVER;
 
   Peer(ReplicationEnvironment environment, Peers peers, int brokerId) {
     this.environment = environment;
@@ -90,7 +99,7 @@ public final class Peer {
   }
 
   /** Returns whether this broker proposes that the peer leaves all their ISRs if it is fenced. */
-  boolean isRemovable() {
+  public boolean isRemovable() {
     return (link == null && hasLostLink)
         || getSilenceNanos()
             > environment.config().getKeepAliveIntervalNanos()
@@ -163,12 +172,24 @@ public final class Peer {
   }
 
   void setReachesQuorum(boolean isQuorumReachable) {
-    reachesQuorum = isQuorumReachable;
+    quorumReportNanos = isQuorumReachable ? environment.clock().getNanos() : PauseAwareClock.NEVER;
   }
 
-  /** Returns whether the peer is alive and reports that it reaches a controller quorum. */
-  public boolean reachesQuorum() {
-    return reachesQuorum && isReachable();
+  /** Returns whether the peer is alive, and has reported a reachable quorum after {@code nanos}. */
+  public boolean reachesQuorumAfter(long nanos) {
+    return quorumReportNanos > nanos && isReachable();
+  }
+
+  /** Returns whether the peer has restarted, and has yet to show that it keeps up with writes. */
+  public boolean isWarmingUp() {
+    return warmup != null;
+  }
+
+  /** Records the time from the sending of a frame until its acknowledgement. */
+  void recordAckLatency(long latencyNanos) {
+    if (warmup != null) {
+      warmup.recordLatency(latencyNanos, peers.getMedianDelayNanos());
+    }
   }
 
   public boolean isReachable() {
@@ -294,6 +315,11 @@ public final class Peer {
     PeerLink newLink = peers.createLink(this, connection, peerBrokerEpoch);
     link = newLink;
     hasLostLink = false;
+    if (linkedBrokerEpoch != ControllerSession.UNREGISTERED
+        && linkedBrokerEpoch != peerBrokerEpoch) {
+      warmup = new PeerWarmup(environment.config(), environment.clock().getNanos());
+    }
+    linkedBrokerEpoch = peerBrokerEpoch;
     recordRequest();
     recordFrame();
     updateHealth();
@@ -353,6 +379,16 @@ public final class Peer {
     }
     if (link != null) {
       link.checkTimeouts();
+      if (link.getPushStream().getNanosWithoutProgress()
+          > environment.config().getMonitorIntervalNanos()) {
+        recordAckLatency(link.getPushStream().getNanosWithoutProgress());
+      }
+    }
+    if (warmup != null
+        && warmup.checkCompletion(
+            environment.clock().getNanos(), link != null && link.getBacklogBytes() > 0)) {
+      warmup = null;
+      reviewLeaders();
     }
     updateHealth();
     for (PeerReplica follower : List.copyOf(watchedFollowers)) {

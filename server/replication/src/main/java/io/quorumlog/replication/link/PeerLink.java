@@ -119,8 +119,12 @@ public final class PeerLink {
 
   /** Returns the live and catch-up bytes that the peer has not acknowledged. */
   public long getUnackedBytes() {
-    return pushStream.getUnackedBytes()
-        + (backlogChannel == null ? 0 : backlogChannel.getUnackedBytes());
+    return pushStream.getUnackedBytes() + getBacklogBytes();
+  }
+
+  /** Returns the catch-up bytes that the peer has not acknowledged. */
+  long getBacklogBytes() {
+    return backlogChannel == null ? 0 : backlogChannel.getUnackedBytes();
   }
 
   /** Attaches {@code channel} for the rest of the life of this link. */
@@ -248,6 +252,7 @@ public final class PeerLink {
       case ControlMessage.Departure _ -> peer.handleDeparture();
       case ControlMessage.Cancel cancel -> receiveStream.handleCancel(cancel);
       case ControlMessage.Position position -> pushStream.handlePosition(position);
+      case ControlMessage.Accept accept -> pushStream.handleAccept(accept);
       case ControlMessage.Close close -> pushStream.handleClose(close);
     }
   }

@@ -82,7 +82,7 @@ public final class PushStream {
 
   private void sendOpen(SendSession session) {
     unansweredOpenCount++;
-    link.sendControl(session.createOpen());
+    session.sendOpen();
     // Also repeats a leadership confirmation that was lost with the previous link.
     ackRequested = true;
   }
@@ -194,6 +194,8 @@ public final class PushStream {
               .formatted(sequence, ackedSequence, ackedSequence + unackedFrames.size()));
     }
     recordProgress();
+    link.getPeer()
+        .recordAckLatency(environment.clock().getNanos() - unackedFrames.element().sendNanos);
     while (ackedSequence < sequence) {
       SentFrame frame = unackedFrames.remove();
       ackedSequence++;
@@ -211,6 +213,13 @@ public final class PushStream {
     SendSession session = sessionsById.get(position.sessionId());
     if (session != null) {
       session.handlePosition(position);
+    }
+  }
+
+  void handleAccept(ControlMessage.Accept accept) {
+    SendSession session = sessionsById.get(accept.sessionId());
+    if (session != null) {
+      session.handleAccept();
     }
   }
 

@@ -39,7 +39,8 @@ public final class ReceiveStream {
     if (listener.answerOpen(link, open)) {
       parkedOpens.remove(open.partitionId());
     } else {
-      parkedOpens.put(open.partitionId(), open);
+      // The entries that follow are skipped until it is answered.
+      parkedOpens.put(open.partitionId(), open.withoutDirectStart());
     }
   }
 

@@ -6,7 +6,8 @@ import io.netty.buffer.ByteBuf;
 public interface SendSession {
   long getId();
 
-  ControlMessage.Open createOpen();
+  /** Sends the {@link ControlMessage.Open}, once the window of openings has room. */
+  void sendOpen();
 
   /** Appends at most one {@link AppendEntry} to a frame, with about {@code maxBytes} of batches. */
   void writeLiveEntry(ByteBuf output, int maxBytes);
@@ -15,6 +16,8 @@ public interface SendSession {
   void handleAck(long sequence, long startOffset, long endOffset);
 
   void handlePosition(ControlMessage.Position position);
+
+  void handleAccept();
 
   void handleClose(ControlMessage.Close close);
 }

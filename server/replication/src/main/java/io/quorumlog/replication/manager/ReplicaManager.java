@@ -20,7 +20,6 @@ import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.catchup.CatchUpService;
 import io.quorumlog.replication.isr.IsrProposer;
 import io.quorumlog.replication.isr.LeadershipConfirmations;
-import io.quorumlog.replication.link.Peer;
 import io.quorumlog.replication.link.Peers;
 import io.quorumlog.replication.partition.DiskSequenceChecks;
 import io.quorumlog.replication.partition.DivergedRecords;
@@ -76,6 +75,9 @@ public final class ReplicaManager implements Replicas {
   private final SequencedSet<PartitionId> unopenedPartitions = new LinkedHashSet<>();
 
   private boolean sliceScheduled;
+
+  /** When the monitor last found a controller quorum reachable. */
+  private long lastQuorumNanos;
 
   /** Starts serving peers. No replica exists until this broker's registration is applied. */
   public ReplicaManager(
@@ -144,8 +146,11 @@ public final class ReplicaManager implements Replicas {
       return false;
     }
     // A broker with only unreplicated partitions has no peers either, but nobody can replace it.
-    boolean hearsNoPeer = replicas.isEmpty() || peers.areAllSilent();
-    return hearsNoPeer || peers.selectIds(Peer::reachesQuorum).length > 0;
+    boolean hasNoLivePeer = replicas.isEmpty() || peers.areAllSilent();
+    // Brokers notice the loss of the quorum at different times, so only a later report counts.
+    long reportNanos = lastQuorumNanos + environment.config().stallTimeoutNanos();
+    return hasNoLivePeer
+        || peers.selectIds(peer -> peer.reachesQuorumAfter(reportNanos)).length > 0;
   }
 
   @Override
@@ -429,6 +434,9 @@ public final class ReplicaManager implements Replicas {
         .loop()
         .scheduleAligned(environment.config().getMonitorIntervalNanos(), this::runMonitor);
     environment.clock().recordTick(environment.config().getMonitorIntervalNanos());
+    if (environment.session().isQuorumReachable()) {
+      lastQuorumNanos = environment.clock().getNanos();
+    }
     unconfirmedPartitions.invalidate();
     services.tickInterval().adaptToLoad(environment.loop().getNanos(), peers.getPeerCount());
     peers.checkPeers();

@@ -3,10 +3,12 @@ package io.quorumlog.replication.partition;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.isr.Follower;
+import io.quorumlog.replication.link.ControlMessage;
 import io.quorumlog.replication.link.Peer;
 import io.quorumlog.replication.link.PeerLink;
 import io.quorumlog.replication.link.PeerReplica;
 import io.quorumlog.runtime.PauseAwareClock;
+import io.quorumlog.storage.ReadableLog;
 import org.jspecify.annotations.Nullable;
 
 /** What one leader knows about one follower, across the sessions that it opens in its epoch. */
@@ -36,6 +38,8 @@ final class FollowerProgress implements Follower, PeerReplica {
 
   /** Whether the latest session reported an undamaged log. It outlasts a leader's read failure. */
   private boolean reportedIntact;
+
+  private boolean hasHadSession;
 
   /** Whether writes have waited too long for a session that is not live. */
   private boolean stalled;
@@ -204,7 +208,13 @@ final class FollowerProgress implements Follower, PeerReplica {
     PeerLink link = peer.getLink();
     if (link != null && leader.isReplicating()) {
       session =
-          new PushSession(services.peers().allocateSessionId(), link, services.catchUp(), this);
+          new PushSession(
+              services.peers().allocateSessionId(),
+              link,
+              services.catchUp(),
+              this,
+              findDirectStart());
+      hasHadSession = true;
       link.getPushStream().openSession(session, leader.hasUncommittedWork());
       peer.watchFollower(this);
     }
@@ -243,6 +253,10 @@ final class FollowerProgress implements Follower, PeerReplica {
     faulty = true;
     reportedIntact = false;
     requestIsrReview();
+  }
+
+  void countRefusedDirectStart() {
+    environment.runtime().countEvent("replication.direct_start_refused");
   }
 
   @Override
@@ -375,6 +389,17 @@ final class FollowerProgress implements Follower, PeerReplica {
     return peer.isSlow() && leader.getIsr().canSpareSlowFollowers();
   }
 
+  /**
+   * An ISR member usually has a new leader's whole log, so its first session saves the round trip
+   * that asks for its position. It must open before the leader has appended anything.
+   */
+  private ControlMessage.@Nullable LogEnd findDirectStart() {
+    ReadableLog log = leader.getLog();
+    return hasHadSession || !isInMaximalIsr() || log.getLastEpoch() == leader.getLeaderEpoch()
+        ? null
+        : new ControlMessage.LogEnd(log.getLastEpoch(), log.getEndOffset());
+  }
+
   private boolean isLive() {
     return session != null && session.isLive();
   }
@@ -384,6 +409,7 @@ final class FollowerProgress implements Follower, PeerReplica {
         && syncedOffset != LeaderState.NOT_SYNCED
         && !isLagging()
         && !isSlowAndSpare()
-        && peer.isEligibleForIsr();
+        && peer.isEligibleForIsr()
+        && (!peer.isWarmingUp() || leader.getIsr().isBelowMinimum());
   }
 }

@@ -8,6 +8,7 @@ import io.quorumlog.replication.link.ControlMessage;
 import io.quorumlog.replication.link.PeerLink;
 import io.quorumlog.replication.link.ReceiveSession;
 import io.quorumlog.storage.PartitionLog;
+import org.jspecify.annotations.Nullable;
 
 /** The follower's side of a session: truncates as the leader's epochs require, then appends. */
 final class FollowerState implements ReceiveSession {
@@ -37,6 +38,19 @@ final class FollowerState implements ReceiveSession {
     this.link = link;
     this.sessionId = open.sessionId();
     this.leaderEpoch = open.leaderEpoch();
+  }
+
+  /** Starts at {@code directStart} if the log contains it, and otherwise reports its position. */
+  void answerOpen(ControlMessage.@Nullable LogEnd directStart) {
+    ControlMessage.Position position = Reconciliation.describePosition(sessionId, log, leaderEpoch);
+    if (directStart != null && Reconciliation.containsEnd(position, directStart)) {
+      link.sendControl(new ControlMessage.Accept(sessionId));
+      long offset = directStart.endOffset();
+      handleStart(
+          new ControlMessage.Start(sessionId, offset, ControlMessage.Prefix.MATCHING, offset));
+    } else {
+      link.sendControl(position);
+    }
   }
 
   @Override
@@ -104,7 +118,8 @@ final class FollowerState implements ReceiveSession {
   @Override
   public void handleEntry(AppendEntry entry) {
     if (!started) {
-      throw new MalformedMessageException("entry before the start of sessionId=" + sessionId);
+      // It follows a direct start that this log does not contain.
+      return;
     }
     String defect = Batches.findDefect(entry, log, leaderEpoch);
     if (defect != null) {

@@ -428,10 +428,21 @@ public final class LeaderState implements PartitionLeader {
       }
     }
     followers = updated;
-    if (isr.needsConfirmation()) {
+    if (isr.needsConfirmation() && !isElrRemovalProposed()) {
       services.proposer().requestUrgentReview(this);
     } else {
       services.proposer().requestReview(this);
     }
+  }
+
+  /** Returns whether the controller will release the ELR without a proposal for this partition. */
+  private boolean isElrRemovalProposed() {
+    for (FollowerProgress follower : followers) {
+      if ((isr.getState().elrMask() & follower.getReplicaBit()) != 0
+          && !follower.getPeer().isRemovable()) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -199,7 +199,7 @@ public final class PartitionReplica implements Replica {
     stopFollowing(false);
     follower = new FollowerState(services, this, link, open);
     link.getReceiveStream().addSession(open.sessionId(), follower);
-    follower.sendPosition(open.leaderEpoch());
+    follower.answerOpen(open.directStart());
     return true;
   }
 

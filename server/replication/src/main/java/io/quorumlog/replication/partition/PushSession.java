@@ -13,6 +13,7 @@ import io.quorumlog.replication.link.PeerLink;
 import io.quorumlog.replication.link.SendSession;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's side of a session. Its batches travel on the live link or on the catch-up
@@ -21,7 +22,7 @@ import io.quorumlog.storage.ReadableLog;
  */
 final class PushSession implements SendSession, CatchUpSession {
   private enum State {
-    /** Waits for the follower's first position. */
+    /** Waits for the follower's first answer. After a direct start, it already sends entries. */
     OPENING,
     /** Searches for an epoch that both logs contain. */
     PROBING,
@@ -45,7 +46,16 @@ final class PushSession implements SendSession, CatchUpSession {
   private final LeaderState leader;
   private final ReadableLog log;
   private final CatchUpRate catchUpRate = new CatchUpRate();
+  private final ControlMessage.@Nullable LogEnd directStart;
   private State state = State.OPENING;
+  private boolean isOpenSent;
+
+  /** Whether the follower takes the session's entries, apart from the ignored ones. */
+  private boolean isStarted;
+
+  /** The oldest unacknowledged entries, which followed a direct start that the follower refused. */
+  private int ignoredEntryCount;
+
   private long caughtUpOffset = Long.MAX_VALUE;
   private long acceptedSequence = Long.MAX_VALUE;
   private long sentOffset;
@@ -56,7 +66,13 @@ final class PushSession implements SendSession, CatchUpSession {
   /** Whether the next live entry must be acknowledged even if it carries nothing new. */
   private boolean ackNeeded;
 
-  PushSession(long id, PeerLink link, CatchUpService catchUp, FollowerProgress follower) {
+  PushSession(
+      long id,
+      PeerLink link,
+      CatchUpService catchUp,
+      FollowerProgress follower,
+      ControlMessage.@Nullable LogEnd directStart) {
+    this.directStart = directStart;
     this.catchUp = catchUp;
     this.id = id;
     this.link = link;
@@ -118,9 +134,40 @@ final class PushSession implements SendSession, CatchUpSession {
   }
 
   @Override
-  public ControlMessage.Open createOpen() {
-    return new ControlMessage.Open(
-        id, leader.getPartitionId(), leader.getLeaderEpoch(), follower.getMinPartitionEpoch());
+  public void sendOpen() {
+    isOpenSent = true;
+    link.sendControl(
+        new ControlMessage.Open(
+            id,
+            leader.getPartitionId(),
+            leader.getLeaderEpoch(),
+            follower.getMinPartitionEpoch(),
+            directStart));
+    if (directStart != null) {
+      sentOffset = directStart.endOffset();
+      caughtUpOffset = sentOffset;
+      ackNeeded = true;
+      enqueueEntry();
+    }
+  }
+
+  @Override
+  public void handleAccept() {
+    if (!isAwaitingAccept()) {
+      throw new MalformedMessageException(
+          "acceptance of sessionId=%d in state %s".formatted(id, state));
+    }
+    finishOpening();
+    state = State.LIVE;
+    isStarted = true;
+    follower.handleDamageReport(false);
+    if (sentOffset < log.getEndOffset()) {
+      sendMutations();
+    }
+  }
+
+  private boolean isAwaitingAccept() {
+    return state == State.OPENING && isOpenSent && directStart != null;
   }
 
   void expediteOpen() {
@@ -130,7 +177,7 @@ final class PushSession implements SendSession, CatchUpSession {
   }
 
   void sendMutations() {
-    if (state == State.LIVE) {
+    if (state == State.LIVE || isAwaitingAccept()) {
       enqueueEntry();
       link.requestFlush();
     }
@@ -140,7 +187,7 @@ final class PushSession implements SendSession, CatchUpSession {
    * Sends the high watermark with the link's next frame, or at the latest when the monitor runs.
    */
   void sendHighWatermark() {
-    if (state == State.LIVE) {
+    if (state == State.LIVE || isAwaitingAccept()) {
       enqueueEntry();
     }
   }
@@ -153,6 +200,9 @@ final class PushSession implements SendSession, CatchUpSession {
     }
     if (!leader.isReplicating()) {
       return;
+    }
+    if (isAwaitingAccept()) {
+      follower.countRefusedDirectStart();
     }
     finishOpening();
     follower.handleDamageReport(position.damaged());
@@ -210,14 +260,14 @@ final class PushSession implements SendSession, CatchUpSession {
   public void writeLiveEntry(ByteBuf output, int maxBytes) {
     queued = false;
     if (!leader.isReplicating()
-        || !(state == State.LIVE || (state == State.CATCHING_UP && ackNeeded))
+        || !(state == State.LIVE || isAwaitingAccept() || (state == State.CATCHING_UP && ackNeeded))
         || reopenIfBehindLogStart()) {
       return;
     }
     LogSlice slice = null;
-    if (state == State.LIVE && sentOffset < log.getEndOffset()) {
+    if (state != State.CATCHING_UP && sentOffset < log.getEndOffset()) {
       slice = log.readFromMemory(sentOffset, log.getEndOffset(), maxBytes);
-      if (slice == null || slice.getSizeBytes() == 0) {
+      if (state == State.LIVE && (slice == null || slice.getSizeBytes() == 0)) {
         state = State.CATCHING_UP;
         ackNeeded = true;
         follower.handleCatchUpStart();
@@ -244,7 +294,9 @@ final class PushSession implements SendSession, CatchUpSession {
       return;
     }
     unackedEntryCount--;
-    if (sequence <= acceptedSequence && endOffset >= caughtUpOffset) {
+    if (ignoredEntryCount > 0) {
+      ignoredEntryCount--;
+    } else if (isStarted && sequence <= acceptedSequence && endOffset >= caughtUpOffset) {
       follower.handleSynced(startOffset, endOffset);
     }
     if (state == State.CATCHING_UP && unackedEntryCount == 0) {
@@ -317,6 +369,8 @@ final class PushSession implements SendSession, CatchUpSession {
   }
 
   private void sendStart(ControlMessage.Start start) {
+    isStarted = true;
+    ignoredEntryCount = unackedEntryCount;
     sentOffset = start.offset();
     caughtUpOffset = start.caughtUpOffset();
     // Writes wait for an ISR member, so its backlog is live traffic.

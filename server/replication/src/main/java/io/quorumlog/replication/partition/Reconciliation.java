@@ -50,4 +50,16 @@ final class Reconciliation {
             ControlMessage.Prefix.UNKNOWN,
             log.getEndOffset());
   }
+
+  /**
+   * Returns whether a leader whose log ends at {@code leaderEnd} would answer {@code position} with
+   * a matching start at that end.
+   */
+  static boolean containsEnd(ControlMessage.Position position, ControlMessage.LogEnd leaderEnd) {
+    return !position.damaged()
+        && position.leaderEpoch() == leaderEnd.lastEpoch()
+        && position.endOffset() >= leaderEnd.endOffset()
+        // An empty log that starts later needs the state of the earlier producers.
+        && (position.leaderEpoch() != ReadableLog.NO_EPOCH || position.endOffset() == 0);
+  }
 }
