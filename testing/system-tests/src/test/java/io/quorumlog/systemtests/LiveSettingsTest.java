@@ -7,6 +7,7 @@ import io.quorumlog.launcher.PropertiesFiles;
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.node.config.PropertiesReader;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -96,8 +97,8 @@ class LiveSettingsTest {
     setKey(createBrokerResource(2), "max.connections.per.ip.overrides", "127.0.0.9:0");
 
     try (var socket = new Socket()) {
-      socket.bind(new InetSocketAddress("127.0.0.9", 0));
-      socket.connect(new InetSocketAddress("127.0.0.1", cluster.getNode(2).port()));
+      socket.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.9"), 0));
+      socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), cluster.getNode(2).port()));
       socket.setSoTimeout(60_000);
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
