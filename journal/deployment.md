@@ -9,7 +9,8 @@
 | A secret of mode 0440 | No start |
 | A `noexec` temporary directory | Every zstd and snappy write failed, without a log line |
 
-All earlier tests ran as one user, on literal addresses, with an ordinary `/tmp`. @@OLD@@
+All earlier tests ran as one user, on literal addresses, with an ordinary `/tmp`. Against that commit, `DeploymentTest` fails for the
+secret, for `noexec` and for readiness. Its memory case passes there too.
 
 ## Changing addresses
 
@@ -38,10 +39,11 @@ With the JVM's limits derived from 512 MiB, a broker that stored and served 600 
 ## The node's class path
 
 A broker ran from the class path of the command line, with the load generator and the fault injector on it. It now runs from the jar of `node`,
-whose manifest names its dependencies. The obstacle was the AOT cache: it is valid only for a class path that starts with the one from which it
+whose manifest names its dependencies. The difficulty was the AOT cache: it is valid only for a class path that starts with the one from which it
 was recorded, and the training run used the launcher and the demo's clients in the nodes' process. Loading those through a child class loader
 would have worked, but would make the server name a tool. The nodes of the training run now share a process of their own, driven over its
 standard input.
 
 That left the tools' classes out of the cache, and `cluster start-node` took 1.1 s with the nodes' cache (three runs, on a busy machine). The
-training command now records a second cache of itself.@@AOT@@
+training command now records a second cache of itself. With it the command used 0.7 s of user CPU time, against 0.9 s with the nodes' cache
+and 1.2 to 1.4 s with none (three runs each). The price is a longer build and 57 MB.

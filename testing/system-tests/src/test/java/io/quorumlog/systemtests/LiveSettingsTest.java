@@ -98,7 +98,8 @@ class LiveSettingsTest {
 
     try (var socket = new Socket()) {
       socket.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.9"), 0));
-      socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), cluster.getNode(2).port()));
+      socket.connect(
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), cluster.getNode(2).port()));
       socket.setSoTimeout(60_000);
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
