@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.controller.balancer.QueuedMove;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataRecord;
@@ -30,4 +31,10 @@ public interface AdminOperations {
    * Returns the records that start the replica repairs which are due, or none. Called periodically.
    */
   List<MetadataRecord> planRepairs(ClusterImage image, long nowNanos);
+
+  /** Returns the records that start those of the balancer's moves which are still valid. */
+  List<MetadataRecord> planMoves(ClusterImage image, List<QueuedMove> moves);
+
+  /** Returns the records that store the cells of new brokers, or none. */
+  List<MetadataRecord> planCells(ClusterImage image);
 }

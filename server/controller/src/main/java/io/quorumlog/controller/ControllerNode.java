@@ -8,6 +8,8 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.admin.SecurityAdministration;
 import io.quorumlog.controller.admin.TopicAdministration;
 import io.quorumlog.controller.admin.TopicSettings;
+import io.quorumlog.controller.balancer.Balancer;
+import io.quorumlog.controller.balancer.BalancerService;
 import io.quorumlog.controller.leadership.PartitionTracker;
 import io.quorumlog.controller.liveness.BrokerContact;
 import io.quorumlog.controller.liveness.FencingDecision;
@@ -52,7 +54,7 @@ public final class ControllerNode implements Node {
               SecurityAdministration.SETTINGS,
               RaftSettings.ALL,
               ControllerSettings.ALL,
-              List.<Setting<?>>of(LoadReport.INTERVAL),
+              List.<Setting<?>>of(LoadReport.INTERVAL, Balancer.MIN_LOAD),
               TopicSettings.ALL)
           .flatMap(List::stream)
           .toList();
@@ -63,6 +65,7 @@ public final class ControllerNode implements Node {
   private final ControllerContext context;
 
   private final LoadReports loadReports;
+  private final BalancerService balancer;
   private ControllerObserver observer = new ControllerObserver() {};
   private @Nullable Leadership leadership;
 
@@ -80,6 +83,9 @@ public final class ControllerNode implements Node {
         NodeIdentity.loadOrCreate(
             runtime.getDisk(), NodeIdentity.Role.CONTROLLER, nodeId, loop.getRandom());
     AdminOperations adminOperations = new TopicAdministration(settings, loop.getRandom());
+    this.loadReports = new LoadReports(runtime.createEventLoop("balancer"), settings);
+    this.balancer =
+        new BalancerService(loadReports, settings, TopicSettings.parsePlacement(settings));
     MetadataLoader loader = new MetadataLoader(loop, NodeSettings.getSupportedLevels(settings));
     loader.addListener(this::handleDelta);
     LivenessMonitor liveness =
@@ -110,7 +116,6 @@ public final class ControllerNode implements Node {
             liveness,
             adminOperations);
 
-    this.loadReports = new LoadReports(runtime.createEventLoop("balancer"), settings);
     loop.getNetwork().serve(Service.CONTROLLER, RequestHandler::new);
   }
 
@@ -153,6 +158,11 @@ public final class ControllerNode implements Node {
     return loadReports;
   }
 
+  /** Returns the balancer, whose status is confined to the loop of the load reports. */
+  public BalancerService getBalancer() {
+    return balancer;
+  }
+
   public Voter getVoter() {
     return context.voter();
   }
@@ -188,12 +198,14 @@ public final class ControllerNode implements Node {
           getMetadataView().getImage().getEndOffset());
       context.runtime().countEvent("controller.activated");
     }
+    balancer.setActions(leadership == null ? null : leadership.createBalancerActions());
   }
 
   private void handleDelta(MetadataDelta delta) {
     context.tracker().applyDelta(delta, context.loop().getNanos());
     context.adminOperations().applyDelta(delta, context.loop().getNanos());
     context.liveness().handleDelta(delta);
+    balancer.setImage(delta.image());
 
     if (leadership != null) {
       leadership.handleDelta(delta);

@@ -76,6 +76,10 @@ final class Leadership {
     new SlowBrokerMaintenance(context, pipeline).scheduleRound();
   }
 
+  BalancerActions createBalancerActions() {
+    return new BalancerActions(context, pipeline);
+  }
+
   int getLeaderEpoch() {
     return pipeline.getLeaderEpoch();
   }

@@ -62,6 +62,18 @@ public record BrokerConfigs(SortedMap<Integer, Map<String, String>> overridesByB
           Integer.MAX_VALUE,
           "The broker's cell. The controller sets it once the cluster has two cells, and again if it is deleted.");
 
+  public static final Setting<Boolean> BALANCER_ENABLED =
+      Setting.ofBoolean(
+          "balancer.enable",
+          true,
+          "Whether the balancer moves leaderships and replicas. Copies that have started still complete. Only the cluster-wide value counts.");
+
+  public static final Setting<Long> BALANCER_COPY_RATE =
+      defineRate(
+          "balancer.copy.rate",
+          4L << 20,
+          "The mean bytes per second that the balancer has one broker copy in order to save requests. Each replica counts as at least 256 KiB. Only the cluster-wide value counts.");
+
   /** The keys that can only be set dynamically. */
   public static final List<Setting<?>> ALL =
       List.of(
@@ -70,6 +82,8 @@ public record BrokerConfigs(SortedMap<Integer, Map<String, String>> overridesByB
           REASSIGNMENT_RATE,
           CORDONED,
           CELL,
+          BALANCER_ENABLED,
+          BALANCER_COPY_RATE,
           REPAIR_ENABLED,
           defineRate(
               "replica.alter.log.dirs.io.max.bytes.per.second",

@@ -3,6 +3,7 @@ package io.quorumlog.monitoring;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.ControllerNode;
+import io.quorumlog.controller.balancer.BalancerStatus;
 import io.quorumlog.controller.liveness.BrokerContact;
 import io.quorumlog.controller.load.LoadSummary;
 import io.quorumlog.metadata.ClusterImage;
@@ -65,6 +66,7 @@ final class ControllerEndpoints {
     handlers.put("/health/live", _ -> controllerReader.readValue(() -> Response.ofHealth(null)));
     handlers.put("/health/ready", _ -> checkReadiness());
     handlers.put("/dashboard.json", query -> exportDashboard(!"false".equals(query.get("lag"))));
+    handlers.put("/balancer.json", _ -> Response.ofJson(readBalancerStatus()));
     handlers.put("/lag.json", _ -> Response.ofJson(computeLag(readImage())));
     handlers.put("/partitions.json", query -> exportPartitions(query.getOrDefault("query", "")));
     handlers.putAll(DashboardFiles.createHandlers());
@@ -121,6 +123,10 @@ final class ControllerEndpoints {
 
   private QuorumDescription describeQuorum() throws Exception {
     return controllerReader.waitForValue(controller.getVoter()::describeQuorum);
+  }
+
+  private BalancerStatus readBalancerStatus() throws Exception {
+    return balancerReader.readValue(controller.getBalancer()::getStatus);
   }
 
   private LoadSummary summarizeLoad(ClusterImage image) throws Exception {

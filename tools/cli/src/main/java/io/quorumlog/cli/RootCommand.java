@@ -4,6 +4,7 @@ import io.quorumlog.bench.BenchCommand;
 import io.quorumlog.cli.demo.DemoCommand;
 import io.quorumlog.dump.DumpCommand;
 import io.quorumlog.node.NodeCommand;
+import io.quorumlog.operations.BalancerCommand;
 import io.quorumlog.operations.DecommissionCommand;
 import io.quorumlog.operations.RebalanceCommand;
 import io.quorumlog.operations.RecoverCommand;
@@ -24,6 +25,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       DemoCommand.class,
       ClusterCommand.class,
+      BalancerCommand.class,
       RebalanceCommand.class,
       DecommissionCommand.class,
       SafeToStopCommand.class,

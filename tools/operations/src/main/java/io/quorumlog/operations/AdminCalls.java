@@ -1,9 +1,16 @@
 package io.quorumlog.operations;
 
 import io.quorumlog.common.StartupException;
+import io.quorumlog.common.config.Setting;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -59,5 +66,19 @@ public final class AdminCalls {
   static boolean isCausedBy(StartupException exception, Class<? extends ApiException> failureType) {
     return exception.getCause() instanceof ExecutionException failure
         && failureType.isInstance(failure.getCause());
+  }
+
+  /** Sets a dynamic setting for all brokers. */
+  public static <T> void setClusterDefault(Admin admin, Setting<T> setting, T value)
+      throws InterruptedException {
+    var change =
+        new AlterConfigOp(
+            new ConfigEntry(setting.key(), value.toString()), AlterConfigOp.OpType.SET);
+    getResult(
+        "set " + setting.key(),
+        admin
+            .incrementalAlterConfigs(
+                Map.of(new ConfigResource(ConfigResource.Type.BROKER, ""), List.of(change)))
+            .all());
   }
 }

@@ -127,7 +127,12 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
                           partition ->
                               partition.targetIds().stream().mapToInt(Integer::intValue).toArray())
                       .toArray(int[][]::new);
-              topics.add(new TopicModel(name, targets, PartitionRates.createIdle(targets.length)));
+              topics.add(
+                  new TopicModel(
+                      name,
+                      targets,
+                      PartitionRates.createIdle(targets.length),
+                      /* isPinned= */ false));
             });
     return new ClusterModel(PlacementConfig.DEFAULT, readLocations(admin, excludedIds), topics);
   }

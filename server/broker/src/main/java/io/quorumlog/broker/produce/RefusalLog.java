@@ -1,7 +1,6 @@
 package io.quorumlog.broker.produce;
 
 import io.quorumlog.common.LogThrottle;
-import io.quorumlog.protocol.ClientIdentity;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.runtime.EventLoop;
 import java.util.Objects;
@@ -31,22 +30,14 @@ final class RefusalLog {
       omittedCount++;
       return;
     }
-    ClientIdentity client = context.getClientIdentity();
     LOG.warn(
-        "Refused a batch for {}-{} from client.id={} ({} at {}) with {}: {} ({} refusals since the previous line were not logged)",
-        removeControlCharacters(append.topicName),
+        "Refused a batch for {}-{} from {} with {}: {} ({} refusals since the previous line were not logged)",
+        append.topicName.replaceAll("\\p{Cntrl}", "?"),
         append.partitionIndex,
-        removeControlCharacters(client.clientId()),
-        removeControlCharacters(client.principal()),
-        client.host(),
+        context.getClientIdentity().describe(),
         append.error,
         Objects.requireNonNullElse(append.errorMessage, append.error.message()),
         omittedCount);
     omittedCount = 0;
-  }
-
-  /** A client chooses these names, and a line break in one would forge a log line. */
-  private static String removeControlCharacters(String name) {
-    return name.replaceAll("\\p{Cntrl}", "?");
   }
 }

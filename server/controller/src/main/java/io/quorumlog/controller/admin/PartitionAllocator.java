@@ -67,7 +67,7 @@ final class PartitionAllocator {
   List<MetadataRecord> addCellRecords(List<MetadataRecord> records) {
     return records.isEmpty()
         ? records
-        : Stream.concat(placer.planCellRecords().stream(), records.stream()).toList();
+        : Stream.concat(placer.planCellRecords(image).stream(), records.stream()).toList();
   }
 
   /** Takes the partitions of a request that was only validated out of the placer's counters. */

@@ -5,6 +5,8 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.AdminOperations;
 import io.quorumlog.controller.Decision;
 import io.quorumlog.controller.ReplicaAnswers;
+import io.quorumlog.controller.balancer.MoveStarts;
+import io.quorumlog.controller.balancer.QueuedMove;
 import io.quorumlog.controller.placement.PlacementHints;
 import io.quorumlog.controller.placement.ReplicaPlacer;
 import io.quorumlog.metadata.ClusterImage;
@@ -158,6 +160,16 @@ public final class TopicAdministration implements AdminOperations {
   @Override
   public List<MetadataRecord> planRepairs(ClusterImage image, long nowNanos) {
     return repair.planBatch(image, placer, nowNanos);
+  }
+
+  @Override
+  public List<MetadataRecord> planMoves(ClusterImage image, List<QueuedMove> moves) {
+    return MoveStarts.planBatch(image, placer, moves);
+  }
+
+  @Override
+  public List<MetadataRecord> planCells(ClusterImage image) {
+    return placer.planCellRecords(image);
   }
 
   private static <T> Decision<List<TopicResult>> decideEach(

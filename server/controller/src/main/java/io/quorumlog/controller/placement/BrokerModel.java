@@ -15,12 +15,19 @@ final class BrokerModel {
   int replicaCount;
   long storedBytes;
 
+  /** What it has yet to copy for planned moves. */
+  long backlogBytes;
+
   /** How much more it may be given to store. */
   long availableBytes = Long.MAX_VALUE / 2;
 
   /** The sums over the brokers of one machine. */
   static final class Host {
     int brokerCount;
+
+    /** The CPU time that a load takes here, as a multiple of that on a usual machine. */
+    double costFactor = 1;
+
     double load;
   }
 

@@ -48,11 +48,49 @@ public final class ClusterModel {
     }
   }
 
-  /** Limits the copies to {@code brokerId}, whose disk has {@code freeBytes} left. */
+  /**
+   * Limits the copies to {@code brokerId}, whose disk has {@code freeBytes} left before its
+   * backlog.
+   */
   public void setFreeBytes(int brokerId, long freeBytes) {
     BrokerModel broker = getBroker(brokerId);
     broker.availableBytes =
-        freeBytes - (long) (MIN_FREE_DISK_SHARE * ((double) freeBytes + broker.storedBytes));
+        freeBytes
+            - broker.backlogBytes
+            - (long) (MIN_FREE_DISK_SHARE * ((double) freeBytes + broker.storedBytes));
+  }
+
+  /** Sets the CPU time that a load takes on each machine, as a multiple of the usual time. */
+  public void setCostFactors(Map<String, Double> factorsByHost) {
+    activeBrokers.forEach(
+        broker -> broker.host.costFactor = factorsByHost.getOrDefault(broker.location.host(), 1.0));
+  }
+
+  /** Returns the estimated CPU time of a broker's replicas, in microseconds per second. */
+  public double getLoad(int brokerId) {
+    return getBroker(brokerId).load;
+  }
+
+  /** Counts {@code move}, whose replicas the model already has, as not yet copied. */
+  public void addBacklog(PartitionMove move) {
+    for (int brokerId : move.listReceiverIds()) {
+      getBroker(brokerId).backlogBytes += move.getChargedBytes();
+    }
+  }
+
+  /** Returns the load that a broker on a usual machine leads if all lead as much as they can. */
+  double computeMeanLeaderLoad() {
+    return topics.stream().mapToDouble(topic -> topic.leaderLoad).sum() / sumCapacities();
+  }
+
+  /** Like {@link #computeMeanLeaderLoad}, with the load of followers. */
+  double computeMeanLoad() {
+    return activeBrokers.stream().mapToDouble(broker -> broker.load).sum() / sumCapacities();
+  }
+
+  private double sumCapacities() {
+    return Math.max(
+        1, activeBrokers.stream().mapToDouble(broker -> 1 / broker.host.costFactor).sum());
   }
 
   /** Returns the replicas of all partitions, topic by topic. */

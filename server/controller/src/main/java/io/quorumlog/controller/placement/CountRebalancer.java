@@ -1,7 +1,6 @@
 package io.quorumlog.controller.placement;
 
 import io.quorumlog.metadata.BrokerConfigs;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,8 +42,6 @@ final class CountRebalancer {
       return partitionCount - share;
     }
   }
-
-  private record LedPartitions(TopicModel topic, IntList indexes) {}
 
   CountRebalancer(ClusterModel model, double tolerance) {
     this.model = model;
@@ -120,16 +117,16 @@ final class CountRebalancer {
       Region source = isGiving ? region : partner;
       Region receiver = isGiving ? partner : region;
       while (!source.movable.isEmpty()
-          && source.movable.getLast().indexes.size()
+          && source.movable.getLast().indexes().size()
               < 2 * Math.min(source.getExcess(), -receiver.getExcess())) {
         LedPartitions moved = source.movable.removeLast();
-        var change = new TopicChange(model, moved.topic);
+        var change = new TopicChange(model, moved.topic());
         BrokerModel leader =
             Collections.min(
                 receiver.brokers, Comparator.comparingInt(broker -> broker.leaderCount));
-        if (change.movePartitions(moved.indexes, leader)) {
-          source.partitionCount -= moved.indexes.size();
-          receiver.partitionCount += moved.indexes.size();
+        if (change.movePartitions(moved.indexes(), leader)) {
+          source.partitionCount -= moved.indexes().size();
+          receiver.partitionCount += moved.indexes().size();
         } else {
           change.revert();
         }

@@ -1,6 +1,7 @@
 package io.quorumlog.controller.placement;
 
 import java.util.Collection;
+import java.util.List;
 
 /** Plans which replicas and preferred leaders move where, and applies that to its model. */
 public final class MovePlanner {
@@ -32,5 +33,19 @@ public final class MovePlanner {
    */
   public void rebalanceBrokers(double tolerance) {
     new CountRebalancer(model, tolerance).rebalanceBrokers();
+  }
+
+  /**
+   * Plans the balancer's next moves: first those that relieve hot brokers, then those that save
+   * requests. Repeated plans converge, and a plan for a steady load on their result is empty.
+   */
+  public List<PlannedChange> balanceLoad(
+      List<ClientModel> clients, BalanceLimits limits, Hysteresis hysteresis) {
+    var plan = new BalancePlan(model, clients, limits, hysteresis);
+    new HotBrokerRelief(plan).relieveBrokers();
+    if (limits.allowsCopies()) {
+      new TopicConsolidator(plan, clients).consolidateTopics();
+    }
+    return plan.changes;
   }
 }

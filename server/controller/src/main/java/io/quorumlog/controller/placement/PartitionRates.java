@@ -26,4 +26,8 @@ public record PartitionRates(
   double sumBatchRates(IntList partitionIndexes) {
     return partitionIndexes.intStream().mapToDouble(index -> batchRates[index]).sum();
   }
+
+  long sumSizeBytes(IntList partitionIndexes) {
+    return partitionIndexes.intStream().mapToLong(index -> sizeBytes[index]).sum();
+  }
 }

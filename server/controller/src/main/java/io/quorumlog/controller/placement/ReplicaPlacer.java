@@ -78,9 +78,9 @@ public final class ReplicaPlacer {
             partitionCount);
   }
 
-  /** Returns the records that store the cells on which this request's placements rely. */
-  public List<MetadataRecord> planCellRecords() {
-    return Cells.planRecords(image, registeredBrokers);
+  /** Returns the records that store the cells on which placements in {@code currentImage} rely. */
+  public List<MetadataRecord> planCellRecords(ClusterImage currentImage) {
+    return Cells.planRecords(currentImage, Cells.listLocations(currentImage, config.cellSize()));
   }
 
   public int getActiveBrokerCount() {

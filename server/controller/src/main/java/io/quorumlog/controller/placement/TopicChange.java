@@ -77,8 +77,23 @@ final class TopicChange {
     return true;
   }
 
+  /** Returns whether every copyset of {@code leader} has more members in its cell. */
+  boolean hasNeedlessOutsider(int partitionIndex, BrokerModel leader) {
+    int[] replicas = topic.replicas[partitionIndex];
+    int outsideCount = countOutsideCell(replicas, leader);
+    return outsideCount > 0
+        && leader.isActive()
+        && model.getCopysets().listCopysets(leader.getId(), replicas.length).stream()
+            .allMatch(copyset -> countOutsideCell(copyset.followerIds, leader) < outsideCount);
+  }
+
+  /** Takes over the moves of {@code other}, which concern other partitions of the same topic. */
+  void absorbChange(TopicChange other) {
+    previousReplicas.putAll(other.previousReplicas);
+  }
+
   /** Returns how many of {@code brokerIds} are not in the cell of {@code leader}. */
-  int countOutsideCell(int[] brokerIds, BrokerModel leader) {
+  private int countOutsideCell(int[] brokerIds, BrokerModel leader) {
     int outsideCount = 0;
     for (int brokerId : brokerIds) {
       outsideCount += model.getBroker(brokerId).getCell() == leader.getCell() ? 0 : 1;

@@ -19,15 +19,25 @@ public final class TopicModel {
   /** The partitions that must not move in this plan. */
   final BitSet frozenPartitions = new BitSet();
 
+  /** Whether an operator manages its replicas, so that the balancer never moves it. */
+  final boolean isPinned;
+
+  /** The sum of {@link #leaderCosts}. */
+  final double leaderLoad;
+
+  final double batchRate;
   final double[] leaderCosts;
   final double[] followerCosts;
 
   /** Takes ownership of the outer array of {@code replicas}, and never modifies the inner ones. */
-  public TopicModel(String name, int[][] replicas, PartitionRates traffic) {
+  public TopicModel(String name, int[][] replicas, PartitionRates traffic, boolean isPinned) {
+    this.isPinned = isPinned;
     this.name = name;
     this.replicas = replicas;
     this.traffic = traffic;
     leaderCosts = TrafficCost.computeLeaderCosts(traffic);
+    leaderLoad = Arrays.stream(leaderCosts).sum();
+    batchRate = traffic.sumBatchRates();
     followerCosts = TrafficCost.computeFollowerCosts(traffic);
   }
 
@@ -49,10 +59,6 @@ public final class TopicModel {
 
   boolean isOffsetsTopic() {
     return name.equals(TopicImage.OFFSETS_TOPIC_NAME);
-  }
-
-  double sumLeaderCosts() {
-    return Arrays.stream(leaderCosts).sum();
   }
 
   double sumLeaderCosts(IntList partitionIndexes) {

@@ -13,8 +13,8 @@ final class TrafficCost {
   /** One request and its response, with their system calls and wake-ups. */
   static final double REQUEST_MICROS = 20;
 
-  private static final double LEADER_BATCH_MICROS = 4;
-  private static final double FOLLOWER_BATCH_MICROS = 1.5;
+  private static final double LEADER_BATCH_MICROS = 10;
+  private static final double FOLLOWER_BATCH_MICROS = 6;
   private static final double FETCHED_PARTITION_MICROS = 1.5;
   private static final double LEADER_BYTE_MICROS = 0.003;
   private static final double OTHER_BYTE_MICROS = 0.001;
@@ -25,8 +25,8 @@ final class TrafficCost {
   /** The time over which a busy broker gathers records for one consumer. */
   private static final double FETCH_WINDOW_SECONDS = 0.016;
 
-  /** The rate of empty fetches at the default fetch.max.wait.ms. */
-  private static final double IDLE_FETCH_RATE = 2;
+  /** The requests that a consumer sends to a broker without records, at the default wait. */
+  static final double IDLE_FETCH_RATE = 2;
 
   private TrafficCost() {}
 
@@ -37,7 +37,7 @@ final class TrafficCost {
 
   /** Returns the requests per second of a consumer for which one broker has {@code batchRate}. */
   static double computeFetchRate(double batchRate) {
-    return batchRate == 0 ? 0 : IDLE_FETCH_RATE + computeCoalescedRate(batchRate);
+    return batchRate / (1 + batchRate * FETCH_WINDOW_SECONDS);
   }
 
   /** Returns what each partition costs its leader, with its share of the topic's fetch requests. */
@@ -46,14 +46,14 @@ final class TrafficCost {
     double requestMicrosPerBatch =
         topicRate == 0
             ? 0
-            : REQUEST_MICROS * traffic.readerCount() * computeCoalescedRate(topicRate) / topicRate;
+            : REQUEST_MICROS * traffic.readerCount() * computeFetchRate(topicRate) / topicRate;
     double[] costs = new double[traffic.batchRates().length];
     Arrays.setAll(
         costs,
         index ->
             traffic.batchRates()[index] * (LEADER_BATCH_MICROS + requestMicrosPerBatch)
                 + traffic.readerCount()
-                    * computeCoalescedRate(traffic.batchRates()[index])
+                    * computeFetchRate(traffic.batchRates()[index])
                     * FETCHED_PARTITION_MICROS
                 + traffic.bytesInRates()[index] * LEADER_BYTE_MICROS
                 + traffic.bytesOutRates()[index] * OTHER_BYTE_MICROS);
@@ -69,9 +69,5 @@ final class TrafficCost {
             traffic.batchRates()[index] * FOLLOWER_BATCH_MICROS
                 + traffic.bytesInRates()[index] * OTHER_BYTE_MICROS);
     return costs;
-  }
-
-  private static double computeCoalescedRate(double batchRate) {
-    return batchRate / (1 + batchRate * FETCH_WINDOW_SECONDS);
   }
 }

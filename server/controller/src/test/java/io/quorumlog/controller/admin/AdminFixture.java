@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.Decision;
+import io.quorumlog.controller.balancer.QueuedMove;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
 import io.quorumlog.metadata.ClusterImage;
@@ -25,13 +26,13 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 
 /** A {@link TopicAdministration} whose decisions are applied to an image at once. */
-final class AdminFixture {
-  ClusterImage image = ClusterImages.createEmpty();
+public final class AdminFixture {
+  public ClusterImage image = ClusterImages.createEmpty();
   private final Random random = new Random(7);
   private final Settings settings;
   private TopicAdministration administration;
 
-  AdminFixture(Map<String, String> settingValues) {
+  public AdminFixture(Map<String, String> settingValues) {
     settings = new Settings(settingValues);
     administration = new TopicAdministration(settings, random);
   }
@@ -44,7 +45,7 @@ final class AdminFixture {
     return this;
   }
 
-  void addBroker(String rack, String host) {
+  public void addBroker(String rack, String host) {
     int brokerId = image.getBrokers().size();
     var endpoint = new Endpoint(host, 1 + brokerId);
     applyRecords(
@@ -63,7 +64,7 @@ final class AdminFixture {
                     false))));
   }
 
-  void fenceBroker(int brokerId) {
+  public void fenceBroker(int brokerId) {
     applyRecords(List.of(new MetadataRecord.ChangeBroker(brokerId, State.FENCED, 0, false)));
   }
 
@@ -72,14 +73,18 @@ final class AdminFixture {
     administration = new TopicAdministration(settings, random);
   }
 
-  void applyRecords(List<MetadataRecord> records) {
+  public void applyRecords(List<MetadataRecord> records) {
     if (!records.isEmpty()) {
       image = image.applyRecords(image.getEndOffset() + 1, records).image();
     }
   }
 
-  void createInternalTopics() {
+  public void createInternalTopics() {
     applyRecords(administration.planInternalTopics(image));
+  }
+
+  public void startMoves(List<QueuedMove> moves) {
+    applyRecords(administration.planMoves(image, moves));
   }
 
   List<TopicResult> sendRequest(AdminRequest request) {
@@ -90,11 +95,11 @@ final class AdminFixture {
     return AdminResponse.CODEC.decodeFromBytes(decision.response()).results();
   }
 
-  List<Errors> sendForErrors(AdminRequest request) {
+  public List<Errors> sendForErrors(AdminRequest request) {
     return sendRequest(request).stream().map(result -> Errors.forCode(result.errorCode())).toList();
   }
 
-  TopicCreation describeTopic(
+  public TopicCreation describeTopic(
       String name, int partitionCount, int replicationFactor, int[]... assignments) {
     return new TopicCreation(
         random.nextLong(),
@@ -105,7 +110,7 @@ final class AdminFixture {
         List.of());
   }
 
-  TopicImage createTopic(String name, int partitionCount, int replicationFactor) {
+  public TopicImage createTopic(String name, int partitionCount, int replicationFactor) {
     assertThat(
             sendForErrors(
                 new CreateTopics(
@@ -114,7 +119,7 @@ final class AdminFixture {
     return image.getTopic(name);
   }
 
-  static List<PartitionState> listPartitions(TopicImage topic) {
+  public static List<PartitionState> listPartitions(TopicImage topic) {
     return IntStream.range(0, topic.getPartitionCount()).mapToObj(topic::getPartition).toList();
   }
 }

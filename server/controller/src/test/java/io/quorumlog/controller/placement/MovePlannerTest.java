@@ -184,7 +184,11 @@ class MovePlannerTest {
               .subList(start, Math.min(assignments.size(), start + TOPIC_SIZE))
               .toArray(int[][]::new);
       topics.add(
-          new TopicModel("topic-" + start, replicas, PartitionRates.createIdle(replicas.length)));
+          new TopicModel(
+              "topic-" + start,
+              replicas,
+              PartitionRates.createIdle(replicas.length),
+              /* isPinned= */ false));
     }
     return new ClusterModel(PlacementConfig.DEFAULT, brokers, topics);
   }

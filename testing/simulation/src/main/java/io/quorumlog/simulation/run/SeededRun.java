@@ -12,6 +12,7 @@ import io.quorumlog.simulation.run.plan.ClusterSize;
 import io.quorumlog.simulation.run.plan.Fault;
 import io.quorumlog.simulation.run.plan.FaultProfile;
 import io.quorumlog.simulation.run.plan.RunPlan;
+import io.quorumlog.simulation.run.workload.BalancerWorkload;
 import io.quorumlog.simulation.run.workload.CleanupTopic;
 import io.quorumlog.simulation.run.workload.GroupMember;
 import io.quorumlog.simulation.run.workload.UpgradeWorkload;
@@ -57,7 +58,12 @@ final class SeededRun {
             && profile != FaultProfile.REPLICATION
             && profile != FaultProfile.PERSISTENT
             && random.nextInt(5) == 0;
-    SimulatedCluster cluster = startCluster(plan, cleansUp);
+    // The other profiles assert that leaders stay, or script their faults for fixed replicas.
+    boolean runsBalancer =
+        !profile.listFaults().isEmpty()
+            && profile != FaultProfile.CONTROLLERS
+            && random.nextInt(4) == 0;
+    SimulatedCluster cluster = startCluster(plan, cleansUp, runsBalancer);
     CleanupTopic cleanupTopic = cleansUp ? new CleanupTopic(cluster, plan) : null;
     List<TopicPartition> partitions =
         cluster.createTopic("orders", plan.partitionCount(), plan.replicationFactor());
@@ -70,6 +76,9 @@ final class SeededRun {
     workloads.addWideTopicWriters(widePartitions);
     if (cleanupTopic != null) {
       workloads.addWorkloads(cleanupTopic.createWorkloads());
+    }
+    if (runsBalancer) {
+      workloads.addBalancerOperator();
     }
     if (upgrades) {
       workloads.addWorkloads(List.of(new UpgradeWorkload(cluster)));
@@ -168,14 +177,18 @@ final class SeededRun {
     }
   }
 
-  private SimulatedCluster startCluster(RunPlan plan, boolean cleansUp) {
+  private SimulatedCluster startCluster(RunPlan plan, boolean cleansUp, boolean runsBalancer) {
     Duration maxDelay = Duration.ofNanos(drawValue(250_000, 2_000_000, 10_000_000));
     LOG.info("Profile {}, {}, network delay up to {}", profile, plan, maxDelay);
     simulator.getNetwork().setDelay(Duration.ofNanos(50_000), maxDelay);
     simulator.getNetwork().setMaxRetransmissionDelay(Duration.ofMillis(drawValue(1, 200, 1000)));
     simulator.getNetwork().setWriteBufferBytes(drawValue(2048, 1 << 20));
+    SimulatedCluster.Builder builder = SimulatedCluster.builder();
+    if (runsBalancer) {
+      BalancerWorkload.configureCluster(builder);
+    }
     SimulatedCluster cluster =
-        SimulatedCluster.builder()
+        builder
             .voterCount(plan.voterCount())
             .nonVoterCount(plan.nonVoterCount())
             .brokerCount(plan.brokerCount())

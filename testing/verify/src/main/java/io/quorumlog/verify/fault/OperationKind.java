@@ -8,6 +8,8 @@ public enum OperationKind {
    */
   REASSIGN,
   DECOMMISSION_AND_REBALANCE,
+  /** One broker is made the leader of all loaded partitions, until the balancer has relieved it. */
+  BALANCE,
   ROLLING_RESTART,
   /**
    * A broker stays down until the controller has rebuilt its replicas, and is then filled again.

@@ -28,8 +28,18 @@ import org.apache.kafka.clients.admin.Admin;
  * that fails or is refused.
  */
 public final class OperationScheduler {
-  /** The node settings that {@link OperationKind#SELF_REPAIR} needs. */
-  public static final Map<String, String> SETTINGS = Map.of("replica.repair.delay.ms", "1000");
+  /**
+   * The node settings that {@link OperationKind#SELF_REPAIR} and {@link OperationKind#BALANCE}
+   * need.
+   */
+  public static final Map<String, String> SETTINGS =
+      Map.of(
+          "replica.repair.delay.ms",
+          "1000",
+          "load.report.interval.ms",
+          "500",
+          "balancer.min.load.micros",
+          "1");
 
   public static final int MIN_BROKER_COUNT = 4;
 
@@ -64,6 +74,7 @@ public final class OperationScheduler {
         new Operations(cluster, admin, workload.listPartitions(), new Random(random.nextLong()));
     if (!kinds.isEmpty()) {
       operations.setBrokerDefault(BrokerConfigs.REPAIR_ENABLED, false);
+      operations.setBrokerDefault(BrokerConfigs.BALANCER_ENABLED, false);
     }
   }
 

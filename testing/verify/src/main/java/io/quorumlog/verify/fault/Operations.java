@@ -2,6 +2,7 @@ package io.quorumlog.verify.fault;
 
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.metadata.BrokerConfigs;
+import io.quorumlog.metadata.TopicConfigCatalog;
 import io.quorumlog.node.NodeRole;
 import io.quorumlog.operations.AdminCalls;
 import io.quorumlog.operations.ClusterState;
@@ -13,6 +14,8 @@ import io.quorumlog.operations.RebalanceCommand;
 import io.quorumlog.operations.RollingRestart;
 import io.quorumlog.operations.StopCheck;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,6 +55,7 @@ record Operations(
         decommission.removeCordons();
         executor.executePlan(RebalanceCommand.planMoves(admin, TOLERANCE));
       }
+      case BALANCE -> relieveHotBroker(brokerId, progress);
       case ROLLING_RESTART ->
           new RollingRestart(
                   new StopCheck(admin, /* ignoresUnreplicated= */ false),
@@ -83,17 +87,7 @@ record Operations(
   }
 
   <T> void setBrokerDefault(Setting<T> setting, T value) throws InterruptedException {
-    AdminCalls.getResult(
-        "set " + setting.key(),
-        admin
-            .incrementalAlterConfigs(
-                Map.of(
-                    new ConfigResource(ConfigResource.Type.BROKER, ""),
-                    List.of(
-                        new AlterConfigOp(
-                            new ConfigEntry(setting.key(), value.toString()),
-                            AlterConfigOp.OpType.SET))))
-            .all());
+    AdminCalls.setClusterDefault(admin, setting, value);
   }
 
   /**
@@ -102,6 +96,37 @@ record Operations(
    */
   private Set<Integer> selectNodes() {
     return random.nextBoolean() ? Set.of() : Set.copyOf(cluster.listIds(NodeRole.BROKER));
+  }
+
+  private void relieveHotBroker(int brokerId, Progress progress) throws InterruptedException {
+    String topicName = loadedPartitions.getFirst().topic();
+    var mode = new ConfigEntry(TopicConfigCatalog.PLACEMENT_MODE.getName(), "automatic");
+    AdminCalls.getResult(
+        "let the balancer move " + topicName,
+        admin
+            .incrementalAlterConfigs(
+                Map.of(
+                    new ConfigResource(ConfigResource.Type.TOPIC, topicName),
+                    List.of(new AlterConfigOp(mode, AlterConfigOp.OpType.SET))))
+            .all());
+    List<Integer> brokerIds = new ArrayList<>(cluster.listIds(NodeRole.BROKER));
+    Collections.rotate(brokerIds, -brokerIds.indexOf(brokerId));
+    var moves = new RandomMoves(admin, loadedPartitions, brokerIds, random);
+    for (TopicPartition partition : loadedPartitions) {
+      moves.startMove(partition, brokerIds.subList(0, 3));
+    }
+    setBrokerDefault(BrokerConfigs.BALANCER_ENABLED, true);
+    waitForState(
+        progress,
+        "the balancer has not relieved broker %d".formatted(brokerId),
+        state ->
+            state.partitions().stream()
+                    .filter(partition -> partition.id().topic().equals(topicName))
+                    .map(partition -> partition.targetIds().getFirst())
+                    .distinct()
+                    .count()
+                >= 3);
+    setBrokerDefault(BrokerConfigs.BALANCER_ENABLED, false);
   }
 
   private void moveRandomPartitions() throws InterruptedException {

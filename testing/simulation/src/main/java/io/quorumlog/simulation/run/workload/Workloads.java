@@ -25,6 +25,7 @@ public final class Workloads {
   private final Simulator simulator;
   private final String topicName;
   private final @Nullable ReassignmentWorkload reassigner;
+  private @Nullable BalancerWorkload balancerOperator;
   private final int initialPartitionCount;
   private final List<Workload> workloads = new ArrayList<>();
   private final List<GroupMember> classicMembers = new ArrayList<>();
@@ -87,6 +88,12 @@ public final class Workloads {
     workloads.addAll(additionalWorkloads);
   }
 
+  /** Requires a cluster with {@link BalancerWorkload#configureCluster}. */
+  public void addBalancerOperator() {
+    balancerOperator = new BalancerWorkload(cluster);
+    workloads.add(balancerOperator);
+  }
+
   /** Adds one writer for every six of {@code partitions}. */
   public void addWideTopicWriters(List<TopicPartition> partitions) {
     for (int index = 0; index < partitions.size() / 6; index++) {
@@ -102,6 +109,9 @@ public final class Workloads {
   public void stopChanges() {
     if (reassigner != null) {
       reassigner.settle();
+    }
+    if (balancerOperator != null) {
+      balancerOperator.settle();
     }
     Stream.concat(classicMembers.stream(), consumerMembers.stream()).forEach(GroupMember::settle);
   }

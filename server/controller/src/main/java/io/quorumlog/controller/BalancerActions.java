@@ -1,0 +1,39 @@
+package io.quorumlog.controller;
+
+import io.quorumlog.controller.balancer.BalancerService;
+import io.quorumlog.controller.balancer.QueuedMove;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataRecord;
+import java.util.List;
+import java.util.function.Function;
+
+/** Passes the balancer's decisions to the controller's loop, and appends them in one epoch. */
+record BalancerActions(ControllerContext context, DecisionPipeline pipeline)
+    implements BalancerService.Actions {
+  @Override
+  public void startMoves(List<QueuedMove> moves) {
+    appendRecords(
+        "controller.balancer_moves_started",
+        image -> context.adminOperations().planMoves(image, moves));
+  }
+
+  @Override
+  public void storeCells() {
+    appendRecords("controller.cells_assigned", context.adminOperations()::planCells);
+  }
+
+  private void appendRecords(
+      String eventName, Function<ClusterImage, List<MetadataRecord>> planner) {
+    context
+        .loop()
+        .execute(
+            () -> {
+              List<MetadataRecord> records =
+                  pipeline.isClosed() ? List.of() : planner.apply(pipeline.getImage());
+              if (!records.isEmpty()) {
+                context.runtime().countEvent(eventName);
+                pipeline.appendRecords(records);
+              }
+            });
+  }
+}

@@ -1,0 +1,241 @@
+package io.quorumlog.controller.balancer;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.config.Setting;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.controller.balancer.BalancerStatus.Change;
+import io.quorumlog.controller.balancer.BalancerStatus.State;
+import io.quorumlog.controller.placement.BalanceLimits;
+import io.quorumlog.controller.placement.BrokerLocation;
+import io.quorumlog.controller.placement.Cells;
+import io.quorumlog.controller.placement.ClusterModel;
+import io.quorumlog.controller.placement.Hysteresis;
+import io.quorumlog.controller.placement.MovePlanner;
+import io.quorumlog.controller.placement.PartitionMove;
+import io.quorumlog.controller.placement.PlacementConfig;
+import io.quorumlog.controller.placement.PlannedChange;
+import io.quorumlog.metadata.BrokerConfigs;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.protocol.load.LoadReport;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The balancer of one leader epoch. Time and all inputs are arguments. */
+public final class Balancer {
+  public static final Setting<Integer> MIN_LOAD =
+      Setting.ofInt(
+          "balancer.min.load.micros",
+          80_000,
+          1,
+          100_000_000,
+          "The estimated CPU time per second for a broker's traffic below which the broker never counts as hot. A move must save 0.2% of it. The default is about 3,500 small unbatched records per second with two consumer groups.");
+
+  private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
+  private static final int MIN_SAMPLE_COUNT = 2;
+
+  /** The intervals for which a cell is left alone after one of its brokers has changed state. */
+  private static final int SETTLING_INTERVAL_COUNT = 4;
+
+  /** The intervals' worth of copies that may wait for one broker. More would outlive their plan. */
+  private static final int BACKLOG_INTERVAL_COUNT = 3;
+
+  private static final int MAX_RECENT_CHANGE_COUNT = 200;
+
+  private record Incarnation(long brokerEpoch, BrokerRegistration.State state, long sinceNanos) {}
+
+  private final PlacementConfig config;
+  private final long intervalNanos;
+  private final int minLoad;
+  private final LoadHistory history = new LoadHistory();
+  private final HostSpeeds hostSpeeds = new HostSpeeds();
+  private final Hysteresis hysteresis;
+  private final MoveQueue queue;
+  private final Map<Integer, Incarnation> incarnations = new HashMap<>();
+  private final ArrayDeque<Change> recentChanges = new ArrayDeque<>();
+  private final Map<PlannedChange.Reason, Long> movedPartitionCounts =
+      new EnumMap<>(PlannedChange.Reason.class);
+  private List<BrokerLocation> locations = List.of();
+  private State state = State.WAITING;
+  private String detail = "It has too few load reports.";
+
+  public Balancer(Settings settings, PlacementConfig placement) {
+    config = placement;
+    intervalNanos = settings.get(LoadReport.INTERVAL).toNanos();
+    minLoad = settings.get(MIN_LOAD);
+    hysteresis = new Hysteresis(intervalNanos);
+    queue = new MoveQueue(intervalNanos);
+  }
+
+  /** Takes one sample of the load, and plans further moves. Called once per report interval. */
+  public void planMoves(
+      ClusterImage image, List<LoadReport> reports, long nowNanos, long wallClockMillis) {
+    locations = Cells.listLocations(image, config.cellSize());
+    history.addSample(image, reports);
+    hysteresis.startPlan(nowNanos);
+    queue.removeEndedMoves(image, nowNanos);
+    Map<Integer, String> brokerProblems = findBrokerProblems(image, reports, nowNanos);
+    if (!MoveStarts.isEnabled(image)) {
+      queue.clearWaitingMoves();
+      setState(State.PAUSED, "%s is false.".formatted(BrokerConfigs.BALANCER_ENABLED.key()));
+    } else if (history.getSampleCount() >= MIN_SAMPLE_COUNT) {
+      planOnModel(image, reports, brokerProblems, wallClockMillis);
+    }
+  }
+
+  public boolean hasWaitingMoves() {
+    return queue.getWaitingCount() > 0;
+  }
+
+  /** Returns the moves to start now, if the next call follows after {@code periodNanos}. */
+  public List<QueuedMove> pollMoves(ClusterImage image, long nowNanos, long periodNanos) {
+    if (!findChangedBrokers(image).isEmpty()) {
+      // The next plan finds out what the change affects.
+      queue.clearWaitingMoves();
+    }
+    return queue.pollMoves(image, nowNanos, periodNanos);
+  }
+
+  /** Returns whether cells must be stored, and the brokers have not changed since the last plan. */
+  boolean needsCellRecords(ClusterImage image) {
+    return Cells.listLocations(image, config.cellSize()).equals(locations)
+        && !Cells.planRecords(image, locations).isEmpty();
+  }
+
+  public BalancerStatus getStatus() {
+    return new BalancerStatus(
+        state,
+        detail,
+        locations.stream()
+            .collect(
+                Collectors.groupingBy(
+                    BrokerLocation::cell,
+                    TreeMap::new,
+                    Collectors.mapping(BrokerLocation::brokerId, Collectors.toList()))),
+        hostSpeeds.getCostFactors(),
+        queue.getWaitingCount(),
+        queue.getStartedCount(),
+        new EnumMap<>(movedPartitionCounts),
+        List.copyOf(recentChanges));
+  }
+
+  private void planOnModel(
+      ClusterImage image,
+      List<LoadReport> reports,
+      Map<Integer, String> brokerProblems,
+      long wallClockMillis) {
+    List<QueuedMove> moves = queue.listMoves();
+    var builder = new ModelBuilder(image, history, moves, brokerProblems);
+    String blocker = builder.findCopyBlocker();
+    if (blocker != null && queue.clearWaitingCopies()) {
+      // The model includes the dropped moves, so it is not planned on.
+      setState(State.WAITING, "No replicas are copied, because %s.".formatted(blocker));
+      return;
+    }
+    long copyRate =
+        image
+            .getBrokerConfigs()
+            .getValue(BrokerConfigs.CLUSTER_DEFAULT, BrokerConfigs.BALANCER_COPY_RATE);
+    var limits =
+        new BalanceLimits(
+            minLoad,
+            blocker == null,
+            (long) Math.ceil(copyRate * (BACKLOG_INTERVAL_COUNT * intervalNanos / 1e9)));
+    ClusterModel model = builder.buildModel(config, locations, reports, moves);
+    if (blocker == null && moves.isEmpty()) {
+      hostSpeeds.addSample(model, locations, reports, minLoad);
+    }
+    model.setCostFactors(hostSpeeds.getCostFactors());
+    for (PlannedChange change :
+        new MovePlanner(model).balanceLoad(builder.listClients(reports), limits, hysteresis)) {
+      enqueueChange(image, change, wallClockMillis);
+    }
+    if (blocker != null) {
+      setState(State.WAITING, "No replicas are copied, because %s.".formatted(blocker));
+    } else if (queue.getWaitingCount() + queue.getStartedCount() > 0) {
+      setState(State.MOVING, "Partitions are being moved.");
+    } else if (hysteresis.getProblemCount() > 0) {
+      setState(
+          State.OBSERVING,
+          "%d brokers or topics could improve, once that has lasted and others have room."
+              .formatted(hysteresis.getProblemCount()));
+    } else {
+      setState(State.BALANCED, "No move is worth its cost.");
+    }
+  }
+
+  private void enqueueChange(ClusterImage image, PlannedChange change, long wallClockMillis) {
+    UUID topicId = Objects.requireNonNull(image.getTopic(change.topicName())).getId();
+    for (PartitionMove move : change.moves()) {
+      queue.addMove(
+          new QueuedMove(new PartitionId(topicId, move.partitionIndex()), move),
+          change.reason() == PlannedChange.Reason.HOT_BROKER);
+    }
+    Change entry = Change.describeChange(change, wallClockMillis);
+    LOG.info("Moving {}", entry.formatLine());
+    movedPartitionCounts.merge(change.reason(), (long) entry.partitionCount(), Long::sum);
+    recentChanges.addFirst(entry);
+    if (recentChanges.size() > MAX_RECENT_CHANGE_COUNT) {
+      recentChanges.removeLast();
+    }
+  }
+
+  private Map<Integer, String> findBrokerProblems(
+      ClusterImage image, List<LoadReport> reports, long nowNanos) {
+    incarnations.keySet().removeIf(brokerId -> image.getBroker(brokerId) == null);
+    // The brokers that a new active controller finds count as settled.
+    long sinceNanos =
+        history.getSampleCount() == 1
+            ? nowNanos - SETTLING_INTERVAL_COUNT * intervalNanos
+            : nowNanos;
+    for (BrokerRegistration broker : findChangedBrokers(image)) {
+      incarnations.put(
+          broker.brokerId(), new Incarnation(broker.brokerEpoch(), broker.state(), sinceNanos));
+    }
+    Set<Integer> reportedIds =
+        reports.stream().map(LoadReport::brokerId).collect(Collectors.toSet());
+    Map<Integer, String> problems = new HashMap<>();
+    incarnations.forEach(
+        (brokerId, incarnation) -> {
+          boolean isActive = incarnation.state == BrokerRegistration.State.ACTIVE;
+          if (nowNanos - incarnation.sinceNanos < SETTLING_INTERVAL_COUNT * intervalNanos) {
+            problems.put(brokerId, isActive ? "has just joined" : "is down");
+          } else if (image.getSlowBrokerIds().contains(brokerId)) {
+            problems.put(brokerId, "is slow");
+          } else if (isActive && !reportedIds.contains(brokerId)) {
+            problems.put(brokerId, "does not report its load");
+          }
+        });
+    return problems;
+  }
+
+  private List<BrokerRegistration> findChangedBrokers(ClusterImage image) {
+    return image.getBrokers().stream()
+        .filter(
+            broker -> {
+              Incarnation known = incarnations.get(broker.brokerId());
+              return known == null
+                  || known.brokerEpoch != broker.brokerEpoch()
+                  || known.state != broker.state();
+            })
+        .toList();
+  }
+
+  private void setState(State newState, String newDetail) {
+    if (newState != state && !(state.isIdle() && newState.isIdle())) {
+      LOG.info("The balancer is {}. {}", newState, newDetail);
+    }
+    state = newState;
+    detail = newDetail;
+  }
+}

@@ -1,0 +1,97 @@
+package io.quorumlog.controller.balancer;
+
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.controller.load.LoadReports;
+import io.quorumlog.controller.placement.PlacementConfig;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.ClusterImages;
+import io.quorumlog.protocol.load.LoadReport;
+import io.quorumlog.runtime.EventLoop;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link Balancer} on the loop of the load reports while this controller is active. */
+public final class BalancerService {
+  /**
+   * Moves start in this many batches per interval, as each makes clients refresh their metadata.
+   */
+  private static final int BATCHES_PER_INTERVAL = 5;
+
+  private final LoadReports reports;
+  private final EventLoop loop;
+  private final Settings settings;
+  private final PlacementConfig placement;
+  private final long intervalNanos;
+  private volatile ClusterImage image = ClusterImages.createEmpty();
+  private @Nullable Balancer balancer;
+
+  /** The active controller's side. It is called on the balancer's loop. */
+  public interface Actions {
+    void startMoves(List<QueuedMove> moves);
+
+    void storeCells();
+  }
+
+  public BalancerService(LoadReports reports, Settings settings, PlacementConfig placement) {
+    this.placement = placement;
+    this.reports = reports;
+    this.settings = settings;
+    loop = reports.getLoop();
+    intervalNanos = settings.get(LoadReport.INTERVAL).toNanos();
+    // Fails at start-up, and not at a takeover, if a setting is invalid.
+    var _ = new Balancer(settings, placement);
+  }
+
+  /** Publishes the committed image. Thread-safe. */
+  public void setImage(ClusterImage committedImage) {
+    image = committedImage;
+  }
+
+  /** Starts a balancer for a new leader epoch, or none if {@code actions} is null. Thread-safe. */
+  public void setActions(@Nullable Actions actions) {
+    loop.execute(
+        () -> {
+          balancer = null;
+          if (actions != null) {
+            balancer = new Balancer(settings, placement);
+            schedulePlan(balancer, actions);
+          }
+        });
+  }
+
+  /** Confined to the loop of the load reports. */
+  public BalancerStatus getStatus() {
+    return balancer == null ? BalancerStatus.STANDBY : balancer.getStatus();
+  }
+
+  private void schedulePlan(Balancer current, Actions actions) {
+    loop.schedule(
+        intervalNanos,
+        () -> {
+          if (!current.equals(balancer)) {
+            return;
+          }
+          schedulePlan(current, actions);
+          ClusterImage planImage = image;
+          if (current.needsCellRecords(planImage)) {
+            actions.storeCells();
+          }
+          current.planMoves(
+              planImage, reports.listReports(), loop.getNanos(), loop.getWallClockMillis());
+          startMoves(current, actions, BATCHES_PER_INTERVAL);
+        });
+  }
+
+  private void startMoves(Balancer current, Actions actions, int remainingBatchCount) {
+    if (current.equals(balancer) && current.hasWaitingMoves()) {
+      long periodNanos = intervalNanos / BATCHES_PER_INTERVAL;
+      List<QueuedMove> moves = current.pollMoves(image, loop.getNanos(), periodNanos);
+      if (!moves.isEmpty()) {
+        actions.startMoves(moves);
+      }
+      if (remainingBatchCount > 1) {
+        loop.schedule(periodNanos, () -> startMoves(current, actions, remainingBatchCount - 1));
+      }
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.quorumlog.controller.placement;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * What the balancer remembers between plans: how long each problem has lasted, and which topics it
+ * has moved. A new active controller starts without it, which only delays its first moves.
+ */
+public final class Hysteresis {
+  /** A problem must appear in three successive plans, so that one burst moves nothing. */
+  private static final double MIN_INTERVAL_COUNT = 1.5;
+
+  /**
+   * A problem must also have lasted as long as its copies take at this rate. A short problem then
+   * never costs much more than enduring it would have.
+   */
+  private static final double COPY_BYTES_PER_SECOND = 50e6;
+
+  /** The pause after a topic's second move, which doubles with each further one. */
+  private static final int BACKOFF_INTERVAL_COUNT = 120;
+
+  private static final int MAX_MOVE_COUNT = 8;
+
+  private record Moves(int count, long lastNanos) {}
+
+  private final long intervalNanos;
+  private final Map<String, Moves> movesByTopic = new HashMap<>();
+  private Map<Object, Long> previousStartNanos = new HashMap<>();
+  private Map<Object, Long> startNanos = new HashMap<>();
+  private long nowNanos;
+
+  /** Plans are {@code intervalNanos} apart. */
+  public Hysteresis(long intervalNanos) {
+    this.intervalNanos = intervalNanos;
+  }
+
+  /** Forgets the problems that the previous plan did not find, and the moves of long ago. */
+  public void startPlan(long planNanos) {
+    nowNanos = planNanos;
+    previousStartNanos = startNanos;
+    startNanos = new HashMap<>();
+    movesByTopic
+        .values()
+        .removeIf(moves -> nowNanos - moves.lastNanos > 2 * computeBackoffNanos(MAX_MOVE_COUNT));
+  }
+
+  /** Returns the number of brokers and topics that have a problem in this plan. */
+  public int getProblemCount() {
+    return startNanos.size();
+  }
+
+  /**
+   * Notes that {@code subject} has a problem, and returns whether that has lasted long enough to
+   * copy {@code sizeBytes} for it.
+   */
+  boolean recordProblem(Object subject, long sizeBytes) {
+    long durationNanos =
+        nowNanos
+            - startNanos.computeIfAbsent(
+                subject, _ -> previousStartNanos.getOrDefault(subject, nowNanos));
+    return durationNanos
+        >= Math.max(MIN_INTERVAL_COUNT * intervalNanos, sizeBytes / COPY_BYTES_PER_SECOND * 1e9);
+  }
+
+  /** A {@code moveCount} of 2 makes the topic pause even after its first move. */
+  void recordMoves(TopicModel topic, int moveCount) {
+    Moves previous = movesByTopic.getOrDefault(topic.name, new Moves(0, 0));
+    movesByTopic.put(
+        topic.name, new Moves(Math.min(MAX_MOVE_COUNT, previous.count + moveCount), nowNanos));
+  }
+
+  /** Returns whether only a relief may move {@code topic} now. That bounds any oscillation. */
+  boolean isBackingOff(TopicModel topic) {
+    Moves moves = movesByTopic.get(topic.name);
+    return moves != null && nowNanos - moves.lastNanos < computeBackoffNanos(moves.count);
+  }
+
+  private long computeBackoffNanos(int moveCount) {
+    return moveCount < 2 ? 0 : (BACKOFF_INTERVAL_COUNT * intervalNanos) << (moveCount - 2);
+  }
+}

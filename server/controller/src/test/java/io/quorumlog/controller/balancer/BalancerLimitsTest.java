@@ -1,0 +1,162 @@
+package io.quorumlog.controller.balancer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.config.Setting;
+import io.quorumlog.controller.admin.AdminFixture;
+import io.quorumlog.controller.balancer.BalancerStatus.State;
+import io.quorumlog.controller.placement.PartitionMove;
+import io.quorumlog.controller.placement.PlannedChange;
+import io.quorumlog.metadata.BrokerConfigs;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.TopicImage;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Two applications start out scattered over two cells, so the balancer has reason to move. */
+class BalancerLimitsTest {
+  private final ModelCluster cluster = BalancerConvergenceTest.createKeyedCluster(1, 24, 8, 4, 2);
+
+  @BeforeEach
+  void createTopics() {
+    cluster.createTopicsOneByOne();
+  }
+
+  @Test
+  void startsNoMoveWhilePaused() {
+    cluster.runForSeconds(25);
+    assertThat(cluster.getStatus().waitingMoveCount()).isPositive();
+    setClusterDefault(BrokerConfigs.BALANCER_ENABLED, "false");
+    cluster.runForSeconds(5);
+    ClusterImage paused = cluster.getImage();
+
+    cluster.runForSeconds(60);
+
+    assertThat(cluster.getImage()).isSameAs(paused);
+    assertThat(cluster.getStatus().state()).isEqualTo(State.PAUSED);
+    setClusterDefault(BrokerConfigs.BALANCER_ENABLED, "true");
+    long startedCount = cluster.startedCount;
+    cluster.runForSeconds(20);
+    assertThat(cluster.startedCount).isGreaterThan(startedCount);
+  }
+
+  @Test
+  void keepsToTheCopyRate() {
+    setClusterDefault(BrokerConfigs.BALANCER_COPY_RATE, Integer.toString(256 << 10));
+
+    cluster.runForSeconds(60);
+
+    assertThat(cluster.getStatus().movedPartitionCounts())
+        .doesNotContainKey(PlannedChange.Reason.HOT_BROKER);
+    assertThat(cluster.copiedReplicaCount)
+        .as("at most one per broker and second")
+        .isBetween(24L, 24L * 60);
+  }
+
+  @Test
+  void copiesNothingToFullDisks() {
+    cluster.load.freeDiskBytes = 10 << 20;
+
+    cluster.runForSeconds(60);
+
+    assertThat(cluster.copiedReplicaCount).isZero();
+  }
+
+  @Test
+  void copiesNothingToACordonedBrokerAndMovesNoPinnedTopic() {
+    cluster.admin.applyRecords(
+        List.of(
+            new MetadataRecord.SetBrokerConfig(
+                5,
+                Map.of(
+                    BrokerConfigs.CORDONED.key(),
+                    "*",
+                    BrokerConfigs.CELL.key(),
+                    "" + cluster.getCell(5)))));
+    List<UUID> pinnedIds =
+        cluster.getImage().getTopics().stream().map(TopicImage::getId).limit(40).toList();
+    cluster.admin.applyRecords(
+        pinnedIds.stream().<MetadataRecord>map(MetadataRecord.PinTopic::new).toList());
+    ClusterImage before = cluster.getImage();
+
+    cluster.runForSeconds(120);
+
+    assertThat(cluster.copiedReplicaCount).isPositive();
+    assertThat(cluster.getImage().listPartitionsOfBroker(5))
+        .isSubsetOf(before.listPartitionsOfBroker(5));
+    assertThat(pinnedIds)
+        .allMatch(topicId -> cluster.getImage().getTopic(topicId).equals(before.getTopic(topicId)));
+  }
+
+  @Test
+  void ignoresABurstOfOneInterval() {
+    cluster.runForSeconds(400);
+    long startedCount = cluster.startedCount;
+    double[] rates = cluster.load.topics.getFirst().recordRates;
+
+    Arrays.setAll(rates, index -> rates[index] + 100);
+    cluster.runForSeconds(SyntheticLoad.INTERVAL_SECONDS);
+    Arrays.setAll(rates, index -> rates[index] - 100);
+    cluster.runForSeconds(60);
+
+    assertThat(cluster.startedCount).isEqualTo(startedCount);
+  }
+
+  @Test
+  void shiftsLoadOffAMachineThatNeedsTwiceTheCpuTime() {
+    cluster.runForSeconds(400);
+    cluster.load.slowBrokerIds.addAll(List.of(0, 1, 2));
+    double previousRate = sumBatchRates(cluster.load.slowBrokerIds);
+
+    cluster.runForSeconds(900);
+
+    assertThat(cluster.getStatus().costFactorsByHost()).containsOnlyKeys("host0");
+    assertThat(sumBatchRates(cluster.load.slowBrokerIds) / previousRate).isBetween(0.5, 0.85);
+    assertThat(cluster.lastMoveSeconds).isLessThan(400 + 300);
+  }
+
+  @Test
+  void dropsAMoveWhosePartitionHasChangedSinceThePlan() {
+    TopicImage topic = cluster.getImage().getTopic(cluster.load.topics.getFirst().name);
+    int[] replicas = topic.getPartition(0).replicas();
+    int[] reversed = {replicas[2], replicas[1], replicas[0]};
+    ClusterImage before = cluster.getImage();
+
+    cluster.admin.startMoves(
+        List.of(
+            new QueuedMove(
+                new PartitionId(topic.getId(), 0),
+                new PartitionMove(
+                    0, reversed, new int[] {replicas[1], replicas[0], replicas[2]}, 0))));
+    assertThat(cluster.getImage()).isSameAs(before);
+
+    cluster.admin.startMoves(
+        List.of(
+            new QueuedMove(
+                new PartitionId(topic.getId(), 0), new PartitionMove(0, replicas, reversed, 0))));
+    assertThat(
+            AdminFixture.listPartitions(cluster.getImage().getTopic(topic.getId()))
+                .getFirst()
+                .replicas())
+        .isEqualTo(reversed);
+  }
+
+  private double sumBatchRates(Set<Integer> brokerIds) {
+    Map<Integer, Double> rates = cluster.load.computeBatchRates(cluster.getImage());
+    return brokerIds.stream().mapToDouble(rates::get).sum();
+  }
+
+  private void setClusterDefault(Setting<?> setting, String value) {
+    cluster.admin.applyRecords(
+        List.of(
+            new MetadataRecord.SetBrokerConfig(
+                BrokerConfigs.CLUSTER_DEFAULT, Map.of(setting.key(), value))));
+  }
+}
