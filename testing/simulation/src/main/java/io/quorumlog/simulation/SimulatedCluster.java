@@ -79,7 +79,13 @@ public final class SimulatedCluster {
                     .collect(Collectors.joining(",")))
             .withValue("cluster.initial.broker.count", Integer.toString(builder.brokerCount));
     for (int id : controllerIds) {
-      controllers.add(createNode(id, NodeIdentity.Role.CONTROLLER, "controller-" + id, settings));
+      String rack = builder.getRack(1 + id - FIRST_CONTROLLER_ID);
+      controllers.add(
+          createNode(
+              id,
+              NodeIdentity.Role.CONTROLLER,
+              "controller-" + id,
+              settings.withValue("broker.rack", rack)));
     }
     for (int index = 0; index < builder.nonVoterCount; index++) {
       int id = FIRST_CONTROLLER_ID + builder.voterCount + index;
@@ -435,8 +441,9 @@ public final class SimulatedCluster {
       return this;
     }
 
-    private String getRack(int brokerId) {
-      return rackCount == 0 ? "" : "rack-" + Topology.getRackIndex(brokerId - 1, rackCount);
+    /** {@code nodeNumber} counts the brokers, or the controllers, from 1. */
+    private String getRack(int nodeNumber) {
+      return rackCount == 0 ? "" : "rack-" + Topology.getRackIndex(nodeNumber - 1, rackCount);
     }
 
     /** Sets a configuration key on every node. */

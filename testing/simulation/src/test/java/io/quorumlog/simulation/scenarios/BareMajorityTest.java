@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +71,17 @@ class BareMajorityTest {
                     callback -> new AdminRequests(scenario.client, 2).createTopic(topic, callback))
                 .isSuccess())
         .isTrue();
+  }
+
+  /** The first rack has three of the five controllers, but only half of the brokers. */
+  @Test
+  void servesAfterRestartWithoutSmallerOfTwoRacks() {
+    Scenario scenario = createScenario(5, 6, 2);
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+
+    scenario.cluster.getTopology().racks().getFirst().forEach(scenario::startNode);
+
+    waitForElection(scenario);
   }
 
   private static Scenario createScenario(int voterCount, int brokerCount, int rackCount) {

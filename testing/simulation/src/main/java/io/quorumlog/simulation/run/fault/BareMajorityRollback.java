@@ -14,9 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stages what loses committed metadata in plain Raft. Entries reach a bare majority of controllers
- * and one broker, which loses a replication link and so proposes ISR changes. Then one of those
- * controllers is rolled back, and forms a majority with the ones that were down.
+ * Stages what loses committed metadata in plain Raft. Entries reach a bare majority of controllers,
+ * and either all brokers or only one, which loses a replication link and so proposes ISR changes.
+ * Then one of those controllers is rolled back, and forms a majority with the ones that were down.
  */
 final class BareMajorityRollback {
   private static final Logger LOG = LoggerFactory.getLogger(BareMajorityRollback.class);
@@ -52,15 +52,18 @@ final class BareMajorityRollback {
     ClusterNode holder = brokers.removeFirst();
     ClusterNode victim = voters.get(majoritySize - 1);
     Duration delay = Duration.ofMillis(random.nextInt(50, 1000));
+    boolean reachesWitnesses = random.nextBoolean();
     LOG.info(
         "For {} ms, only {} and {} receive metadata",
         delay.toMillis(),
         voters.subList(0, majoritySize),
-        holder);
+        reachesWitnesses ? "the brokers" : holder);
 
     voters.subList(majoritySize, voters.size()).forEach(voter -> stopNode(voter, delay));
     SimulatedDisk.Snapshot image = victim.getMachine().getDisk().takeSnapshot();
-    blockLinks(voters, brokers, delay);
+    if (!reachesWitnesses) {
+      blockLinks(voters, brokers, delay);
+    }
     blockLinks(List.of(holder), brokers.subList(0, 1), delay.plusSeconds(1));
     blockLinks(brokers.subList(0, 1), List.of(holder), delay.plusSeconds(1));
     simulator.schedule(
