@@ -55,6 +55,12 @@ The day took 378 s. Afterwards 150,000 retries from 100 of the producers all got
 30,000 following batches were appended. At this rate, 230 times the day's, the growth of the state starts a checkpoint for every 2 MB
 of records. The broker then writes 4.8 bytes per stored byte, appends wait for up to 0.9 s, and merges fell behind by up to 109 files.
 
+With three brokers of `-Xmx256m` and the Java producer, 300 producers wrote to 1,500 partitions, one broker was killed after 200, and a producer that had
+been idle throughout then wrote again. All 453,000 records were acknowledged and read once.
+
+Seeded runs rarely spill, so 100 seeds were run with the memory for producers cut to 600 bytes (simulated). They made 15,303 lookups and duplicated nothing.
+Eight ended with a replica outside its ISR, as seeds of the unchanged build did. In the one of those that was examined, a broker stayed marked as slow.
+
 `ProducerSpillTest` bounds the checkpoint to 16 KiB; before the change it failed at 196 KB after the first checkpoint. The two clock tests in
 `ProducerStateTest`, and the two new ones in `RetentionScenarioTest`, failed before their fixes too.
 
