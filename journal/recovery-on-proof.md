@@ -126,3 +126,5 @@ must not be one whose removal is in flight, because a former member needs an ope
 
 - A seeded run reported that a replica lacked a record of a compacted topic. The follower was still being repaired, outside the ISR, and joined 230 ms later. The
   check now waits until all replicas are in sync.
+- With SPIN's weak fairness on, the liveness check of the old rule *passed*: the model's only process blocked inside an atomic sequence, and the search ran
+  to its depth limit without an error. The configuration that must fail exposed it. The process now has an idle step, and `bin/check-models` treats that depth as incomplete.

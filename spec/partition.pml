@@ -484,6 +484,8 @@ active proctype partition() {
   :: d_step { MAY_RECORD_BOUND ->
               commitBound = 4 * leaderEpoch + COUNT(takeoverRecords[leader] | committedRecords[leader]) }
   :: d_step { diskFaultCount < DISK_FAULTS && !hasImage && MAY_FAIL -> copyDisks() }
+  /* Under weak fairness, SPIN finds no cycle in a process that blocks here. */
+  :: else -> skip
   fi;
   d_step { checkRecords(); dropUnusedImages(); renumberEpochs(); skip }
   }
