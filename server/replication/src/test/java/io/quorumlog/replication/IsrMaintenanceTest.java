@@ -167,6 +167,19 @@ class IsrMaintenanceTest {
   }
 
   @Test
+  void proposesExpansionsThatBecomeDueOneByOneInFewRequests() {
+    List<PartitionId> partitions =
+        cluster.createTopic(Collections.nCopies(20, new int[] {1, 2, 3}));
+    for (PartitionId partitionId : partitions) {
+      cluster.controller.changePartition(partitionId, 1, 1, 2);
+      cluster.runMillis(50);
+    }
+    cluster.waitForIsr(partitions.getLast(), 1, 2, 3);
+
+    assertThat(cluster.getBroker(1).session().getProposalRequestCount()).isBetween(1, 4);
+  }
+
+  @Test
   void blamesNoFollowerForLeadersOwnPause() {
     TestCluster.Pending<TestCluster.AppendResult> append = cluster.startAppend(1, partition, 10);
     cluster.simulator.waitUntil(

@@ -48,8 +48,8 @@ public record Failback(long delayNanos, int maxChangeCount) {
   /** A broker whose recent work was delayed by more than this has limited capacity. */
   private static final long MAX_WORK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** The most partitions of one topic that placement gives to one leader. */
-  private static final int INITIAL_STEP_SIZE = 64;
+  /** Two topics of the most partitions that placement gives to one leader. */
+  private static final int INITIAL_STEP_SIZE = 128;
 
   /** Keeps the steps of all brokers together below the size limit of an entry. */
   private static final int MAX_ENTRY_CHANGE_COUNT = 100_000;

@@ -33,7 +33,7 @@ class FailbackTest {
     List<Integer> batchSizes =
         returnAllLeaderships(new Failback(DELAY_NANOS, 1250), Capacity.AMPLE);
 
-    assertThat(batchSizes).containsExactly(64, 64, 128, 244);
+    assertThat(batchSizes).containsExactly(128, 128, 244);
     assertThat(tracker.getLeaderCount(RESTARTED_BROKER_ID)).isEqualTo(500);
   }
 
@@ -48,10 +48,10 @@ class FailbackTest {
 
   @Test
   void keepsInitialStepSizeForBrokerThatIsLate() {
-    createDisplacedPartitions(200);
+    createDisplacedPartitions(400);
 
     assertThat(returnAllLeaderships(new Failback(DELAY_NANOS, 1250), Capacity.LIMITED))
-        .containsExactly(64, 64, 64, 8);
+        .containsExactly(128, 128, 128, 16);
   }
 
   @Test
@@ -62,7 +62,7 @@ class FailbackTest {
     }
 
     assertThat(returnAllLeaderships(new Failback(DELAY_NANOS, 1250), Capacity.AMPLE))
-        .containsExactly(50, 50, 100, 200, 100);
+        .containsExactly(100, 100, 200, 100);
   }
 
   @Test

@@ -30,6 +30,7 @@ public final class IsrProposer {
 
   private boolean reviewScheduled;
   private boolean sliceScheduled;
+  private long lastExpansionNanos = PauseAwareClock.NEVER;
   private long quorumReachableSinceNanos = PauseAwareClock.NEVER;
 
   public IsrProposer(ReplicationEnvironment environment, Peers peers) {
@@ -65,6 +66,17 @@ public final class IsrProposer {
     return environment
         .clock()
         .hasElapsed(quorumReachableSinceNanos, environment.config().getSetupTimeoutNanos());
+  }
+
+  /**
+   * Returns whether an expansion that no write needs may be proposed now. Followers catch up one
+   * partition after another, and every broker of the cluster applies each resulting entry.
+   */
+  boolean isExpansionDue() {
+    return lastExpansionNanos == PauseAwareClock.NEVER
+        || environment
+            .clock()
+            .hasElapsed(lastExpansionNanos, environment.config().stallTimeoutNanos());
   }
 
   public void reviewLeaders() {
@@ -137,6 +149,9 @@ public final class IsrProposer {
         return;
       }
       int expansionCount = proposals.size() - shrinkCount - handoverCount - confirmationCount;
+      if (expansionCount > 0 && dueLeaders.isEmpty()) {
+        lastExpansionNanos = environment.clock().getNanos();
+      }
       LOG.info(
           handoverCount > 0
               ? NodeEvent.HANDOVER_PROPOSED.getMarker()

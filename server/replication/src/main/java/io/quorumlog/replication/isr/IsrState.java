@@ -170,7 +170,9 @@ public final class IsrState {
       }
       targetMask = state.isrMask() & ~getLeaderBit();
     }
-    if (targetMask == state.isrMask() && !needsConfirmation()) {
+    boolean onlyAdds = (state.isrMask() & ~targetMask) == 0 && !needsConfirmation();
+    if (onlyAdds
+        && (targetMask == state.isrMask() || !(isBelowMinimum() || proposer.isExpansionDue()))) {
       return false;
     }
     proposalPending = true;

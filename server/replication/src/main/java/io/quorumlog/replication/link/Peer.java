@@ -25,6 +25,8 @@ public final class Peer {
   /** The time that a peer gets to receive, check and sync one byte: 10 MB/s. */
   private static final long TIMEOUT_NANOS_PER_BYTE = 100;
 
+  private static final long SESSION_CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private enum Health {
     RESPONSIVE,
     /** It does not sync what it is sent, or has no link. */
@@ -48,6 +50,10 @@ public final class Peer {
 
   private int sharedReplicaCount;
   private @Nullable PeerLink link;
+
+  /** The previous link, until its sessions have been ended. There is no link meanwhile. */
+  private @Nullable PeerLink lostLink;
+
   private @Nullable Connection dialedConnection;
   private long dialNanos = PauseAwareClock.NEVER;
   private long lastHeardNanos;
@@ -337,11 +343,33 @@ public final class Peer {
         reason);
     environment.runtime().countEvent("replication.link_lost");
     hasLostLink = true;
-    disconnect();
+    lostLink = link;
+    link = null;
+    departing = false;
     peers.updateRemovalProposal();
     environment.session().reportPeerLoss();
-    if (environment.clock().hasElapsed(dialNanos, environment.config().getMonitorIntervalNanos())) {
-      dialIfDisconnected();
+    // The fencing waits for those two messages, which leave at the end of this iteration of the
+    // loop. Ending the sessions costs time for each partition, so it follows in a later one.
+    environment.loop().schedule(SESSION_CLOSE_DELAY_NANOS, this::finishConnectionLoss);
+  }
+
+  private void finishConnectionLoss() {
+    if (lostLink != null) {
+      closeLostLink();
+      if (environment
+          .clock()
+          .hasElapsed(dialNanos, environment.config().getMonitorIntervalNanos())) {
+        dialIfDisconnected();
+      }
+    }
+  }
+
+  private void closeLostLink() {
+    PeerLink previous = lostLink;
+    lostLink = null;
+    if (previous != null) {
+      previous.close();
+      followers.forEach(PeerReplica::closeSession);
     }
   }
 
@@ -415,13 +443,12 @@ public final class Peer {
       dialedConnection.close();
       dialedConnection = null;
     }
-    PeerLink previous = link;
-    link = null;
-    departing = false;
-    if (previous != null) {
-      previous.close();
-      followers.forEach(PeerReplica::closeSession);
+    if (link != null) {
+      lostLink = link;
+      link = null;
     }
+    departing = false;
+    closeLostLink();
   }
 
   /** Returns whether the controller has found the peer slow. */

@@ -137,6 +137,9 @@ public final class PeerLink {
    * on it.
    */
   public void sendControl(ControlMessage message) {
+    if (!connection.isOpen()) {
+      return;
+    }
     if (unsentControls.isEmpty()) {
       environment.loop().execute(this::flushIfNeeded);
     }
@@ -146,6 +149,13 @@ public final class PeerLink {
 
   public void sendClock() {
     sendControl(new ControlMessage.Clock(environment.loop().getWallClockMillis()));
+  }
+
+  /** Sends the pending control messages in this task, instead of after the queued ones. */
+  void flushControls() {
+    if (!unsentControls.isEmpty()) {
+      flushIfNeeded();
+    }
   }
 
   public void requestFlush() {

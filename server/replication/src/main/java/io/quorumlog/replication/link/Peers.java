@@ -114,6 +114,16 @@ public final class Peers {
     }
   }
 
+  /** Sends the control messages of this task before the loop turns to other work. */
+  public void flushControls() {
+    for (Peer peer : peersById.values()) {
+      PeerLink link = peer.getLink();
+      if (link != null) {
+        link.flushControls();
+      }
+    }
+  }
+
   public int getPeerCount() {
     return peersById.size();
   }

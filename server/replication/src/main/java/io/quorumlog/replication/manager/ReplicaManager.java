@@ -243,6 +243,7 @@ public final class ReplicaManager implements Replicas {
       }
       applyPartitions(delta.changedPartitions(), image);
       // Every client of a failed broker is sending requests now.
+      peers.flushControls();
       services.proposer().runUrgentReviews();
     }
   }
