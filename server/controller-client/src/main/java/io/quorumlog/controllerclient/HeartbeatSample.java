@@ -10,7 +10,7 @@ import java.util.UUID;
  * components that it copies.
  *
  * @param syncStallNanos for how long the unfinished WAL sync has been running, or 0
- * @param syncLatencyNanos how long WAL syncs have taken since the previous sample, or 0
+ * @param delays those of the latest heartbeat interval
  */
 record HeartbeatSample(
     long sampleNanos,
@@ -21,5 +21,13 @@ record HeartbeatSample(
     boolean requestsUnfencing,
     long registeredNanos,
     long syncStallNanos,
-    long syncLatencyNanos,
-    List<PeerObservation> peers) {}
+    Delays delays,
+    List<PeerObservation> peers) {
+  /**
+   * What the main loop has measured in one heartbeat interval.
+   *
+   * @param syncNanos how long WAL syncs have taken, or 0 if there was none
+   * @param queueingNanos by how much the timer of the interval was late
+   */
+  record Delays(long syncNanos, long queueingNanos) {}
+}

@@ -5,7 +5,7 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.EventLoop;
 import java.util.SortedMap;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 
 /**
  * The main loop's side of the heartbeats. It passes a sample to the {@link HeartbeatSender} in each
@@ -15,20 +15,20 @@ final class HeartbeatSampler {
   private final EventLoop loop;
   private final EventLoop heartbeatLoop;
   private final LocalReplicas localReplicas;
-  private final LongFunction<HeartbeatSample> sampleFactory;
+  private final Function<HeartbeatSample.Delays, HeartbeatSample> sampleFactory;
   private final Consumer<QuorumView> viewListener;
   private final long intervalNanos;
   private final HeartbeatSender sender;
   private long lastWalPosition;
-  private long syncLatencyNanos;
+  private long dueNanos = Long.MAX_VALUE;
+  private HeartbeatSample.Delays delays = new HeartbeatSample.Delays(0, 0);
 
-  /** {@code sampleFactory} receives {@link HeartbeatSample#syncLatencyNanos}. */
   HeartbeatSampler(
       EventLoop loop,
       EventLoop heartbeatLoop,
       Settings settings,
       LocalReplicas localReplicas,
-      LongFunction<HeartbeatSample> sampleFactory,
+      Function<HeartbeatSample.Delays, HeartbeatSample> sampleFactory,
       Consumer<QuorumView> viewListener) {
     this.loop = loop;
     this.heartbeatLoop = heartbeatLoop;
@@ -38,7 +38,7 @@ final class HeartbeatSampler {
     this.intervalNanos = settings.get(SessionSettings.HEARTBEAT_INTERVAL).toNanos();
     this.sender =
         new HeartbeatSender(
-            heartbeatLoop, settings, sampleFactory.apply(0), () -> loop.execute(this::applyView));
+            heartbeatLoop, settings, sampleFactory.apply(delays), () -> loop.execute(this::applyView));
   }
 
   /** Replaces the controllers that receive heartbeats. Any thread may call it. */
@@ -49,21 +49,22 @@ final class HeartbeatSampler {
   /** Sends a heartbeat now and in every later interval. */
   void runInterval() {
     loop.scheduleAligned(intervalNanos, this::runInterval);
-    // The completion of a sync waits in this loop about as long as this timer has.
-    long queueingNanos = loop.getNanos() % intervalNanos;
+    long nowNanos = loop.getNanos();
+    long queueingNanos = Math.max(0, nowNanos - dueNanos);
+    dueNanos = (nowNanos / intervalNanos + 1) * intervalNanos;
     long walPosition = localReplicas.getSyncedWalPosition();
     long stallNanos = localReplicas.getSyncStallNanos();
     boolean isIdle = walPosition == lastWalPosition && stallNanos == 0;
     lastWalPosition = walPosition;
     long syncNanos = isIdle ? 0 : Math.max(localReplicas.getLastSyncNanos(), stallNanos);
-    syncLatencyNanos = Math.max(0, syncNanos - queueingNanos);
+    delays = new HeartbeatSample.Delays(syncNanos, queueingNanos);
     applyView();
     sendHeartbeat();
   }
 
   /** Sends a heartbeat ahead of its interval. */
   void sendHeartbeat() {
-    HeartbeatSample sample = sampleFactory.apply(syncLatencyNanos);
+    HeartbeatSample sample = sampleFactory.apply(delays);
     heartbeatLoop.execute(() -> sender.sendSample(sample));
   }
 

@@ -144,11 +144,12 @@ final class HeartbeatSender {
         nowNanos,
         Math.max(missedSampleCount * sampleTimeoutNanos, latestSample.syncStallNanos()),
         pauseNanos);
+    HeartbeatSample.Delays delays = latestSample.delays();
     // An early sample does not count, and a pause counts for at most two intervals.
     for (long count = Math.min(2, Math.round((double) gapNanos / intervalNanos));
         count > 0;
         count--) {
-      latency.recordSample(getRoundTripNanos() + latestSample.syncLatencyNanos() + pauseNanos);
+      latency.recordSample(getRoundTripNanos() + delays.syncNanos(), Math.max(delays.queueingNanos(), missedSampleCount * sampleTimeoutNanos), pauseNanos);
     }
   }
 

@@ -85,7 +85,7 @@ public final class QuorumSession implements ControllerSession {
             heartbeatLoop,
             settings,
             localReplicas,
-            syncLatencyNanos -> takeSample(localReplicas, syncLatencyNanos),
+            delays -> takeSample(localReplicas, delays),
             this::applyView);
     heartbeatTrigger = sampler::sendHeartbeat;
     observer.watchControllers(sampler::setControllers);
@@ -316,7 +316,7 @@ public final class QuorumSession implements ControllerSession {
     return true;
   }
 
-  private HeartbeatSample takeSample(LocalReplicas localReplicas, long syncLatencyNanos) {
+  private HeartbeatSample takeSample(LocalReplicas localReplicas, HeartbeatSample.Delays delays) {
     long nowNanos = loop.getNanos();
     return new HeartbeatSample(
         nowNanos,
@@ -327,7 +327,7 @@ public final class QuorumSession implements ControllerSession {
         reportedState == BrokerRegistration.State.FENCED && !stopping,
         reportedState == null ? 0 : nowNanos - registrationNanos,
         localReplicas.getSyncStallNanos(),
-        syncLatencyNanos,
+        delays,
         localReplicas.listPeerObservations());
   }
 

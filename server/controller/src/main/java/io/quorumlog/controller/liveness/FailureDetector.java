@@ -247,10 +247,10 @@ final class FailureDetector {
             contact.heartbeat().timing().workDelayNanos(), delaysNanos[delaysNanos.length / 2]);
   }
 
-  /** A missing standby could contradict, and a peer's report comes with its ISR proposals. */
+  /** A missing standby could contradict, and by the time that half of the peers have reported, the ISR proposals of most have arrived. */
   private boolean lacksReports(FencingRule.BrokerReports reports) {
     return reports.controllers().size() <= standbys.countResponsive()
-        || FencingRule.countStatus(reports.peers(), Status.ALIVE) > 0;
+        || 2 * FencingRule.countStatus(reports.peers(), Status.ALIVE) > reports.peers().size();
   }
 
   private List<BrokerRegistration> findRecoveredBrokers() {

@@ -20,7 +20,7 @@ public final class SlowBrokerDetector {
   /** A broker is slow at this multiple of the typical latency. */
   private static final int SLOW_PER_TYPICAL_LATENCY = 4;
 
-  private static final long ONSET_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long ONSET_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
   /** Doubles each time that a broker becomes slow again within {@link #MAX_RECOVERY_NANOS}. */
   private static final long MIN_RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(5);

@@ -89,6 +89,16 @@ class SlowMachineTest {
     assertThat(scenario.getEventCount("controller.broker_slow")).isZero();
   }
 
+  /** Its packets queue in the kernel, and its threads wait for a CPU. */
+  @Test
+  void ignoresMachineWhoseCpusAreSaturated() {
+    scenario.getMachine(1).setSendDelay(Duration.ofMillis(40));
+    scenario.getMachine(1).setThreadStalls(0.8, Duration.ofMillis(40));
+    produceForMillis(20_000);
+
+    assertThat(scenario.getEventCount("controller.broker_slow")).isZero();
+  }
+
   @Test
   void readmitsSlowBrokerThatMinimumIsrNeeds() {
     setLatency(Cause.NETWORK, ADDED_LATENCY, 2);
