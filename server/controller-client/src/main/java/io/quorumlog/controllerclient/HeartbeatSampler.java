@@ -38,7 +38,10 @@ final class HeartbeatSampler {
     this.intervalNanos = settings.get(SessionSettings.HEARTBEAT_INTERVAL).toNanos();
     this.sender =
         new HeartbeatSender(
-            heartbeatLoop, settings, sampleFactory.apply(delays), () -> loop.execute(this::applyView));
+            heartbeatLoop,
+            settings,
+            sampleFactory.apply(delays),
+            () -> loop.execute(this::applyView));
   }
 
   /** Replaces the controllers that receive heartbeats. Any thread may call it. */

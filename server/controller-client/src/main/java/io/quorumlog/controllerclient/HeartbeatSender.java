@@ -149,7 +149,10 @@ final class HeartbeatSender {
     for (long count = Math.min(2, Math.round((double) gapNanos / intervalNanos));
         count > 0;
         count--) {
-      latency.recordSample(getRoundTripNanos() + delays.syncNanos(), Math.max(delays.queueingNanos(), missedSampleCount * sampleTimeoutNanos), pauseNanos);
+      latency.recordSample(
+          getRoundTripNanos() + delays.syncNanos(),
+          Math.max(delays.queueingNanos(), missedSampleCount * sampleTimeoutNanos),
+          pauseNanos);
     }
   }
 

@@ -24,7 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FencingTest {
   @Test
   void movesAllLeadershipsOfCrashedBrokerInOneBatchWithinMilliseconds() {
-    var cluster = new ControlPlane(1, 3, 6);
+    // Only a broker's peers can succeed it, so an even result needs all others as peers.
+    var cluster = new ControlPlane(1, 3, 6, Map.of("replica.placement.peer.count", "8"));
     cluster.waitForResult(cluster.startTopicCreation(cluster.getBroker(2), 600));
     long endOffset = cluster.getImage().getEndOffset();
 

@@ -91,6 +91,12 @@ final class DirectoryContents {
   }
 
   /** Passes every file of the tree to {@code visitor}, with its path after {@code pathPrefix}. */
+  /** Returns the size of all files in and below this directory. */
+  long sumFileBytes() {
+    return files.values().stream().mapToLong(FileContents::getSizeBytes).sum()
+        + subdirectories.values().stream().mapToLong(DirectoryContents::sumFileBytes).sum();
+  }
+
   void visitFiles(String pathPrefix, BiConsumer<String, FileContents> visitor) {
     files.forEach((name, file) -> visitor.accept(pathPrefix + name, file));
     subdirectories.forEach(

@@ -266,10 +266,7 @@ public final class SimulatedDisk {
   }
 
   long getUsableBytes() {
-    return Math.max(
-        0,
-        capacityBytes
-            - collectFiles().values().stream().mapToLong(FileContents::getSizeBytes).sum());
+    return Math.max(0, capacityBytes - root.sumFileBytes());
   }
 
   /** Returns the total simulated duration of all operations so far. */

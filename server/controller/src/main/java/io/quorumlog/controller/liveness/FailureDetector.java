@@ -247,7 +247,10 @@ final class FailureDetector {
             contact.heartbeat().timing().workDelayNanos(), delaysNanos[delaysNanos.length / 2]);
   }
 
-  /** A missing standby could contradict, and by the time that half of the peers have reported, the ISR proposals of most have arrived. */
+  /**
+   * A missing standby could contradict, and by the time that half of the peers have reported, the
+   * ISR proposals of most have arrived.
+   */
   private boolean lacksReports(FencingRule.BrokerReports reports) {
     return reports.controllers().size() <= standbys.countResponsive()
         || 2 * FencingRule.countStatus(reports.peers(), Status.ALIVE) > reports.peers().size();

@@ -22,10 +22,13 @@ public final class SlowBrokerDetector {
 
   private static final long ONSET_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
-  /** Doubles each time that a broker becomes slow again within {@link #MAX_RECOVERY_NANOS}. */
+  /** Quadruples each time that a broker becomes slow again within {@link #MAX_RECOVERY_NANOS}. */
   private static final long MIN_RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long MAX_RECOVERY_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+  /** A process that has just started is slow until its code is compiled. */
+  private static final long WARMUP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final class History {
     final DelayHistory latencies = new DelayHistory();
@@ -76,7 +79,9 @@ public final class SlowBrokerDetector {
       exceedingCount += isSlow || exceedsLimit ? 1 : 0;
       if (exceedsLimit == isSlow) {
         history.lastConfirmedNanos = nowNanos;
-      } else if (!isSlow && nowNanos - history.lastConfirmedNanos >= ONSET_NANOS) {
+      } else if (!isSlow
+          && nowNanos - history.lastConfirmedNanos >= ONSET_NANOS
+          && heartbeat.timing().registeredNanos() >= WARMUP_NANOS) {
         candidateIds.add(heartbeat.brokerId());
       } else if (isSlow && nowNanos - history.lastConfirmedNanos >= history.recoveryNanos) {
         updatedIds.remove(heartbeat.brokerId());
@@ -91,7 +96,7 @@ public final class SlowBrokerDetector {
         history.lastConfirmedNanos = nowNanos;
         history.recoveryNanos =
             nowNanos < history.repetitionEndNanos
-                ? Math.min(2 * history.recoveryNanos, MAX_RECOVERY_NANOS)
+                ? Math.min(4 * history.recoveryNanos, MAX_RECOVERY_NANOS)
                 : MIN_RECOVERY_NANOS;
         updatedIds.add(brokerId);
       }

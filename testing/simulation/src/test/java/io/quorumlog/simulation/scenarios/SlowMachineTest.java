@@ -6,6 +6,7 @@ import io.quorumlog.metadata.PartitionState;
 import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,6 +33,11 @@ class SlowMachineTest {
 
   private final PartitionState initialState = scenario.getState();
   private int expectedFencingCount;
+
+  @BeforeEach
+  void waitForEndOfWarmup() {
+    scenario.runForMillis(7000);
+  }
 
   @AfterEach
   void checkFencingCount() {
