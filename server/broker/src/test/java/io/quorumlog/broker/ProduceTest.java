@@ -507,6 +507,27 @@ class ProduceTest {
         .isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
   }
 
+  @Test
+  void appendsRequestWithThousandsOfPartitionsBeforeTheNextOne() {
+    int partitionCount = 10_000;
+    var wideBroker = new BrokerFixture(1, partitionCount, Map.of());
+    var large =
+        createProduce(TOPIC, createBatch("a"), IntStream.range(0, partitionCount).toArray());
+    var largeCall = wideBroker.client.sendRequest(large, 12, ProduceResponseData.class);
+    var nextCall =
+        wideBroker.client.sendRequest(
+            createProduce(TOPIC, createBatch("b"), partitionCount - 1),
+            12,
+            ProduceResponseData.class);
+
+    assertThat(largeCall.waitForResponse().responses().iterator().next().partitionResponses())
+        .hasSize(partitionCount)
+        .allMatch(result -> result.errorCode() == Errors.NONE.code() && result.baseOffset() == 0);
+    assertThat(waitForFirstResult(nextCall).baseOffset()).isEqualTo(1);
+    assertThat(readValues(readLog(wideBroker.getReplica(partitionCount - 1))))
+        .containsExactly("a", "b");
+  }
+
   private Errors produceBatch(String topicName, MemoryRecords batch) {
     return sendRequest(createProduce(topicName, batch, 0));
   }

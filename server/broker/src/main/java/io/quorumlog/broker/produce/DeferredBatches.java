@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * in arrival order. Other partitions are not delayed.
  */
 final class DeferredBatches {
+  /** The batches that wait for metadata all continue in one task. A failover moves far fewer. */
+  private static final int MAX_PARKED_COUNT_PER_REQUEST = 5_000;
+
   /** Appends or refuses a batch whose wait is over. */
   interface Sink {
     void finishBatch(
@@ -105,6 +108,10 @@ final class DeferredBatches {
    */
   void deferBatch(
       PartitionAppend append, ByteBuffer batch, @Nullable Validation validation, boolean isLeader) {
+    if (!isLeader && ++append.request.parkedCount > MAX_PARKED_COUNT_PER_REQUEST) {
+      append.refuseBatch(Errors.NOT_LEADER_OR_FOLLOWER, null);
+      return;
+    }
     if (queuedBytes >= maxQueuedBytes) {
       drainAllQueues(); // discards the batches of requests that have timed out
     }

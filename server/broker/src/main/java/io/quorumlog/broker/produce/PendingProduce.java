@@ -21,6 +21,10 @@ final class PendingProduce extends Deadlines.Entry {
 
   final SequenceGaps sequenceGaps;
   final RequestContext context;
+
+  /** How many batches arrived for partitions that this broker did not lead. */
+  int parkedCount;
+
   private final LeaderLookup leaders;
   private final RefusalLog refusalLog;
   private final int brokerId;
