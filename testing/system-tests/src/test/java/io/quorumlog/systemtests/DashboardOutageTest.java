@@ -29,6 +29,7 @@ class DashboardOutageTest {
               .toArray();
       browser.openPage(cluster.getDirectory().readHttpUrl(standbyIds[0]));
       browser.waitForText("status", "Healthy");
+      browser.waitForText("balancer", "Only the active controller, %d,".formatted(activeId));
       browser.driver.findElement(By.id("lookup-query")).sendKeys("orders-17");
       browser.waitForText("lookup", "orders-17healthy");
 

@@ -2,6 +2,8 @@ package io.quorumlog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.controller.placement.PlannedChange;
+import io.quorumlog.controller.balancer.BalancerStatus;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.controller.load.LoadSummary;
 import io.quorumlog.controller.load.LoadSummary.Rates;
@@ -44,6 +46,7 @@ class DashboardScaleTest {
       browser.openPage(startServer(createImage()));
       browser.waitForText("groups", "Showing 200 of 24,000.");
       browser.waitForText("topics", "Showing 200 of 4,000.");
+      browser.waitForText("balancer", "0, 1, 2 and 47 more → 03.0 GB");
       assertThat(browser.countElements("#brokers .broker")).isEqualTo(BROKER_COUNT);
 
       browser.driver.findElement(By.cssSelector("#topics th .sort")).click();
@@ -88,6 +91,23 @@ class DashboardScaleTest {
                     24_000L - index,
                     1));
     handlers.put("/lag.json", _ -> Response.ofJson(new ClusterLag(groups, Map.of(), 0, 0)));
+    List<BalancerStatus.Change> changes =
+        createRows(
+            50,
+            index ->
+                new BalancerStatus.Change(
+                    0,
+                    getName("topic", index),
+                    PlannedChange.Reason.SHARED_CLIENTS,
+                    "its clients also use " + getName("topic", index),
+                    50,
+                    createRows(50, brokerId -> brokerId),
+                    List.of(index),
+                    3_000_000_000L));
+    var balancer =
+        new BalancerStatus(
+            BalancerStatus.State.MOVING, "It moves replicas.", Map.of(), Map.of(), 40, 10, Map.of(), changes);
+    handlers.put("/balancer.json", _ -> Response.ofJson(balancer));
     return HttpEndpoints.startServer(HttpAddress.parse("127.0.0.1:0"), handlers);
   }
 
