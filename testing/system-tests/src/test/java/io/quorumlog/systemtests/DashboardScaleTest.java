@@ -2,11 +2,11 @@ package io.quorumlog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorumlog.controller.placement.PlannedChange;
-import io.quorumlog.controller.balancer.BalancerStatus;
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.controller.balancer.BalancerStatus;
 import io.quorumlog.controller.load.LoadSummary;
 import io.quorumlog.controller.load.LoadSummary.Rates;
+import io.quorumlog.controller.placement.PlannedChange;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.ClusterImages;
@@ -106,7 +106,14 @@ class DashboardScaleTest {
                     3_000_000_000L));
     var balancer =
         new BalancerStatus(
-            BalancerStatus.State.MOVING, "It moves replicas.", Map.of(), Map.of(), 40, 10, Map.of(), changes);
+            BalancerStatus.State.MOVING,
+            "It moves replicas.",
+            Map.of(),
+            Map.of(),
+            40,
+            10,
+            Map.of(),
+            changes);
     handlers.put("/balancer.json", _ -> Response.ofJson(balancer));
     return HttpEndpoints.startServer(HttpAddress.parse("127.0.0.1:0"), handlers);
   }
