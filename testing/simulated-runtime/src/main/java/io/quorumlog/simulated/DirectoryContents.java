@@ -90,13 +90,13 @@ final class DirectoryContents {
     return copy;
   }
 
-  /** Passes every file of the tree to {@code visitor}, with its path after {@code pathPrefix}. */
   /** Returns the size of all files in and below this directory. */
   long sumFileBytes() {
     return files.values().stream().mapToLong(FileContents::getSizeBytes).sum()
         + subdirectories.values().stream().mapToLong(DirectoryContents::sumFileBytes).sum();
   }
 
+  /** Passes every file of the tree to {@code visitor}, with its path after {@code pathPrefix}. */
   void visitFiles(String pathPrefix, BiConsumer<String, FileContents> visitor) {
     files.forEach((name, file) -> visitor.accept(pathPrefix + name, file));
     subdirectories.forEach(
