@@ -122,6 +122,9 @@ The simulator now rolls back any number of brokers by any amount, where it had a
 `wal-position-rollback` (21), `stale-shared-position` (13), `unknown-final-position` (2) and `recovery-isr` (2). One exemption remains: the intact replica
 must not be one whose removal is in flight, because a former member needs an operator.
 
+Without mutants, 600 seeds of the disk profile ran on the first version, with the one failure below. With the larger ISR, 700 further seeds of that profile and
+300 of the replication profile passed.
+
 ## Bugs found
 
 - A seeded run reported that a replica lacked a record of a compacted topic. The follower was still being repaired, outside the ISR, and joined 230 ms later. The
