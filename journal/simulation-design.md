@@ -128,3 +128,17 @@ it is isolated. `DeposedLeaderWorkload` closed it; [mutation-testing.md](mutatio
 
 2,300 seeds (33,077 simulated seconds) took 126 s on 8 threads of an overloaded machine: about 0.44 thread-seconds per seed, or 12 hours
 of one core for 100,000. 
+
+## Large clusters, and availability under faults
+
+Seeded runs had three to five brokers, no link could reject a connection, and availability was checked only after the faults had ended. So they missed
+the faults of [failure-detector.md](failure-detector.md). `--size large` has 12 to 48 brokers in racks. The profile `PERSISTENT` keeps up to four faults in
+place, and `AvailabilityRule` derives from the network and the processes alone which partitions must accept writes. `AvailabilityMonitorTest` shows that
+it fails when a silent leader is never fenced, and it catches the mutant `request-relay` at seed 11.
+
+A new connection now waits for both directions of its link, as TCP's handshake does. Before, a broker that could send but not receive kept opening
+connections that carried its heartbeats, which a real one cannot.
+
+**Cost.** The goal was a quarter of a CPU-second per small seed, and it was missed. A seed has about 100,000 events, and the profile is flat: the product's
+codecs take 19%, the per-event checkers 10%, and the hashes of the metadata images 6%. Checkers now run only for the node whose code ran in an event, so their
+cost no longer grows with the cluster. Anything further would have to drop work from the runs.

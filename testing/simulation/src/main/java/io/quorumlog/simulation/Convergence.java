@@ -12,7 +12,7 @@ final class Convergence {
   private Convergence() {}
 
   /** Describes the first way in which {@code cluster} has not converged. */
-  static Optional<String> findObstacle(SimulatedCluster cluster) {
+  static Optional<String> findUnmetCondition(SimulatedCluster cluster) {
     ClusterImage image = cluster.getImage();
     if (cluster.getControllers().stream().filter(ClusterNode::isActiveController).count() != 1) {
       return Optional.of("there is not exactly one active controller");

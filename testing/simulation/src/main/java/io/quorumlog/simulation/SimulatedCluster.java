@@ -246,7 +246,7 @@ public final class SimulatedCluster {
    */
   public void waitUntilConverged() {
     for (int attempt = 0; attempt < 1200; attempt++) {
-      if (Convergence.findObstacle(this).isEmpty()) {
+      if (Convergence.findUnmetCondition(this).isEmpty()) {
         history.recordObservation(
             new Observation.TopicsListed(
                 getImage().getTopics().stream()
@@ -257,7 +257,7 @@ public final class SimulatedCluster {
       simulator.runFor(RETRY_BACKOFF);
     }
     throw simulator.createFailure(
-        "no convergence within 60 s: " + Convergence.findObstacle(this).orElse(""), null);
+        "no convergence within 60 s: " + Convergence.findUnmetCondition(this).orElse(""), null);
   }
 
   /** Creates a topic with one partition on {@code replicaIds}, the first of which leads. */
