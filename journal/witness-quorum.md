@@ -41,7 +41,7 @@ would have made its changes stable. Any scheme that survives a rollback has this
 
 Milliseconds until 40 observers have applied the next entry, with 1 ms per hop and 1 to 2 ms per sync. Median and maximum of nine seeds, on the Raft module alone:
 
-| Situation | 0d59a36 | Now |
+| Situation | 0d59a36 | With this rule |
 |---|---|---|
 | Five voters | 7.7, 8.0 | 7.7, 7.9 |
 | Three of five voters | 8.1, 8.5 | 13.6, 14.1 |
@@ -80,7 +80,7 @@ The model's first counterexample was an error in its own assertion: an entry of 
 
 - `GenesisTest` found that three wiped voters, whose empty logs name no witness, elected each other at once. Such a candidate now waits for brokers as long as it would for witnesses.
 - `RandomFaultTest` used to disable witnessed elections after a disk fault, because they could lose entries. It now allows them, changes the witnesses at random, and rolls back witnesses too.
-- `MetadataDurabilityMonitor` requires that whatever any node has applied survives one rollback, and that a broker has synced all that it has applied. The exemptions for
+- `MetadataDurabilityMonitor` requires that whatever any node has applied survives one rollback. The exemptions for
   dropped entries are gone. My first version wanted four holders among four voters, where three suffice, and failed 11 of 200 seeds.
 - `TakeoverMonitor` checks the one-second bound under broker and rack faults too. It failed 1 of its first 400 seeds: one stalled write made a candidate wait five times
   as long as the stall for a lost vote. That allowance now needs two slow votes in a row.
@@ -92,5 +92,19 @@ The model's first counterexample was an error in its own assertion: an entry of 
 | `SyncPolicy`: only affected brokers sync an entry before they apply it | 9a75a21 | a83d5b5 | 4.7 ms of CPU per broker and failover, and 400 syncs on a shared disk |
 | `DeferredTopic` and `TopicIdIndex`: other brokers' partitions are decoded when read | b602cf3 | 3cc172e1 | 3 to 7 ms per unaffected broker |
 
-No failover waits for those brokers on separate machines. A fleet on one machine pays both costs again, which I have not measured. A broker that proposes the removal of a
+No failover waits for those brokers on separate machines. A fleet on one machine pays for the decoding again, which I have not measured. A broker that proposes the removal of a
 peer now asks its controller to answer its fetch first. The simulator charges nothing for a send, so that gain is not measured either.
+
+## Applying before the sync
+
+At first every broker synced each entry before it applied it. On real machines (48 brokers at 70 to 89% CPU, 2881fd54) the failed broker's peers then applied its fencing 13 to 120 ms
+after the commit, with 2 to 4 ms of CPU. The rest was the hand-off to the sync worker, and a sync beside the checkpoints. One returning broker also caused about 100 entries, each a sync on every broker.
+
+The sync had two reasons, and both are gone. Brokers' logs were the witnesses' memory, and an acknowledgement promised a copy on two of them. A broker whose log is
+behind its WAL was always safe, since it acts on nothing before it has fetched its new registration. So brokers now apply at once, and sync 200 ms of entries together. The monitor's check that
+a broker has synced what it applies, and the mutant `observer-sync`, are deleted with that rule. What is given up: after a power loss of all nodes, the brokers cannot veto for the last 200 ms, which matters only
+with two or more controller disk faults.
+
+In the setting of the table above, the first row falls from 7.7 to 5.9 ms, and the second from 13.6 to 10.9 ms. The gain on real machines is not measured yet.
+
+Not built: delaying the *delivery* to brokers that an entry does not involve. A broker cannot know that the next entry will not involve it, and a controller sends an entry before it has decoded it.

@@ -1,5 +1,7 @@
 package io.quorumlog.raft;
 
+import io.quorumlog.simulated.SimulatedDisk;
+
 import static io.quorumlog.raft.SimulatedQuorum.SMALL_LIMITS;
 import static io.quorumlog.raft.SimulatedQuorum.getMachines;
 import static io.quorumlog.raft.SimulatedQuorum.startQuorum;
@@ -84,6 +86,8 @@ class ReplicationTest {
     for (int round = 0; round < 100; round++) {
       quorum.commitEntries(1);
       quorum.waitForConvergence();
+      // The observer syncs the entry within this time.
+      quorum.runForMillis(210);
       for (SimulatedNode node :
           List.of(quorum.observers.getFirst(), quorum.getFollowers(leader).getFirst())) {
         node.restartProcess();
@@ -111,6 +115,23 @@ class ReplicationTest {
     quorum.waitForConvergence();
     assertThat(quorum.getEventCount("snapshot_installed")).isEqualTo(13);
     assertThat(quorum.getEventCount("snapshot_transfer_deferred")).isPositive();
+  }
+
+  @Test
+  void appliesEntriesOnObserverAtOnceAndSyncsThemTogether() {
+    var quorum = startQuorum(1, 3, 1);
+    quorum.runForMillis(1000);
+    SimulatedDisk disk = quorum.observers.getFirst().machine.getDisk();
+    long syncCount = disk.getSyncCount();
+    int sizeBytes = disk.readDurableBytes("metadata/entries.log").length;
+
+    quorum.commitEntries(20);
+    quorum.waitForConvergence();
+    assertThat(disk.getSyncCount()).isEqualTo(syncCount);
+
+    quorum.runForMillis(210);
+    assertThat(disk.getSyncCount()).isEqualTo(syncCount + 1);
+    assertThat(disk.readDurableBytes("metadata/entries.log")).hasSize(sizeBytes + 20 * 24);
   }
 
   /** One snapshot is sent at a time, which makes the order of the waiting fetches visible. */
@@ -233,15 +254,17 @@ class ReplicationTest {
   }
 
   @Test
-  void appliesOnObserverOnlyAfterSync() {
+  void appliesOnObserverWithStalledDiskAndRefetchesAfterPowerLoss() {
     var quorum = startQuorum(7, 1, 1);
     SimulatedNode observer = quorum.observers.getFirst();
     long endOffset = observer.state.endOffset;
     observer.machine.getDisk().setStalled(true);
     quorum.commitEntries(3);
     quorum.runForMillis(500);
-    assertThat(observer.state.endOffset).isEqualTo(endOffset);
+    assertThat(observer.state.endOffset).isEqualTo(endOffset + 3);
+    observer.machine.losePower();
     observer.machine.getDisk().setStalled(false);
+    observer.startProcess();
     quorum.waitForConvergence();
   }
 

@@ -31,6 +31,7 @@ public final class MetadataLog {
   private final LogWriter writer;
   private final EntryBuffer entries;
   private Runnable syncListener = () -> {};
+  private Runnable appendListener = this::requestWrite;
 
   private QuorumState state;
   private QuorumState syncedState;
@@ -185,7 +186,12 @@ public final class MetadataLog {
 
   public void appendEntry(LogEntry entry) {
     entries.appendEntry(entry);
-    requestWrite();
+    appendListener.run();
+  }
+
+  /** Makes {@code listener} responsible for calling {@link #requestWrite} after an append. */
+  public void setAppendListener(Runnable listener) {
+    appendListener = listener;
   }
 
   /**
@@ -289,7 +295,7 @@ public final class MetadataLog {
   }
 
   /** Makes all changes so far durable, as soon as the outstanding write has ended. */
-  private void requestWrite() {
+  public void requestWrite() {
     if (!isWriteRequested) {
       isWriteRequested = true;
       loop.execute(this::submitWrite);

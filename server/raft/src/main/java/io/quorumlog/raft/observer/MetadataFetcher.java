@@ -25,7 +25,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fetches committed entries or a snapshot from one controller, syncs them and then applies them.
+ * Fetches committed entries or a snapshot from one controller, and applies them.
+ *
+ * <p>Entries are applied at once and synced later. A committed entry is never dropped, and a
+ * restarted broker acts on nothing before it has fetched the log up to its new registration. So the
+ * local copy only shortens a restart, and backs up the controllers.
  */
 final class MetadataFetcher {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataFetcher.class);
@@ -35,6 +39,9 @@ final class MetadataFetcher {
    * keep up thus skips entries by way of a snapshot, instead of buffering them.
    */
   private static final long MAX_BACKLOG_BYTES = 2 * 1024 * 1024;
+
+  /** The entries of this period share one sync. */
+  private static final long SYNC_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private static final long BACKLOG_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -51,6 +58,7 @@ final class MetadataFetcher {
   private final Set<Integer> fetchingVoterIds = new TreeSet<>();
 
   private boolean isFetchRetryScheduled;
+  private boolean isSyncScheduled;
 
   MetadataFetcher(
       NodeRuntime runtime,
@@ -75,6 +83,7 @@ final class MetadataFetcher {
             StateMachineDriver.OBSERVER_SLICE_BYTES,
             this::compactLog);
     feed = new CommitFeed(log, List.of(driver));
+    log.setAppendListener(this::scheduleSync);
     selector =
         new SourceSelector(
             loop,
@@ -101,6 +110,7 @@ final class MetadataFetcher {
         && log.mergeEntries(response.previous(), response.entries())
         && endOffset > log.getCommitOffset()) {
       log.advanceCommitOffset(endOffset);
+      deliverEntries();
       selector.handleProgress(true);
     }
     sendFetch();
@@ -127,8 +137,28 @@ final class MetadataFetcher {
   }
 
   void handleSync() {
-    feed.deliverUpTo(Math.min(log.getCommitOffset(), log.getSyncedEndOffset()));
+    deliverEntries();
     sendFetch();
+  }
+
+  /** A received snapshot is synced first, so that it is never written beside an own one. */
+  private void deliverEntries() {
+    if (log.getSnapshot().getEndOffset()
+        <= Math.max(log.getSyncedEndOffset(), feed.getDeliveredEndOffset())) {
+      feed.deliverUpTo(log.getCommitOffset());
+    }
+  }
+
+  private void scheduleSync() {
+    if (!isSyncScheduled) {
+      isSyncScheduled = true;
+      loop.schedule(
+          SYNC_DELAY_NANOS,
+          () -> {
+            isSyncScheduled = false;
+            log.requestWrite();
+          });
+    }
   }
 
   /** A source that has committed nothing in this log's last epoch has nothing to add to it. */
@@ -158,9 +188,8 @@ final class MetadataFetcher {
     long endOffset = log.getEntries().getEndOffset();
     if (log.getEntries().getSizeBytes(log.getSyncedEndOffset(), endOffset) >= MAX_BACKLOG_BYTES) {
       // The end of the sync sends the fetch.
-      return;
-    }
-    if (log.getEntries().getSizeBytes(driver.getAppliedEndOffset(), feed.getDeliveredEndOffset())
+      log.requestWrite();
+    } else if (log.getEntries().getSizeBytes(driver.getAppliedEndOffset(), feed.getDeliveredEndOffset())
         >= MAX_BACKLOG_BYTES) {
       scheduleFetchRetry();
     } else if (link != null && fetchingVoterIds.add(sourceId)) {

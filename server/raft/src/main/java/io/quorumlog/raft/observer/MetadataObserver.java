@@ -123,8 +123,12 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
 
   @Override
   public void markCaughtUp() {
-    log.setState(log.getState().withWitnessRole());
-    runtime.countEvent("raft.observer_caught_up");
+    // The entries replace the positions that this witness has lost, so they must be durable first.
+    log.runAfterSync(
+        () -> {
+          log.setState(log.getState().withWitnessRole());
+          runtime.countEvent("raft.observer_caught_up");
+        });
   }
 
   @Override

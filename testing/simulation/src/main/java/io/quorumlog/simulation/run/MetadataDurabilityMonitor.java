@@ -20,8 +20,7 @@ import java.util.stream.Stream;
 
 /**
  * Compares the applied metadata with the synced contents of the disks, after every event. Whatever
- * any node has applied satisfies {@link QuorumDurability}, and a broker has synced every entry that
- * it has applied. A change is acknowledged only after it is applied, so this covers every
+ * any node has applied satisfies {@link QuorumDurability} and survives one rollback. A change is acknowledged only after it is applied, so this covers every
  * acknowledgement.
  *
  * <p>A voter is exempt from a wipe or rollback until it is verified again. A corrupted disk is
@@ -67,27 +66,13 @@ final class MetadataDurabilityMonitor {
   private void checkNode(ClusterNode node) {
     NodeState state = Objects.requireNonNull(statesByNode.get(node));
     long previousEndOffset = maxAppliedEndOffset;
-    boolean hasApplied = updateAppliedOffset(state);
-    boolean isVoter = voters.contains(state);
-    if (!isVoter && hasApplied && !state.disk.wasCorrupted()) {
-      checkBroker(state);
-    }
+    maxAppliedEndOffset = Math.max(maxAppliedEndOffset, node.getImage().getEndOffset());
     if (maxAppliedEndOffset > previousEndOffset) {
       voters.forEach(this::refreshVoter);
       checkQuorum();
       checkRollbackTolerance();
-    } else if (isVoter && refreshVoter(state)) {
+    } else if (voters.contains(state) && refreshVoter(state)) {
       checkQuorum();
-    }
-  }
-
-  private void checkBroker(NodeState broker) {
-    broker.refreshLog();
-    if (broker.log.getEndOffset() < broker.appliedEndOffset) {
-      throw simulator.createFailure(
-          "%s has applied metadata up to endOffset=%d, but has synced only %s"
-              .formatted(broker.node, broker.appliedEndOffset, broker.log),
-          null);
     }
   }
 
@@ -139,14 +124,6 @@ final class MetadataDurabilityMonitor {
         .anyMatch(log -> QuorumDurability.survivesRollback(log, holderIds::contains));
   }
 
-  /** Returns whether the node's applied end offset has changed. */
-  private boolean updateAppliedOffset(NodeState state) {
-    long previousEndOffset = state.appliedEndOffset;
-    state.appliedEndOffset = state.node.getImage().getEndOffset();
-    maxAppliedEndOffset = Math.max(maxAppliedEndOffset, state.appliedEndOffset);
-    return state.appliedEndOffset != previousEndOffset;
-  }
-
   private void checkQuorum() {
     Map<Integer, DurableMetadataLog> intactLogs = new TreeMap<>();
     voters.stream()
@@ -165,14 +142,12 @@ final class MetadataDurabilityMonitor {
     final SimulatedDisk disk;
     DurableMetadataLog log = DurableMetadataLog.parseFile(new byte[0]);
     DurableMetadataLog logBeforeLastChange = log;
-    long appliedEndOffset;
     int verifiedReplacementCount;
     private long parsedSyncCount;
 
     NodeState(ClusterNode node) {
       this.node = node;
       this.disk = node.getMachine().getDisk();
-      this.appliedEndOffset = node.getImage().getEndOffset();
     }
 
     long readWitnessedEndOffset() {
