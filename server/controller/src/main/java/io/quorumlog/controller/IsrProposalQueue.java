@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 
 /**
  * Decides ISR proposals in order, with one entry in flight. The requests that arrive meanwhile
- * share the next entry: every broker fetches and applies each entry, and when a rack returns, nearly
- * every leader proposes at once.
+ * share the next entry: every broker fetches and applies each entry, and when a rack returns,
+ * nearly every leader proposes at once.
  */
 final class IsrProposalQueue {
   /**

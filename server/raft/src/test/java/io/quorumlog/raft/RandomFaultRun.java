@@ -7,7 +7,6 @@ import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -119,10 +118,7 @@ final class RandomFaultRun {
     for (SimulatedNode node : quorum.voters) {
       if (node.isLeader()) {
         IntStream.range(0, random.nextInt(1, 4))
-            .forEach(
-                _ ->
-                    node.appendEntry(
-                        Arrays.copyOf(quorum.createPayload(), random.nextInt(12, 400))));
+            .forEach(_ -> node.appendEntry(quorum.createPayload(random.nextInt(12, 400))));
         node.confirmLeadership(_ -> {});
       }
     }

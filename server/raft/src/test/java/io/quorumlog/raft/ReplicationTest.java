@@ -1,12 +1,11 @@
 package io.quorumlog.raft;
 
-import io.quorumlog.simulated.SimulatedDisk;
-
 import static io.quorumlog.raft.SimulatedQuorum.SMALL_LIMITS;
 import static io.quorumlog.raft.SimulatedQuorum.getMachines;
 import static io.quorumlog.raft.SimulatedQuorum.startQuorum;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.simulated.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,7 +7,6 @@ import io.quorumlog.simulated.Simulator;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -177,12 +176,16 @@ final class SimulatedQuorum {
   }
 
   byte[] createPayload() {
-    return ByteBuffer.allocate(Integer.BYTES).putInt(++payloadCount).array();
+    return createPayload(Integer.BYTES);
+  }
+
+  byte[] createPayload(int sizeBytes) {
+    return ByteBuffer.allocate(sizeBytes).putInt(++payloadCount).array();
   }
 
   /** Returns the number of payloads that were created up to and including {@code payload}. */
   static int parseNumber(byte[] payload) {
-    return ByteBuffer.wrap(Arrays.copyOf(payload, Integer.BYTES)).getInt();
+    return payload.length < Integer.BYTES ? 0 : ByteBuffer.wrap(payload).getInt();
   }
 
   int getPayloadCount() {

@@ -189,7 +189,8 @@ final class MetadataFetcher {
     if (log.getEntries().getSizeBytes(log.getSyncedEndOffset(), endOffset) >= MAX_BACKLOG_BYTES) {
       // The end of the sync sends the fetch.
       log.requestWrite();
-    } else if (log.getEntries().getSizeBytes(driver.getAppliedEndOffset(), feed.getDeliveredEndOffset())
+    } else if (log.getEntries()
+            .getSizeBytes(driver.getAppliedEndOffset(), feed.getDeliveredEndOffset())
         >= MAX_BACKLOG_BYTES) {
       scheduleFetchRetry();
     } else if (link != null && fetchingVoterIds.add(sourceId)) {

@@ -20,8 +20,8 @@ import java.util.stream.Stream;
 
 /**
  * Compares the applied metadata with the synced contents of the disks, after every event. Whatever
- * any node has applied satisfies {@link QuorumDurability} and survives one rollback. A change is acknowledged only after it is applied, so this covers every
- * acknowledgement.
+ * any node has applied satisfies {@link QuorumDurability} and survives one rollback. A change is
+ * acknowledged only after it is applied, so this covers every acknowledgement.
  *
  * <p>A voter is exempt from a wipe or rollback until it is verified again. A corrupted disk is
  * exempt for the rest of the run, because its node may never notice the damage.
