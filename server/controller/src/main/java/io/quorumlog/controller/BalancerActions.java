@@ -22,6 +22,11 @@ record BalancerActions(ControllerContext context, DecisionPipeline pipeline)
     appendRecords("controller.cells_assigned", context.adminOperations()::planCells);
   }
 
+  @Override
+  public void countFailure() {
+    context.runtime().countEvent(BalancerService.FAILURE_EVENT);
+  }
+
   private void appendRecords(
       String eventName, Function<ClusterImage, List<MetadataRecord>> planner) {
     context

@@ -66,13 +66,13 @@ public record BrokerConfigs(SortedMap<Integer, Map<String, String>> overridesByB
       Setting.ofBoolean(
           "balancer.enable",
           true,
-          "Whether the balancer moves leaderships and replicas. Copies that have started still complete. Only the cluster-wide value counts.");
+          "Whether the balancer moves leaderships and replicas. Copies that have started still complete.");
 
   public static final Setting<Long> BALANCER_COPY_RATE =
       defineRate(
           "balancer.copy.rate",
           4L << 20,
-          "The mean bytes per second that the balancer has one broker copy in order to save requests. Each replica counts as at least 256 KiB. Only the cluster-wide value counts.");
+          "The mean bytes per second that the balancer has one broker copy in order to save requests. Each replica counts as at least 256 KiB.");
 
   /** The keys that can only be set dynamically. */
   public static final List<Setting<?>> ALL =

@@ -3,6 +3,7 @@ package io.quorumlog.fuzz;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.controller.balancer.BalancerService;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.SimulatedCluster;
@@ -47,7 +48,11 @@ final class Clusters {
 
   /** The server contains a handler's exception, but each one is a defect. */
   static void checkNoHandlerFailed(SimulatedCluster cluster) {
-    for (String eventName : List.of("protocol.handler_failure", "coordinator.record_undecodable")) {
+    for (String eventName :
+        List.of(
+            "protocol.handler_failure",
+            "coordinator.record_undecodable",
+            BalancerService.FAILURE_EVENT)) {
       if (cluster.getSimulator().getEventCount(eventName) > 0) {
         throw new AssertionError(eventName + " occurred; a replay logs its cause");
       }

@@ -83,6 +83,15 @@ final class BrokerConfigChanges {
           "%s is a default of all topics, so it cannot be set for one broker: use --entity-default."
               .formatted(change.key()));
     }
+    if (List.of(BrokerConfigs.BALANCER_ENABLED, BrokerConfigs.BALANCER_COPY_RATE).contains(setting)
+        && brokerId != BrokerConfigs.CLUSTER_DEFAULT) {
+      throw Errors.INVALID_REQUEST.exception(
+          "%s applies to the whole cluster: use --entity-default.".formatted(change.key()));
+    }
+    if (setting.equals(BrokerConfigs.CELL) && brokerId == BrokerConfigs.CLUSTER_DEFAULT) {
+      throw Errors.INVALID_REQUEST.exception(
+          "%s applies to one broker: use --entity-name.".formatted(change.key()));
+    }
     if (value == null || change.operationId() != OpType.SET.id()) {
       throw Errors.INVALID_CONFIG.exception(
           "%s can only be set to a value or deleted.".formatted(change.key()));

@@ -50,6 +50,9 @@ public final class Balancer {
   /** The intervals' worth of copies that may wait for one broker. More would outlive their plan. */
   private static final int BACKLOG_INTERVAL_COUNT = 3;
 
+  /** Planned copies outlast a pause of this many intervals, so that their topics move only once. */
+  private static final int MAX_HELD_INTERVAL_COUNT = 12;
+
   private static final int MAX_RECENT_CHANGE_COUNT = 200;
 
   private record Incarnation(long brokerEpoch, BrokerRegistration.State state, long sinceNanos) {}
@@ -66,6 +69,7 @@ public final class Balancer {
   private final Map<PlannedChange.Reason, Long> movedPartitionCounts =
       new EnumMap<>(PlannedChange.Reason.class);
   private List<BrokerLocation> locations = List.of();
+  private int blockedPlanCount;
   private State state = State.WAITING;
   private String detail = "It has too few load reports.";
 
@@ -88,8 +92,10 @@ public final class Balancer {
     if (!MoveStarts.isEnabled(image)) {
       queue.clearWaitingMoves();
       setState(State.PAUSED, "%s is false.".formatted(BrokerConfigs.BALANCER_ENABLED.key()));
+    } else if (history.isIdle() && queue.listMoves().isEmpty()) {
+      setState(State.BALANCED, "No client traffic has been reported.");
     } else if (history.getSampleCount() >= MIN_SAMPLE_COUNT) {
-      planOnModel(image, reports, brokerProblems, wallClockMillis);
+      planOnModel(image, reports, brokerProblems, nowNanos, wallClockMillis);
     }
   }
 
@@ -99,11 +105,11 @@ public final class Balancer {
 
   /** Returns the moves to start now, if the next call follows after {@code periodNanos}. */
   public List<QueuedMove> pollMoves(ClusterImage image, long nowNanos, long periodNanos) {
-    if (!findChangedBrokers(image).isEmpty()) {
-      // The next plan finds out what the change affects.
-      queue.clearWaitingMoves();
-    }
-    return queue.pollMoves(image, nowNanos, periodNanos);
+    boolean allowsCopies =
+        blockedPlanCount == 0
+            && findChangedBrokers(image).isEmpty()
+            && image.getSlowBrokerIds().isEmpty();
+    return queue.pollMoves(image, allowsCopies, nowNanos, periodNanos);
   }
 
   /** Returns whether cells must be stored, and the brokers have not changed since the last plan. */
@@ -133,13 +139,14 @@ public final class Balancer {
       ClusterImage image,
       List<LoadReport> reports,
       Map<Integer, String> brokerProblems,
+      long nowNanos,
       long wallClockMillis) {
     List<QueuedMove> moves = queue.listMoves();
     var builder = new ModelBuilder(image, history, moves, brokerProblems);
     String blocker = builder.findCopyBlocker();
-    if (blocker != null && queue.clearWaitingCopies()) {
+    blockedPlanCount = blocker == null ? 0 : blockedPlanCount + 1;
+    if (blockedPlanCount > MAX_HELD_INTERVAL_COUNT && queue.clearWaitingCopies()) {
       // The model includes the dropped moves, so it is not planned on.
-      setState(State.WAITING, "No replicas are copied, because %s.".formatted(blocker));
       return;
     }
     long copyRate =
@@ -152,15 +159,17 @@ public final class Balancer {
             blocker == null,
             (long) Math.ceil(copyRate * (BACKLOG_INTERVAL_COUNT * intervalNanos / 1e9)));
     ClusterModel model = builder.buildModel(config, locations, reports, moves);
-    if (blocker == null && moves.isEmpty()) {
-      hostSpeeds.addSample(model, locations, reports, minLoad);
-    }
+    // A broker that has just started runs code that is not yet compiled.
+    List<LoadReport> warmReports =
+        reports.stream().filter(report -> !isSettling(report.brokerId(), nowNanos)).toList();
+    hostSpeeds.addSample(builder::getCurrentLoad, locations, warmReports, minLoad);
     model.setCostFactors(hostSpeeds.getCostFactors());
     for (PlannedChange change :
         new MovePlanner(model).balanceLoad(builder.listClients(reports), limits, hysteresis)) {
       enqueueChange(image, change, wallClockMillis);
     }
     if (blocker != null) {
+      hysteresis.retainProblems();
       setState(State.WAITING, "No replicas are copied, because %s.".formatted(blocker));
     } else if (queue.getWaitingCount() + queue.getStartedCount() > 0) {
       setState(State.MOVING, "Partitions are being moved.");
@@ -208,8 +217,10 @@ public final class Balancer {
     incarnations.forEach(
         (brokerId, incarnation) -> {
           boolean isActive = incarnation.state == BrokerRegistration.State.ACTIVE;
-          if (nowNanos - incarnation.sinceNanos < SETTLING_INTERVAL_COUNT * intervalNanos) {
+          if (isSettling(brokerId, nowNanos)) {
             problems.put(brokerId, isActive ? "has just joined" : "is down");
+          } else if (!isActive && !image.listPartitionsOfBroker(brokerId).isEmpty()) {
+            problems.put(brokerId, "is down");
           } else if (image.getSlowBrokerIds().contains(brokerId)) {
             problems.put(brokerId, "is slow");
           } else if (isActive && !reportedIds.contains(brokerId)) {
@@ -217,6 +228,12 @@ public final class Balancer {
           }
         });
     return problems;
+  }
+
+  private boolean isSettling(int brokerId, long nowNanos) {
+    Incarnation incarnation = incarnations.get(brokerId);
+    return incarnation == null
+        || nowNanos - incarnation.sinceNanos < SETTLING_INTERVAL_COUNT * intervalNanos;
   }
 
   private List<BrokerRegistration> findChangedBrokers(ClusterImage image) {

@@ -9,9 +9,16 @@ import io.quorumlog.protocol.load.LoadReport;
 import io.quorumlog.runtime.EventLoop;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a {@link Balancer} on the loop of the load reports while this controller is active. */
 public final class BalancerService {
+  /** The event that counts the plans which ended with an exception. */
+  public static final String FAILURE_EVENT = "controller.balancer_failed";
+
+  private static final Logger LOG = LoggerFactory.getLogger(BalancerService.class);
+
   /**
    * Moves start in this many batches per interval, as each makes clients refresh their metadata.
    */
@@ -30,6 +37,8 @@ public final class BalancerService {
     void startMoves(List<QueuedMove> moves);
 
     void storeCells();
+
+    void countFailure();
   }
 
   public BalancerService(LoadReports reports, Settings settings, PlacementConfig placement) {
@@ -53,8 +62,7 @@ public final class BalancerService {
         () -> {
           balancer = null;
           if (actions != null) {
-            balancer = new Balancer(settings, placement);
-            schedulePlan(balancer, actions);
+            startBalancer(actions);
           }
         });
   }
@@ -62,6 +70,19 @@ public final class BalancerService {
   /** Confined to the loop of the load reports. */
   public BalancerStatus getStatus() {
     return balancer == null ? BalancerStatus.STANDBY : balancer.getStatus();
+  }
+
+  private void startBalancer(Actions actions) {
+    balancer = new Balancer(settings, placement);
+    schedulePlan(balancer, actions);
+  }
+
+  private void planMoves(Balancer current, Actions actions) {
+    ClusterImage planImage = image;
+    if (current.needsCellRecords(planImage)) {
+      actions.storeCells();
+    }
+    current.planMoves(planImage, reports.listReports(), loop.getNanos(), loop.getWallClockMillis());
   }
 
   private void schedulePlan(Balancer current, Actions actions) {
@@ -72,12 +93,14 @@ public final class BalancerService {
             return;
           }
           schedulePlan(current, actions);
-          ClusterImage planImage = image;
-          if (current.needsCellRecords(planImage)) {
-            actions.storeCells();
+          try {
+            planMoves(current, actions);
+          } catch (RuntimeException e) {
+            // The same plan would fail on every controller, and the cluster does not need it.
+            LOG.error("The balancer has failed, and starts again without its measurements", e);
+            actions.countFailure();
+            startBalancer(actions);
           }
-          current.planMoves(
-              planImage, reports.listReports(), loop.getNanos(), loop.getWallClockMillis());
           startMoves(current, actions, BATCHES_PER_INTERVAL);
         });
   }

@@ -1,13 +1,13 @@
 package io.quorumlog.controller.balancer;
 
 import io.quorumlog.controller.placement.BrokerLocation;
-import io.quorumlog.controller.placement.ClusterModel;
 import io.quorumlog.protocol.load.LoadReport;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -47,11 +47,12 @@ final class HostSpeeds {
   }
 
   /**
-   * Adds a sample, if the brokers carry enough for the comparison. The caller omits the intervals
-   * in which partitions move, because the model does not describe those.
+   * Adds a sample, if the brokers carry enough for the comparison.
+   *
+   * @param loads the estimated load of each broker id
    */
   void addSample(
-      ClusterModel model,
+      IntToDoubleFunction loads,
       List<BrokerLocation> locations,
       List<LoadReport> reports,
       double minLoad) {
@@ -65,7 +66,7 @@ final class HostSpeeds {
             .toList();
     double meanLoad =
         measured.stream()
-            .mapToDouble(report -> model.getLoad(report.brokerId()))
+            .mapToDouble(report -> loads.applyAsDouble(report.brokerId()))
             .average()
             .orElse(0);
     if (meanLoad < minLoad / 2) {
@@ -79,7 +80,7 @@ final class HostSpeeds {
                     Collectors.averagingDouble(
                         report ->
                             report.convertToRate(report.loopCpuNanos())
-                                / (model.getLoad(report.brokerId())
+                                / (loads.applyAsDouble(report.brokerId())
                                     + FIXED_COST_SHARE * meanLoad))));
     double medianCost = costsByHost.values().stream().sorted().toList().get(costsByHost.size() / 2);
     costsByHost.forEach(

@@ -22,9 +22,15 @@ final class LoadHistory {
 
   private final Map<UUID, PartitionRates> ratesByTopicId = new HashMap<>();
   private int sampleCount;
+  private boolean isIdle;
 
   int getSampleCount() {
     return sampleCount;
+  }
+
+  /** Returns whether the latest sample had no client, so that a plan could improve nothing. */
+  boolean isIdle() {
+    return isIdle;
   }
 
   PartitionRates getRates(TopicImage topic) {
@@ -34,6 +40,7 @@ final class LoadHistory {
 
   /** Adds one sample. A partition that no report lists had no traffic, and keeps its size. */
   void addSample(ClusterImage image, List<LoadReport> reports) {
+    isIdle = reports.stream().allMatch(report -> report.clients().isEmpty());
     // Until enough samples exist, each has the same weight.
     float weight = Math.max(SAMPLE_WEIGHT, 1f / ++sampleCount);
     ratesByTopicId.keySet().removeIf(topicId -> image.getTopic(topicId) == null);

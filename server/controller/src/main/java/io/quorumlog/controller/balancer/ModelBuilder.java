@@ -14,6 +14,7 @@ import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.ClientIdentity;
 import io.quorumlog.protocol.load.LoadReport;
 import io.quorumlog.protocol.load.LoadReport.ClientTraffic;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -42,6 +43,7 @@ final class ModelBuilder {
   /** Why each broker's cell must be left alone, by broker id. */
   private final SortedMap<Integer, String> problemsByBrokerId;
 
+  private final Int2DoubleOpenHashMap currentLoads = new Int2DoubleOpenHashMap();
   private int otherReassignmentCount;
 
   /** {@code brokerProblems} are those that the caller knows of, by broker id. */
@@ -69,6 +71,11 @@ final class ModelBuilder {
               movesByTopicId.getOrDefault(topic.getId(), Map.of()),
               replicaArrays));
     }
+  }
+
+  /** Returns the load of a broker's present roles, whereas the model has those after all moves. */
+  double getCurrentLoad(int brokerId) {
+    return currentLoads.get(brokerId);
   }
 
   /** Returns why no replica may be copied now, or null if they may. */
@@ -163,6 +170,9 @@ final class ModelBuilder {
     var model = new TopicModel(topic.getName(), replicas, rates, MoveStarts.isManual(topic));
     for (int index = 0; index < replicas.length; index++) {
       PartitionState state = topic.getPartition(index);
+      for (int brokerId : state.replicas()) {
+        currentLoads.addTo(brokerId, model.getCost(index, brokerId == state.leaderId()));
+      }
       PartitionMove move = moves.get(index);
       int[] target = move == null ? state.getTargetReplicas() : move.replicas();
       replicas[index] = replicaArrays.computeIfAbsent(IntArrayList.wrap(target), _ -> target);

@@ -96,11 +96,13 @@ final class MoveQueue {
 
   /**
    * Returns the moves to start now. Urgent ones are charged to their receivers, but do not wait for
-   * the copy rate.
+   * the copy rate. A move waits while its partition recovers, and is dropped if another has
+   * replaced it.
    *
    * @param periodNanos the time until the next call
    */
-  List<QueuedMove> pollMoves(ClusterImage image, long nowNanos, long periodNanos) {
+  List<QueuedMove> pollMoves(
+      ClusterImage image, boolean allowsCopies, long nowNanos, long periodNanos) {
     removeEndedMoves(image, nowNanos);
     Map<Integer, Integer> runningCounts = new HashMap<>();
     startedMoves.values().forEach(started -> countReceivers(started.queued, runningCounts));
@@ -109,13 +111,20 @@ final class MoveQueue {
       Iterator<QueuedMove> waiting = (isUrgent ? urgentMoves : otherMoves).values().iterator();
       while (waiting.hasNext() && released.size() < MAX_BATCH_SIZE) {
         QueuedMove queued = waiting.next();
-        if (Arrays.stream(queued.move().listReceiverIds())
-            .allMatch(
-                brokerId ->
-                    runningCounts.getOrDefault(brokerId, 0) < MAX_RUNNING_COUNT_PER_BROKER
-                        && (isUrgent
-                            || paidUntilNanos.getOrDefault(brokerId, nowNanos) - nowNanos
-                                < periodNanos))) {
+        PartitionState state = image.getPartition(queued.partitionId());
+        if (state == null
+            || !Arrays.equals(state.getTargetReplicas(), queued.move().previousReplicas())) {
+          waiting.remove();
+        } else if (MoveStarts.isSettled(state)
+            && Arrays.stream(queued.move().listReceiverIds())
+                .allMatch(
+                    brokerId ->
+                        allowsCopies
+                            && runningCounts.getOrDefault(brokerId, 0)
+                                < MAX_RUNNING_COUNT_PER_BROKER
+                            && (isUrgent
+                                || paidUntilNanos.getOrDefault(brokerId, nowNanos) - nowNanos
+                                    < periodNanos))) {
           waiting.remove();
           countReceivers(queued, runningCounts);
           chargeReceivers(image, queued.move(), nowNanos);

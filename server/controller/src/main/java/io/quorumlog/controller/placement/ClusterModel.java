@@ -66,11 +66,6 @@ public final class ClusterModel {
         broker -> broker.host.costFactor = factorsByHost.getOrDefault(broker.location.host(), 1.0));
   }
 
-  /** Returns the estimated CPU time of a broker's replicas, in microseconds per second. */
-  public double getLoad(int brokerId) {
-    return getBroker(brokerId).load;
-  }
-
   /** Counts {@code move}, whose replicas the model already has, as not yet copied. */
   public void addBacklog(PartitionMove move) {
     for (int brokerId : move.listReceiverIds()) {
@@ -145,7 +140,7 @@ public final class ClusterModel {
     long sizeBytes = topic.traffic.sizeBytes()[partitionIndex];
     for (int rank = 0; rank < replicas.length; rank++) {
       BrokerModel broker = getBroker(replicas[rank]);
-      double cost = sign * (rank == 0 ? topic.leaderCosts : topic.followerCosts)[partitionIndex];
+      double cost = sign * topic.getCost(partitionIndex, rank == 0);
       broker.load += cost;
       broker.host.load += cost;
       broker.leaderLoad += rank == 0 ? cost : 0;

@@ -281,8 +281,9 @@ final class HotBrokerRelief {
       return false;
     }
     plan.addChange(change, PlannedChange.Reason.HOT_BROKER, source.explanation);
-    // A topic that has left its home would otherwise return as soon as there is a little room.
-    plan.hysteresis.recordMoves(topic, distance == 0 ? 0 : 2);
+    if (distance > 0) {
+      plan.hysteresis.recordDisplacement(topic);
+    }
     return true;
   }
 

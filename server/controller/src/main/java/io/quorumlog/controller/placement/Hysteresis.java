@@ -45,6 +45,11 @@ public final class Hysteresis {
         .removeIf(moves -> nowNanos - moves.lastNanos > 2 * computeBackoffNanos(MAX_MOVE_COUNT));
   }
 
+  /** Keeps the problems that this plan could not look for, so that a short pause loses nothing. */
+  public void retainProblems() {
+    previousStartNanos.forEach(startNanos::putIfAbsent);
+  }
+
   /** Returns the number of brokers and topics that have a problem in this plan. */
   public int getProblemCount() {
     return startNanos.size();
@@ -63,11 +68,23 @@ public final class Hysteresis {
         >= Math.max(MIN_INTERVAL_COUNT * intervalNanos, sizeBytes / COPY_BYTES_PER_SECOND * 1e9);
   }
 
-  /** A {@code moveCount} of 2 makes the topic pause even after its first move. */
-  void recordMoves(TopicModel topic, int moveCount) {
-    Moves previous = movesByTopic.getOrDefault(topic.name, new Moves(0, 0));
+  /** Notes a move that could be part of an oscillation. The topic pauses from its second one on. */
+  void recordMove(TopicModel topic) {
+    recordMove(topic, 1);
+  }
+
+  /** Notes that a relief has taken the topic from its home, to which it must not return at once. */
+  void recordDisplacement(TopicModel topic) {
+    // One relief takes several steps.
+    if (!isBackingOff(topic)) {
+      recordMove(topic, 2);
+    }
+  }
+
+  private void recordMove(TopicModel topic, int minCount) {
+    int previousCount = movesByTopic.getOrDefault(topic.name, new Moves(0, 0)).count;
     movesByTopic.put(
-        topic.name, new Moves(Math.min(MAX_MOVE_COUNT, previous.count + moveCount), nowNanos));
+        topic.name, new Moves(Math.clamp(previousCount + 1, minCount, MAX_MOVE_COUNT), nowNanos));
   }
 
   /** Returns whether only a relief may move {@code topic} now. That bounds any oscillation. */

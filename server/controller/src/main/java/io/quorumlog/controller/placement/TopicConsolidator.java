@@ -98,10 +98,11 @@ final class TopicConsolidator {
             leaderCount,
             2);
     if (change != null) {
+      plan.hysteresis.recordMove(topic);
       addChange(
           change,
           Reason.WIDE_TOPIC,
-          "its traffic needs %d leaders and it has %d, which cost its consumers about %.0f more requests per second"
+          "it needs %d of its %d leaders, and the others cost its consumers about %.0f requests per second"
               .formatted(leaderCount, partitionsByLeader.size(), savedRate));
     }
     return true;
@@ -155,10 +156,13 @@ final class TopicConsolidator {
       return false;
     }
     if (change != null) {
+      if (isScattered) {
+        plan.hysteresis.recordMove(topic);
+      }
       addChange(
           change,
           Reason.SHARED_CLIENTS,
-          "%d clients, such as %s, use it among %d topics that %d brokers lead; on %d brokers they send about %.0f%% fewer requests"
+          "its clients (%d, such as %s) use %d topics that %d brokers lead; on %d brokers they send about %.0f%% fewer requests"
               .formatted(
                   application.clients.size(),
                   application.clients.getFirst().name(),
@@ -303,7 +307,6 @@ final class TopicConsolidator {
 
   private void addChange(TopicChange change, Reason reason, String explanation) {
     plan.addChange(change, reason, explanation);
-    plan.hysteresis.recordMoves(change.topic, 1);
     requests.acceptMove(change.topic);
   }
 }

@@ -53,6 +53,11 @@ public final class TopicModel {
     return replicas[partitionIndex];
   }
 
+  /** Returns the CPU time that one replica of a partition takes, in microseconds per second. */
+  public double getCost(int partitionIndex, boolean isLeader) {
+    return (isLeader ? leaderCosts : followerCosts)[partitionIndex];
+  }
+
   public void freezePartition(int partitionIndex) {
     frozenPartitions.set(partitionIndex);
   }

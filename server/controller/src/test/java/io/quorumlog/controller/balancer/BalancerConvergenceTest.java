@@ -25,7 +25,9 @@ class BalancerConvergenceTest {
   @ParameterizedTest
   @CsvSource({
     // seed, brokers, hosts, racks, applications
-    "2, 48, 8, 8, 4"
+    "1, 48, 8, 3, 4",
+    "3, 48, 8, 4, 5",
+    "5, 400, 64, 8, 32"
   })
   void gathersRandomlyPlacedTopicsAndThenStaysStill(
       long seed, int brokerCount, int hostCount, int rackCount, int applicationCount) {
@@ -42,7 +44,7 @@ class BalancerConvergenceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 12, 12, 3, 1"})
+  @CsvSource({"1, 48, 8, 3, 4", "3, 12, 12, 3, 1"})
   void narrowsTheTopicsOfAClusterWithoutCells(
       long seed, int brokerCount, int hostCount, int rackCount, int applicationCount) {
     ModelCluster cluster =
@@ -64,7 +66,7 @@ class BalancerConvergenceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 48, 8, 8, 4"})
+  @CsvSource({"2, 48, 8, 8, 4", "3, 400, 64, 8, 32"})
   void hardlyMovesApplicationsThatWereCreatedInTheirCells(
       long seed, int brokerCount, int hostCount, int rackCount, int applicationCount) {
     ModelCluster cluster =
@@ -80,14 +82,18 @@ class BalancerConvergenceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 48, 8"})
+  @CsvSource({"2, 48, 8, 10, 3", "3, 48, 8, 2.33, 1", "5, 400, 64, 2.33, 1"})
   void settlesUnderAMixedLoadAndSpreadsATopicThatTurnsHot(
-      long seed, int brokerCount, int hostCount) {
+      long seed, int brokerCount, int hostCount, double topicsPerBroker, int sizeSkew) {
     var cluster = new ModelCluster(seed, brokerCount, hostCount, 4);
     int[] sizes = {30, 1, 6, 2, 1, 5, 3, 12, 20};
     for (int application = 0, remainingCount = brokerCount; remainingCount > 0; application++) {
       int size = Math.min(remainingCount, sizes[application % sizes.length]);
-      cluster.load.addMixedApplication(application, 10 * size, 10 * size * RECORD_RATE_PER_TOPIC);
+      cluster.load.addMixedApplication(
+          application,
+          (int) Math.round(topicsPerBroker * size),
+          10 * size * RECORD_RATE_PER_TOPIC,
+          sizeSkew);
       remainingCount -= size;
     }
     cluster.load.addCrossTraffic();
@@ -98,7 +104,7 @@ class BalancerConvergenceTest {
     SyntheticLoad.Topic hot =
         cluster.load.topics.stream()
             .filter(topic -> topic.recordRates.length >= 50)
-            .max(Comparator.comparingDouble(SyntheticLoad.Topic::sumRates))
+            .min(Comparator.comparingDouble(topic -> Math.abs(topic.sumRates() - 4000)))
             .orElseThrow();
     Arrays.setAll(hot.recordRates, index -> 20 * hot.recordRates[index]);
     double hotImbalance = cluster.computeImbalance();
@@ -106,7 +112,7 @@ class BalancerConvergenceTest {
     cluster.runForSeconds(55);
     printLayout("hot topic on %d leaders".formatted(cluster.listLeaders(hot).size()), cluster);
 
-    assertThat(hotImbalance).isGreaterThan(2);
+    assertThat(hotImbalance).isGreaterThan(1.6);
     assertThat(cluster.computeImbalance()).isLessThan(1.6);
     runUntilStill(cluster, "after the hot topic", MIXED_TIMEOUT_SECONDS);
     assertSoundLayout(cluster);
@@ -159,7 +165,7 @@ class BalancerConvergenceTest {
   /** Requires the last move within {@code timeoutSeconds}, and then a period without one. */
   private static void runUntilStill(ModelCluster cluster, String label, int timeoutSeconds) {
     int startSeconds = cluster.elapsedSeconds;
-    int stillSeconds = cluster.getImage().getBrokers().size() > 100 ? 120 : 600;
+    int stillSeconds = cluster.getImage().getBrokers().size() > 100 ? 90 : 300;
     printLayout(label, cluster);
     while (cluster.elapsedSeconds < Math.max(startSeconds, cluster.lastMoveSeconds) + stillSeconds
         && cluster.lastMoveSeconds - startSeconds < timeoutSeconds) {

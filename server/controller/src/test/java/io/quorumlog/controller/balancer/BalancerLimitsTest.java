@@ -9,14 +9,17 @@ import io.quorumlog.controller.balancer.BalancerStatus.State;
 import io.quorumlog.controller.placement.PartitionMove;
 import io.quorumlog.controller.placement.PlannedChange;
 import io.quorumlog.metadata.BrokerConfigs;
+import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.admin.AdminRequest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -120,6 +123,40 @@ class BalancerLimitsTest {
     assertThat(cluster.getStatus().costFactorsByHost()).containsOnlyKeys("host0");
     assertThat(sumBatchRates(cluster.load.slowBrokerIds) / previousRate).isBetween(0.5, 0.85);
     assertThat(cluster.lastMoveSeconds).isLessThan(400 + 300);
+  }
+
+  @Test
+  void refusesSettingsAtTheWrongScope() {
+    assertThat(
+            cluster.admin.sendForErrors(
+                new AdminRequest.ConfigureResources(
+                    List.of(
+                        new AdminRequest.BrokerConfiguration(
+                            1,
+                            false,
+                            List.of(new AdminRequest.ConfigChange("balancer.enable", 0, "false"))),
+                        new AdminRequest.BrokerConfiguration(
+                            -1,
+                            false,
+                            List.of(new AdminRequest.ConfigChange("broker.cell", 0, "1")))),
+                    false)))
+        .containsExactly(Errors.INVALID_REQUEST, Errors.INVALID_REQUEST);
+  }
+
+  @Test
+  void holdsCopiesDuringAFailureAndThenFinishes() {
+    cluster.runForSeconds(30);
+    cluster.admin.fenceBroker(3);
+    long copiedCount = cluster.copiedReplicaCount;
+
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.copiedReplicaCount).isEqualTo(copiedCount);
+    assertThat(cluster.getStatus().waitingMoveCount()).isPositive();
+    cluster.admin.applyRecords(
+        List.of(new MetadataRecord.ChangeBroker(3, BrokerRegistration.State.ACTIVE, 0, false)));
+    cluster.runForSeconds(360);
+    assertThat(cluster.countLeadersPerApplication().getAverage()).isLessThan(14);
   }
 
   @Test

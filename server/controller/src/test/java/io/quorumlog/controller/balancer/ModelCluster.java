@@ -12,6 +12,8 @@ import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.ChangeReplicas;
 import io.quorumlog.metadata.MetadataRecord.PartitionChange;
 import io.quorumlog.protocol.admin.AdminRequest;
+import io.quorumlog.protocol.load.LoadReport;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +26,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -34,7 +35,7 @@ import org.apache.kafka.common.protocol.Errors;
 final class ModelCluster {
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  final AdminFixture admin = new AdminFixture(Map.of());
+  final AdminFixture admin = new AdminFixture(Map.of("max.partitions.per.request", "100000"));
   final SyntheticLoad load;
   int elapsedSeconds;
   int lastMoveSeconds;
@@ -43,6 +44,7 @@ final class ModelCluster {
 
   private final ArrayDeque<List<QueuedMove>> runningMoves =
       new ArrayDeque<>(List.of(List.of(), List.of()));
+  private long planCpuNanos;
   private Balancer balancer = createBalancer();
 
   /** Consecutive brokers share a host, and the racks take the hosts in turn. */
@@ -73,8 +75,6 @@ final class ModelCluster {
                     topic -> admin.describeTopic(topic.name, topic.recordRates.length, 3),
                     Collectors.toList())))
         .values()
-        .stream()
-        .flatMap(topics -> topics.stream().gather(Gatherers.windowFixed(100)))
         .forEach(
             topics ->
                 assertThat(admin.sendForErrors(new AdminRequest.CreateTopics(topics, false, "")))
@@ -113,7 +113,10 @@ final class ModelCluster {
         if (balancer.needsCellRecords(getImage())) {
           admin.applyRecords(Cells.planRecords(getImage(), Cells.listLocations(getImage(), 12)));
         }
-        balancer.planMoves(getImage(), load.createReports(getImage()), nowNanos, 0);
+        List<LoadReport> reports = load.createReports(getImage());
+        planCpuNanos -= ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        balancer.planMoves(getImage(), reports, nowNanos, 0);
+        planCpuNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
       }
       List<QueuedMove> moves = balancer.pollMoves(getImage(), nowNanos, SECOND_NANOS);
       admin.startMoves(moves);
@@ -167,7 +170,7 @@ final class ModelCluster {
 
   /** Returns the figures that journal/cells-and-balancer.md quotes. */
   String describeLayout() {
-    return "at %d s: last move at %d s, %d moves, %d copies, %.0f requests/s, %.1f leaders per topic, %.1f (at most %d) per application, imbalance %.2f, %s %s"
+    return "at %d s: last move at %d s, %d moves, %d copies, %.0f requests/s, %.1f leaders per topic, %.1f (at most %d) per application, imbalance %.2f, %s %s, %d ms per plan"
         .formatted(
             elapsedSeconds,
             lastMoveSeconds,
@@ -182,7 +185,11 @@ final class ModelCluster {
             countLeadersPerApplication().getMax(),
             computeImbalance(),
             getStatus().state(),
-            getStatus().movedPartitionCounts());
+            getStatus().movedPartitionCounts(),
+            planCpuNanos
+                * SyntheticLoad.INTERVAL_SECONDS
+                / Math.max(1, elapsedSeconds)
+                / 1_000_000);
   }
 
   private void completeMoves(List<QueuedMove> moves) {

@@ -85,17 +85,20 @@ final class SyntheticLoad {
     }
   }
 
-  /** Adds topics of 10 to 1,000 partitions whose rates span four orders of magnitude. */
-  void addMixedApplication(int application, int topicCount, double recordRate) {
+  /**
+   * Adds topics of 10 to 1,000 partitions whose rates span four orders of magnitude. The higher
+   * {@code sizeSkew}, the more of them are small.
+   */
+  void addMixedApplication(int application, int topicCount, double recordRate, int sizeSkew) {
     double[] weights = random.doubles(topicCount).map(value -> Math.pow(10, 4 * value)).toArray();
     for (double weight : weights) {
       addTopic(
           application,
           drawZipfRates(
-              (int) (10 * Math.pow(100, Math.pow(random.nextDouble(), 3))),
+              (int) (10 * Math.pow(100, Math.pow(random.nextDouble(), sizeSkew))),
               recordRate * weight / Arrays.stream(weights).sum()),
           100 << random.nextInt(4),
-          Math.max(2, topicCount / 20));
+          Math.max(2, (int) (recordRate / 10_000)));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.run;
 
+import io.quorumlog.controller.balancer.BalancerService;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
@@ -71,6 +72,8 @@ final class SeededRun {
         size == ClusterSize.LARGE || profile == FaultProfile.PERSISTENT
             ? createWideTopic(cluster)
             : List.of();
+    List<TopicPartition> balancedPartitions =
+        runsBalancer ? BalancerWorkload.createTopic(cluster) : List.of();
     ReplicaInvariants.install(cluster);
     Workloads workloads = new Workloads(cluster, partitions, plan, profile);
     workloads.addWideTopicWriters(widePartitions);
@@ -78,7 +81,7 @@ final class SeededRun {
       workloads.addWorkloads(cleanupTopic.createWorkloads());
     }
     if (runsBalancer) {
-      workloads.addBalancerOperator();
+      workloads.addBalancerOperator(balancedPartitions);
     }
     if (upgrades) {
       workloads.addWorkloads(List.of(new UpgradeWorkload(cluster)));
@@ -134,6 +137,11 @@ final class SeededRun {
     workloads.stop();
     partitions.forEach(cluster::readCommittedValues);
     widePartitions.forEach(cluster::readCommittedValues);
+    balancedPartitions.forEach(cluster::readCommittedValues);
+    if (simulator.getEventCount(BalancerService.FAILURE_EVENT) > 0) {
+      throw simulator.createFailure(
+          "a plan of the balancer has failed; a replay logs its cause", null);
+    }
 
     if (cleanupTopic != null) {
       cleanupTopic.checkReplicas();

@@ -88,9 +88,12 @@ public final class Workloads {
     workloads.addAll(additionalWorkloads);
   }
 
-  /** Requires a cluster with {@link BalancerWorkload#configureCluster}. */
-  public void addBalancerOperator() {
-    balancerOperator = new BalancerWorkload(cluster);
+  /** Requires a cluster with {@link BalancerWorkload#configureCluster}, and its topic. */
+  public void addBalancerOperator(List<TopicPartition> partitions) {
+    balancerOperator = new BalancerWorkload(cluster, partitions);
+    for (int index = 0; index < partitions.size(); index++) {
+      workloads.add(new WideTopicWorkload(cluster, partitions, 100 + index));
+    }
     workloads.add(balancerOperator);
   }
 
