@@ -26,6 +26,7 @@ import io.quorumlog.bench.workload.TopicSet;
 import io.quorumlog.bench.workload.Workload;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import io.quorumlog.node.NodeRole;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -63,6 +64,7 @@ final class BenchRun {
   private final Traffic lean;
   private final List<StepResult> steps = new ArrayList<>();
   private final List<FaultResult> faults = new ArrayList<>();
+  private MessageCounts initialCounts = MessageCounts.NONE;
   private int leaderEpochChanges;
   private @Nullable Backlog backlog;
   private @Nullable BacklogResult backlogResult;
@@ -132,10 +134,7 @@ final class BenchRun {
         if (!clusterOptions.isAttached()) {
           waitUntilStable(client);
         }
-        if (cluster != null) {
-          // The first scrape loads a broker's metrics library.
-          MessageCounts.readCounts(cluster.listBrokerMetricsAddresses());
-        }
+        initialCounts = readMessageCounts();
         result = measureCluster(stockDriver, client, administrator, creationSeconds);
       }
       // The topics of a failed run stay for inspection, and scattered ones for the other shards.
@@ -265,6 +264,7 @@ final class BenchRun {
             : new PauseNoise(cluster, Duration.ofMillis(options.noiseIntervalMillis), random)) {
       measureSteps();
     }
+    steps.add(steps.removeLast().withMessages(readMessageCounts().subtractCounts(initialCounts)));
     if (cluster != null && backlog != null && violations.getCount() == 0) {
       backlogResult =
           new BacklogPhases(backlog, cluster, client, stock, lean).runPhases(steps.getLast());
@@ -386,5 +386,13 @@ final class BenchRun {
 
   private List<NodeEntry> listNodes() {
     return cluster == null ? List.of() : cluster.readManifest().nodes();
+  }
+
+  /** A scrape runs cold code in every broker, so none falls within the measured steps. */
+  private MessageCounts readMessageCounts() throws IOException {
+    return MessageCounts.readCounts(
+        stock.produceLatencies.getTotalCount() + lean.produceLatencies.getTotalCount(),
+        cluster == null ? List.of() : cluster.listBrokerMetricsAddresses(),
+        listNodes().stream().anyMatch(node -> node.role() == NodeRole.BROKER));
   }
 }

@@ -12,7 +12,6 @@ import io.quorumlog.bench.report.StepResult;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.node.NodeRole;
 import java.io.IOException;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,15 +27,13 @@ final class StepMeasurement {
   private final List<NodeEntry> nodes;
   private final Map<Long, ProcessUsage> initialUsage;
   private final MachineUsage initialMachineUsage;
-  private final List<URI> metricsAddresses;
-  private final MessageCounts initialCounts;
+
   private final long startNanos;
   private final long initialStockCount;
   private final long initialLeanCount;
 
   StepMeasurement(Traffic stock, Traffic lean, @Nullable LocalCluster cluster) throws IOException {
-    metricsAddresses = cluster == null ? List.of() : cluster.listBrokerMetricsAddresses();
-    initialCounts = MessageCounts.readCounts(metricsAddresses);
+
     this.stock = stock;
     this.lean = lean;
     nodes = cluster == null ? List.of() : cluster.readManifest().nodes();
@@ -62,10 +59,7 @@ final class StepMeasurement {
     double stockRate = (stock.produceLatencies.getTotalCount() - initialStockCount) / seconds;
     double leanRate = (lean.produceLatencies.getTotalCount() - initialLeanCount) / seconds;
     boolean hasBrokers = !listPids(NodeRole.BROKER).isEmpty();
-    MessageCounts counts =
-        hasBrokers
-            ? MessageCounts.readCounts(metricsAddresses).subtractCounts(initialCounts)
-            : MessageCounts.NONE;
+
     RecoveryWaiter.waitForRecords(stock);
     RecoveryWaiter.waitForRecords(lean);
     return new StepResult(
@@ -75,7 +69,7 @@ final class StepMeasurement {
         sumUsage(listPids(NodeRole.BROKER), usage, seconds),
         sumUsage(listPids(NodeRole.CONTROLLER), usage, seconds),
         sumUsage(List.of(ProcessHandle.current().pid()), usage, seconds),
-        counts,
+        MessageCounts.NONE,
         hasBrokers ? machineBusyFraction : 0,
         stock.producerCount > 0 ? machineBusyFraction : 0);
   }

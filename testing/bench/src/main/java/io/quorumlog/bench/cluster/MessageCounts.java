@@ -9,16 +9,17 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * The work that this machine's brokers have done since they started.
+ * The work of this machine's brokers, and the records that its producers have had acknowledged.
  *
  * @param packets the TCP segments that the whole machine has sent and received
  */
-public record MessageCounts(long requests, long packets, long syncs) {
-  public static final MessageCounts NONE = new MessageCounts(0, 0, 0);
+public record MessageCounts(long records, long requests, long packets, long syncs) {
+  public static final MessageCounts NONE = new MessageCounts(0, 0, 0, 0);
 
   /** Requests and syncs are 0 for brokers without Quorumlog's metrics. */
-  public static MessageCounts readCounts(List<URI> metricsAddresses) throws IOException {
-    var counts = new MessageCounts(0, countPackets(), 0);
+  public static MessageCounts readCounts(
+      long records, List<URI> metricsAddresses, boolean hasBrokers) throws IOException {
+    var counts = new MessageCounts(records, 0, hasBrokers ? countPackets() : 0, 0);
     for (URI address : metricsAddresses) {
       try (InputStream input = address.toURL().openStream()) {
         List<String> lines =
@@ -26,6 +27,7 @@ public record MessageCounts(long requests, long packets, long syncs) {
         counts =
             counts.addCounts(
                 new MessageCounts(
+                    0,
                     sumSeries(lines, "quorumlog_request_duration_seconds_count"),
                     0,
                     sumSeries(lines, "quorumlog_sync_duration_seconds_count")));
@@ -36,12 +38,18 @@ public record MessageCounts(long requests, long packets, long syncs) {
 
   public MessageCounts addCounts(MessageCounts other) {
     return new MessageCounts(
-        requests + other.requests, packets + other.packets, syncs + other.syncs);
+        records + other.records,
+        requests + other.requests,
+        packets + other.packets,
+        syncs + other.syncs);
   }
 
   public MessageCounts subtractCounts(MessageCounts other) {
     return new MessageCounts(
-        requests - other.requests, packets - other.packets, syncs - other.syncs);
+        records - other.records,
+        requests - other.requests,
+        packets - other.packets,
+        syncs - other.syncs);
   }
 
   private static long sumSeries(List<String> lines, String name) {

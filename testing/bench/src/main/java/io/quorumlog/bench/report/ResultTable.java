@@ -196,8 +196,7 @@ final class ResultTable {
     appendLine(
         "busiest machine: %.0f%% with brokers, %.0f%% with generators"
             .formatted(100 * step.machineBusyFraction(), 100 * step.generatorBusyFraction()));
-    double recordCount =
-        (step.stock().achievedRate() + step.lean().achievedRate()) * step.seconds();
+    double recordCount = (double) step.messages().records();
     if (recordCount > 0 && step.messages().packets() > 0) {
       appendLine(
           "per record: %.3f requests, %.3f packets, %.4f syncs"

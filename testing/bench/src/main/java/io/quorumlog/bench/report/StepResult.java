@@ -6,6 +6,7 @@ import io.quorumlog.bench.cluster.MessageCounts;
 /**
  * One measured interval at a constant rate, without injected faults.
  *
+ * @param messages in the last step, the counts since the warm-up began
  * @param machineBusyFraction the CPU utilization of the busiest machine with brokers, by all its
  *     processes
  * @param generatorBusyFraction the same for the machines that generate load
@@ -40,6 +41,19 @@ public record StepResult(
   public double getRecordsPerCpuSecond() {
     double cores = brokers.cores() + controllers.cores();
     return cores == 0 ? 0 : (stock.achievedRate + lean.achievedRate) / cores;
+  }
+
+  public StepResult withMessages(MessageCounts counts) {
+    return new StepResult(
+        seconds,
+        stock,
+        lean,
+        brokers,
+        controllers,
+        generators,
+        counts,
+        machineBusyFraction,
+        generatorBusyFraction);
   }
 
   StepResult mergeWith(StepResult other) {
