@@ -17,9 +17,11 @@ class TickTest {
   private static final int INTERVAL_MILLIS = 20;
   private static final int TICKS_PER_SECOND = 1_000 / INTERVAL_MILLIS;
 
+  /** Each broker has four peers, so its interval is twice the setting. */
   private final TestCluster cluster =
       new TestCluster(
-          11, BROKER_COUNT, Map.of("replica.tick.max.ms", Integer.toString(INTERVAL_MILLIS)));
+          11, BROKER_COUNT, Map.of("replica.tick.max.ms", Integer.toString(INTERVAL_MILLIS / 2)));
+
   private final List<PartitionId> partitions =
       cluster.createTopic(
           IntStream.rangeClosed(1, BROKER_COUNT)

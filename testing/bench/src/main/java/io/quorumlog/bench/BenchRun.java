@@ -109,9 +109,11 @@ final class BenchRun {
           stock.topics.getPartitionCount() + lean.topics.getPartitionCount(),
           client.fetchMetadata(List.of()).brokers().size());
       long creationStartNanos = System.nanoTime();
-      administrator.createTopics(
-          Stream.concat(stock.plan.listOwnTopics().stream(), lean.plan.listOwnTopics().stream())
-              .toList());
+      if (!options.usesExistingTopics) {
+        administrator.createTopics(
+            Stream.concat(stock.plan.listOwnTopics().stream(), lean.plan.listOwnTopics().stream())
+                .toList());
+      }
       TopicAdministrator.waitUntilWritable(
           new TopicSet(
               Stream.concat(stock.topics.getTopics().stream(), lean.topics.getTopics().stream())

@@ -104,6 +104,12 @@ final class RunOptions {
   private @Nullable Path scheduleFile;
 
   @Option(
+      names = "--existing-topics",
+      description =
+          "Uses the topics that an earlier run with this seed created and wrote no load to, such as a run before an upgrade.")
+  boolean usesExistingTopics;
+
+  @Option(
       names = "--lean-threads",
       paramLabel = "N",
       description = "The event loops of the lean driver (default: a quarter of the cores).")
