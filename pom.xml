@@ -34,6 +34,7 @@
     <module>tools/dump</module>
     <module>tools/cli</module>
     <module>testing/simulated-runtime</module>
+    <module>testing/harness</module>
     <module>testing/verify</module>
     <module>testing/bench</module>
     <module>testing/simulation</module>
@@ -135,6 +136,11 @@
       <dependency>
         <groupId>io.quorumlog</groupId>
         <artifactId>quorumlog-operations</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.quorumlog</groupId>
+        <artifactId>quorumlog-harness</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.quorumlog</groupId>
+      <artifactId>quorumlog-harness</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.quorumlog</groupId>
       <artifactId>quorumlog-operations</artifactId>
     </dependency>
     <dependency>

@@ -46,6 +46,7 @@ class ArchitectureTest {
               "io.quorumlog.operations..",
               "io.quorumlog.verify..",
               "io.quorumlog.bench..",
+              "io.quorumlog.harness.load..",
               "io.quorumlog.dump..",
               "io.quorumlog.runtime.system..")
           .should()
@@ -83,7 +84,8 @@ class ArchitectureTest {
     "coordinator, common runtime metadata storage replication protocol",
     "broker, common runtime raft metadata controllerclient storage replication protocol coordinator",
     "monitoring, common runtime raft metadata controllerclient storage replication protocol coordinator broker controller",
-    "node, common runtime metadata broker controller monitoring"
+    "node, common runtime metadata broker controller monitoring",
+    "harness, ''"
   })
   void dependsOnlyOnAllowedModules(String module, String allowedModules) {
     createModuleRule(module, allowedModules).check(PRODUCT);

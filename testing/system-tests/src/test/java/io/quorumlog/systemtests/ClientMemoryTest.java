@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.quorumlog.cli.demo.GroupReader;
-import io.quorumlog.cli.demo.RecordStream;
+import io.quorumlog.harness.load.GroupReader;
+import io.quorumlog.harness.load.RecordStream;
 import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.protocol.ClientCodec;

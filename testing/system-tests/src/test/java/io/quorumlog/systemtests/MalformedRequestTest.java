@@ -2,8 +2,8 @@ package io.quorumlog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorumlog.cli.demo.GroupReader;
-import io.quorumlog.cli.demo.RecordStream;
+import io.quorumlog.harness.load.GroupReader;
+import io.quorumlog.harness.load.RecordStream;
 import io.quorumlog.launcher.BrokerConnection;
 import io.quorumlog.launcher.Topology;
 import java.io.IOException;

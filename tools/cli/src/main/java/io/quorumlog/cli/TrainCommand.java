@@ -1,8 +1,8 @@
 package io.quorumlog.cli;
 
-import io.quorumlog.cli.demo.GroupReader;
-import io.quorumlog.cli.demo.RecordStream;
 import io.quorumlog.common.StartupException;
+import io.quorumlog.harness.load.GroupReader;
+import io.quorumlog.harness.load.RecordStream;
 import io.quorumlog.launcher.ClusterConfigurator;
 import io.quorumlog.launcher.ClusterDirectory;
 import io.quorumlog.launcher.ClusterManifest;

@@ -1,11 +1,11 @@
 package io.quorumlog.bench.backlog;
 
-import io.quorumlog.bench.load.RecordChecker;
-import io.quorumlog.bench.load.Violations;
-import io.quorumlog.bench.workload.RecordValues;
 import io.quorumlog.bench.workload.TopicSet;
 import io.quorumlog.bench.workload.WeightedSampler;
 import io.quorumlog.bench.workload.Workload;
+import io.quorumlog.harness.load.RecordChecker;
+import io.quorumlog.harness.load.RecordValues;
+import io.quorumlog.harness.load.Violations;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,7 +44,9 @@ public final class Backlog {
     this.topics = topics;
     this.bootstrapServers = bootstrapServers;
     this.violations = violations;
-    checker = new RecordChecker(topics, 1, 1, violations);
+    checker =
+        new RecordChecker(
+            topics.getPartitionCount(), topics::getTopicPartition, 1, 1, _ -> true, violations);
     recordCounts = new long[topics.getPartitionCount()];
   }
 
@@ -98,11 +100,9 @@ public final class Backlog {
     while (readers.size() < Math.min(READER_COUNT, recordCounts.length)) {
       int readerIndex = readers.size();
       readers.add(
-          Thread.ofPlatform()
-              .name("backlog-read-" + readerIndex)
-              .uncaughtExceptionHandler(
-                  (_, cause) -> violations.addViolation("a backlog reader failed: " + cause))
-              .start(() -> readPartitions(readerIndex)));
+          violations.createThread(
+              "backlog-read-" + readerIndex, () -> readPartitions(readerIndex)));
+      readers.getLast().start();
     }
     for (Thread reader : readers) {
       reader.join();

@@ -2,8 +2,8 @@ package io.quorumlog.bench.fault;
 
 import io.quorumlog.bench.cluster.ClusterClient;
 import io.quorumlog.bench.cluster.ClusterView;
-import io.quorumlog.bench.load.Violations;
 import io.quorumlog.bench.report.Timeline;
+import io.quorumlog.harness.load.Violations;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

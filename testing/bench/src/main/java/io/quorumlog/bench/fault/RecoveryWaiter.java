@@ -2,8 +2,8 @@ package io.quorumlog.bench.fault;
 
 import io.quorumlog.bench.cluster.ClusterClient;
 import io.quorumlog.bench.cluster.ClusterView;
-import io.quorumlog.bench.load.RecordChecker;
 import io.quorumlog.bench.load.Traffic;
+import io.quorumlog.harness.load.RecordChecker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.quorumlog.bench.lean;
 
 import io.quorumlog.bench.cluster.ProduceRequests;
-import io.quorumlog.bench.load.ArrivalSchedule;
 import io.quorumlog.bench.load.PartitionChooser;
 import io.quorumlog.bench.load.Traffic;
+import io.quorumlog.harness.load.ArrivalSchedule;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.nio.ByteBuffer;
 import java.time.Duration;

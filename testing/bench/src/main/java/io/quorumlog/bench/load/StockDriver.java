@@ -2,6 +2,8 @@ package io.quorumlog.bench.load;
 
 import io.quorumlog.bench.workload.TopicSet;
 import io.quorumlog.bench.workload.Workload;
+import io.quorumlog.harness.load.ConsumerLoop;
+import io.quorumlog.harness.load.ProducerLoop;
 import java.io.Closeable;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -11,31 +13,25 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.locks.LockSupport;
-import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.WakeupException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
-/** Runs unmodified Java producers and consumer groups, each client on its own thread. */
+/**
+ * Runs the stock Java producers and consumer groups of a workload, each in a loop of the harness.
+ */
 public final class StockDriver implements Closeable {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
-  private static final long MAX_SLEEP_NANOS = 10_000_000;
 
   private final Traffic traffic;
   private final String bootstrapServers;
-  private final List<Thread> threads = new ArrayList<>();
-  private final List<KafkaConsumer<byte[], ByteBuffer>> consumers = new ArrayList<>();
-  private final List<KafkaProducer<byte[], byte[]>> producers = new ArrayList<>();
-  private volatile boolean isClosed;
+  private final List<Producer<byte[], byte[]>> producers = new ArrayList<>();
+  private final List<ProducerLoop> producerLoops = new ArrayList<>();
+  private final List<ConsumerLoop> consumerLoops = new ArrayList<>();
 
   public StockDriver(Traffic traffic, String bootstrapServers) {
     this.traffic = traffic;
@@ -45,12 +41,17 @@ public final class StockDriver implements Closeable {
   public void startClients() {
     for (int index = 0; index < traffic.producerCount; index++) {
       int producerIndex = traffic.plan.firstProducerIndex() + index;
-      KafkaProducer<byte[], byte[]> producer = createProducer();
+      var producer = createProducer();
       producers.add(producer);
-      ArrivalSchedule schedule = traffic.createSchedule(producerIndex);
-      SplittableRandom random = traffic.splitRandom();
-      startThread(
-          "stock-send-" + index, () -> runProducer(producer, producerIndex, schedule, random));
+      producerLoops.add(
+          new ProducerLoop(
+              "stock-send-" + index,
+              producer,
+              traffic.topics.getNames(),
+              traffic.createSchedule(producerIndex),
+              createRecordSource(producerIndex),
+              traffic.violations));
+      producerLoops.getLast().start();
     }
     for (TopicSet.Topic topic : traffic.plan.listOwnTopics()) {
       String topicName = topic.name();
@@ -58,12 +59,17 @@ public final class StockDriver implements Closeable {
           index < traffic.workload.groupsPerTopic() * traffic.workload.membersPerGroup();
           index++) {
         int groupIndex = index / traffic.workload.membersPerGroup();
-        KafkaConsumer<byte[], ByteBuffer> consumer =
-            createConsumer(traffic.getGroupId(topicName, groupIndex));
-        consumers.add(consumer);
+        var consumer = createConsumer(traffic.getGroupId(topicName, groupIndex));
+        consumer.subscribe(List.of(topicName), new RebalanceCounter());
         traffic.unassignedMemberCount.incrementAndGet();
-        startThread(
-            "stock-poll-" + consumers.size(), () -> runConsumer(consumer, topicName, groupIndex));
+        consumerLoops.add(
+            new ConsumerLoop(
+                "stock-poll-" + (consumerLoops.size() + 1),
+                consumer,
+                POLL_TIMEOUT,
+                createRecordHandler(topicName, groupIndex),
+                traffic.violations));
+        consumerLoops.getLast().start();
       }
     }
   }
@@ -79,28 +85,21 @@ public final class StockDriver implements Closeable {
 
   @Override
   public void close() {
-    isClosed = true;
-    consumers.forEach(KafkaConsumer::wakeup);
+    producerLoops.forEach(loop -> loop.requestStop(CLOSE_TIMEOUT));
+    consumerLoops.forEach(ConsumerLoop::requestStop);
     try {
-      for (Thread thread : threads) {
-        thread.join(CLOSE_TIMEOUT);
+      for (ProducerLoop loop : producerLoops) {
+        loop.waitUntilStopped(CLOSE_TIMEOUT);
+      }
+      for (ConsumerLoop loop : consumerLoops) {
+        loop.waitUntilStopped(CLOSE_TIMEOUT);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private void startThread(String name, Runnable client) {
-    threads.add(
-        Thread.ofPlatform()
-            .name(name)
-            .daemon()
-            .uncaughtExceptionHandler(
-                (_, cause) -> traffic.violations.addViolation(name + " failed: " + cause))
-            .start(client));
-  }
-
-  private KafkaProducer<byte[], byte[]> createProducer() {
+  private Producer<byte[], byte[]> createProducer() {
     Workload workload = traffic.workload;
     Map<String, Object> config =
         new HashMap<>(
@@ -116,10 +115,10 @@ public final class StockDriver implements Closeable {
     // Otherwise a send to a rarely written topic would block the schedule for a metadata request.
     config.put("metadata.max.idle.ms", Duration.ofDays(1).toMillis());
     config.putAll(workload.producerConfig());
-    return new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
+    return ProducerLoop.createProducer(config);
   }
 
-  private KafkaConsumer<byte[], ByteBuffer> createConsumer(String groupId) {
+  private Consumer<byte[], ByteBuffer> createConsumer(String groupId) {
     Workload workload = traffic.workload;
     Map<String, Object> config =
         new HashMap<>(
@@ -139,80 +138,48 @@ public final class StockDriver implements Closeable {
                 "auto.commit.interval.ms",
                 workload.commitIntervalMs()));
     config.putAll(workload.consumerConfig());
-    return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteBufferDeserializer());
+    return ConsumerLoop.createConsumer(config);
   }
 
-  private void runProducer(
-      KafkaProducer<byte[], byte[]> producer,
-      int producerIndex,
-      ArrivalSchedule schedule,
-      SplittableRandom random) {
+  private ProducerLoop.RecordSource createRecordSource(int producerIndex) {
+    SplittableRandom random = traffic.splitRandom();
     LatencySeries.Meter meter = traffic.produceLatencies.createMeter();
     PartitionChooser chooser = traffic.createPartitionChooser(producerIndex);
-    try {
-      traffic.topics.getNames().forEach(producer::partitionsFor);
-      while (!isClosed) {
-        long nowNanos = System.nanoTime();
-        if (!schedule.isRecordDue(nowNanos)) {
-          LockSupport.parkNanos(Math.min(MAX_SLEEP_NANOS, schedule.getDelayNanos(nowNanos)));
-          continue;
-        }
-        long scheduledNanos = schedule.takeScheduledNanos();
-        int partitionIndex = chooser.choosePartitionIndex();
-        byte[] value =
-            traffic.values.createValue(
-                partitionIndex,
-                producerIndex,
-                traffic.checker.assignSequence(producerIndex, partitionIndex),
-                scheduledNanos,
-                random);
-        var _ =
-            producer.send(
-                new ProducerRecord<>(
-                    traffic.topics.getTopicName(partitionIndex),
-                    traffic.topics.getPartition(partitionIndex),
-                    null,
-                    value),
-                (_, failure) -> {
-                  if (failure != null) {
-                    traffic.violations.addViolation(
-                        "failed send: %s: %s"
-                            .formatted(traffic.topics.getTopicPartition(partitionIndex), failure));
-                    return;
-                  }
-                  meter.recordLatency(partitionIndex, System.nanoTime() - scheduledNanos);
-                  traffic.checker.countAcknowledged(producerIndex, partitionIndex, 1);
-                });
-      }
-    } finally {
-      producer.close(CLOSE_TIMEOUT);
-    }
+    return (loop, scheduledNanos) -> {
+      int partitionIndex = chooser.choosePartitionIndex();
+      int sequence = traffic.checker.assignSequence(producerIndex, partitionIndex);
+      byte[] value =
+          traffic.values.createValue(
+              partitionIndex, producerIndex, sequence, scheduledNanos, random);
+      loop.sendRecord(
+          new ProducerRecord<>(
+              traffic.topics.getTopicName(partitionIndex),
+              traffic.topics.getPartition(partitionIndex),
+              null,
+              value),
+          () -> {
+            meter.recordLatency(partitionIndex, System.nanoTime() - scheduledNanos);
+            traffic.checker.countAcknowledged(producerIndex, partitionIndex, 1);
+          });
+    };
   }
 
-  private void runConsumer(
-      KafkaConsumer<byte[], ByteBuffer> consumer, String topicName, int groupIndex) {
+  private ConsumerLoop.RecordHandler createRecordHandler(String topicName, int groupIndex) {
     LatencySeries.Meter meter = traffic.endToEndLatencies.createMeter();
     int firstPartitionIndex = traffic.topics.getPartitionIndex(topicName, 0);
-    try {
-      consumer.subscribe(List.of(topicName), new RebalanceCounter());
-      while (!isClosed) {
-        var records = consumer.poll(POLL_TIMEOUT);
-        long nowNanos = System.nanoTime();
-        for (ConsumerRecord<byte[], ByteBuffer> record : records) {
-          traffic.consumeRecord(
-              groupIndex,
-              firstPartitionIndex + record.partition(),
-              record.offset(),
-              record.value(),
-              meter,
-              nowNanos);
-        }
+    return records -> {
+      long nowNanos = System.nanoTime();
+      for (ConsumerRecord<byte[], ByteBuffer> record : records) {
+        traffic.consumeRecord(
+            groupIndex,
+            firstPartitionIndex + record.partition(),
+            record.offset(),
+            record.value(),
+            meter,
+            nowNanos);
       }
-    } catch (WakeupException e) {
-      // Only close() wakes a consumer.
-    } finally {
-      consumer.close(CloseOptions.timeout(CLOSE_TIMEOUT));
-    }
+      return true;
+    };
   }
 
   /** Counts every assignment of one member after its first. */

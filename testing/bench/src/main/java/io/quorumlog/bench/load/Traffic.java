@@ -1,9 +1,12 @@
 package io.quorumlog.bench.load;
 
 import io.quorumlog.bench.workload.DriverPlan;
-import io.quorumlog.bench.workload.RecordValues;
 import io.quorumlog.bench.workload.TopicSet;
 import io.quorumlog.bench.workload.Workload;
+import io.quorumlog.harness.load.ArrivalSchedule;
+import io.quorumlog.harness.load.RecordChecker;
+import io.quorumlog.harness.load.RecordValues;
+import io.quorumlog.harness.load.Violations;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.SplittableRandom;
@@ -53,7 +56,13 @@ public final class Traffic {
         new PartitionDistribution(plan, plan.partitionShares(), workload.crossingShare());
     values = new RecordValues(workload.minRecordBytes(), workload.maxRecordBytes(), random);
     checker =
-        new RecordChecker(topics, plan.writerCount(), groupCount, plan::isOwnPartition, violations);
+        new RecordChecker(
+            topics.getPartitionCount(),
+            topics::getTopicPartition,
+            plan.writerCount(),
+            groupCount,
+            plan::isOwnPartition,
+            violations);
     produceLatencies = new LatencySeries(topics.getPartitionCount());
     endToEndLatencies = new LatencySeries(topics.getPartitionCount());
   }
@@ -81,7 +90,7 @@ public final class Traffic {
   public ArrivalSchedule createSchedule(int producerIndex) {
     int application = getApplication(producerIndex);
     int applicationProducerCount = Collections.frequency(plan.producerApplications(), application);
-    return new ArrivalSchedule(
+    return ArrivalSchedule.createPoisson(
         () ->
             workloadRecordsPerSecond
                 * distribution.getSampler(application).getTotalWeight()

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.quorumlog.common.StartupException;
+import io.quorumlog.harness.load.RecordValues;
 import io.quorumlog.launcher.JsonFiles;
 import java.io.IOException;
 import java.io.InputStream;

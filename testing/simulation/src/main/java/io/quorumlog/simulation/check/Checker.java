@@ -7,10 +7,15 @@ interface Checker {
   /** Throws an {@link AssertionError} if {@code observation} contradicts the earlier ones. */
   void checkObservation(Observation observation);
 
+  /** Reports {@code violation} of this property. */
+  default void fail(String violation) {
+    throw new AssertionError(getClass().getSimpleName() + ": " + violation);
+  }
+
   /** Reports a violation of this property unless {@code condition} holds. */
   default void require(boolean condition, Supplier<String> violation) {
     if (!condition) {
-      throw new AssertionError(getClass().getSimpleName() + ": " + violation.get());
+      fail(violation.get());
     }
   }
 }

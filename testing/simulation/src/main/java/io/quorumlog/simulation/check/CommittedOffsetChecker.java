@@ -1,9 +1,8 @@
 package io.quorumlog.simulation.check;
 
+import io.quorumlog.harness.check.OffsetRegister;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * A group's committed offset is a linearizable register. A commit without an acknowledgement may
@@ -12,35 +11,33 @@ import java.util.Set;
  * one.
  */
 final class CommittedOffsetChecker implements Checker {
-  private static final long NO_OFFSET = -1;
+  private final Map<String, OffsetRegister> registers = new HashMap<>();
 
-  private final Map<String, Long> currentOffsets = new HashMap<>();
-  private final Set<Observation.OffsetCommitted> unresolvedCommits = new HashSet<>();
+  /** Orders the operations, which never overlap because each group has one sequential client. */
+  private long logicalTime;
 
   @Override
   public void checkObservation(Observation observation) {
+    long time = logicalTime++;
     switch (observation) {
-      case Observation.OffsetCommitted commit when commit.acknowledged() -> {
-        currentOffsets.put(commit.groupId(), commit.offset());
-        unresolvedCommits.removeIf(
-            earlier ->
-                earlier.connectionAnswered()
-                    && earlier.groupId().equals(commit.groupId())
-                    && earlier.offset() < commit.offset());
-      }
-      case Observation.OffsetCommitted commit -> unresolvedCommits.add(commit);
-      case Observation.CommittedOffsetRead(String groupId, long offset) -> {
-        long expectedOffset = currentOffsets.getOrDefault(groupId, NO_OFFSET);
-        require(
-            offset == expectedOffset
-                || unresolvedCommits.removeIf(
-                    commit -> commit.groupId().equals(groupId) && commit.offset() == offset),
-            () ->
-                "group %s returned offset=%d, expected %d"
-                    .formatted(groupId, offset, expectedOffset));
-        currentOffsets.put(groupId, offset);
-      }
+      case Observation.OffsetCommitted commit ->
+          getRegister(commit.groupId())
+              .addCommit(
+                  new OffsetRegister.Commit(
+                      commit.offset(),
+                      time,
+                      time,
+                      commit.acknowledged(),
+                      commit.connectionAnswered()));
+      case Observation.CommittedOffsetRead read ->
+          getRegister(read.groupId())
+              .checkRead(read.offset(), time, time)
+              .ifPresent(violation -> fail(violation + " " + read));
       default -> {}
     }
+  }
+
+  private OffsetRegister getRegister(String groupId) {
+    return registers.computeIfAbsent(groupId, _ -> new OffsetRegister());
   }
 }

@@ -1,8 +1,8 @@
 package io.quorumlog.simulation.check;
 
+import io.quorumlog.harness.check.RequiredRecords;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -10,31 +10,29 @@ import org.apache.kafka.common.TopicPartition;
  * it lies below the start offset.
  */
 final class DurabilityChecker implements Checker {
-  private final Map<TopicPartition, Map<Long, String>> promisedValues = new HashMap<>();
+  private final RequiredRecords<TopicPartition, String, Object> requiredRecords =
+      new RequiredRecords<>();
 
   @Override
   public void checkObservation(Observation observation) {
     switch (observation) {
       case Observation.Acknowledged write ->
-          getPromisedValues(write.partition()).put(write.offset(), write.value());
-      case Observation.Fetched fetch ->
-          fetch
-              .records()
-              .forEach(
-                  stored ->
-                      getPromisedValues(fetch.partition()).put(stored.offset(), stored.value()));
+          requiredRecords.addRecord(write.partition(), write.offset(), write.value(), write);
+      case Observation.Fetched fetch -> {
+        for (Observation.StoredRecord stored : fetch.records()) {
+          requiredRecords.addRecord(fetch.partition(), stored.offset(), stored.value(), stored);
+        }
+      }
       case Observation.LogRead log -> {
-        Map<Long, String> missing =
-            new TreeMap<>(getPromisedValues(log.partition())).tailMap(log.startOffset());
-        log.records().forEach(stored -> missing.remove(stored.offset(), stored.value()));
+        Map<Long, String> valuesByOffset = new HashMap<>();
+        log.records().forEach(stored -> valuesByOffset.put(stored.offset(), stored.value()));
+        var lostRecords =
+            requiredRecords.listLostRecords(log.partition(), log.startOffset(), valuesByOffset);
         require(
-            missing.isEmpty(), () -> "%s lost the records %s".formatted(log.partition(), missing));
+            lostRecords.isEmpty(),
+            () -> "%s lost the records %s".formatted(log.partition(), lostRecords));
       }
       default -> {}
     }
-  }
-
-  private Map<Long, String> getPromisedValues(TopicPartition partition) {
-    return promisedValues.computeIfAbsent(partition, _ -> new HashMap<>());
   }
 }

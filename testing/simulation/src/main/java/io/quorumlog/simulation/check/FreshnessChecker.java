@@ -1,10 +1,6 @@
 package io.quorumlog.simulation.check;
 
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import io.quorumlog.harness.check.CompletedMaximum;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -13,7 +9,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class FreshnessChecker implements Checker {
   /** For each partition, the end offset that clients have known since each time. */
-  private final Map<TopicPartition, NavigableMap<Long, Long>> knownEndOffsets = new HashMap<>();
+  private final CompletedMaximum<TopicPartition> knownEndOffsets = new CompletedMaximum<>();
 
   @Override
   public void checkObservation(Observation observation) {
@@ -22,10 +18,10 @@ final class FreshnessChecker implements Checker {
         if (!write.retried()) {
           checkFresh(write.partition(), write.sendNanos(), write.offset(), write);
         }
-        raiseEndOffset(write.partition(), write.receiveNanos(), write.offset() + 1);
+        knownEndOffsets.addValue(write.partition(), write.receiveNanos(), write.offset() + 1);
       }
       case Observation.Fetched fetch when !fetch.records().isEmpty() ->
-          raiseEndOffset(
+          knownEndOffsets.addValue(
               fetch.partition(), fetch.receiveNanos(), fetch.records().getLast().offset() + 1);
       case Observation.EndOffsetRead read ->
           checkFresh(read.partition(), read.sendNanos(), read.endOffset(), read);
@@ -35,25 +31,11 @@ final class FreshnessChecker implements Checker {
 
   private void checkFresh(
       TopicPartition partition, long sendNanos, long offset, Observation observation) {
-    long knownEndOffset = getEndOffsetKnownAt(partition, sendNanos);
+    long knownEndOffset = Math.max(0, knownEndOffsets.getMaximumBefore(partition, sendNanos + 1));
     require(
         offset >= knownEndOffset,
         () ->
             "%s is stale: clients already knew endOffset=%d"
                 .formatted(observation, knownEndOffset));
-  }
-
-  private void raiseEndOffset(TopicPartition partition, long timeNanos, long endOffset) {
-    if (endOffset > getEndOffsetKnownAt(partition, timeNanos)) {
-      knownEndOffsets.computeIfAbsent(partition, _ -> new TreeMap<>()).put(timeNanos, endOffset);
-    }
-  }
-
-  private long getEndOffsetKnownAt(TopicPartition partition, long timeNanos) {
-    var entry =
-        knownEndOffsets
-            .getOrDefault(partition, Collections.emptyNavigableMap())
-            .floorEntry(timeNanos);
-    return entry == null ? 0 : entry.getValue();
   }
 }

@@ -1,9 +1,8 @@
 package io.quorumlog.simulation.check;
 
-import java.util.HashMap;
+import io.quorumlog.harness.check.RecordPositions;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 
@@ -12,10 +11,7 @@ import org.apache.kafka.common.TopicPartition;
  * no offset, except in a compacted topic.
  */
 final class LogAgreementChecker implements Checker {
-  private record Position(TopicPartition partition, long offset) {}
-
-  private final Map<Position, String> valuesByPosition = new HashMap<>();
-  private final Map<String, Position> positionsByValue = new HashMap<>();
+  private final RecordPositions<TopicPartition, String> positions = new RecordPositions<>();
   private final Set<String> compactedTopics = new HashSet<>();
 
   @Override
@@ -25,7 +21,7 @@ final class LogAgreementChecker implements Checker {
     } else if (observation instanceof Observation.ReplicaRead log) {
       checkRecords(log.partition(), log.startOffset(), log.records());
     } else if (observation instanceof Observation.Acknowledged write) {
-      checkRecord(new Position(write.partition(), write.offset()), write.value());
+      positions.checkRecord(write.partition(), write.offset(), write.value()).ifPresent(this::fail);
     } else if (observation instanceof Observation.Fetched fetch) {
       checkRecords(fetch.partition(), fetch.fetchOffset(), fetch.records());
     }
@@ -42,18 +38,7 @@ final class LogAgreementChecker implements Checker {
               "offsets are not consecutive in %s from offset %d: %s"
                   .formatted(partition, fromOffset, records));
       expectedOffset = stored.offset() + 1;
-      checkRecord(new Position(partition, stored.offset()), stored.value());
+      positions.checkRecord(partition, stored.offset(), stored.value()).ifPresent(this::fail);
     }
-  }
-
-  private void checkRecord(Position position, String value) {
-    String knownValue = valuesByPosition.computeIfAbsent(position, _ -> value);
-    require(
-        knownValue.equals(value),
-        () -> "%s held %s and now holds %s".formatted(position, knownValue, value));
-    Position knownPosition = positionsByValue.computeIfAbsent(value, _ -> position);
-    require(
-        knownPosition.equals(position),
-        () -> "%s is duplicated at %s and %s".formatted(value, knownPosition, position));
   }
 }

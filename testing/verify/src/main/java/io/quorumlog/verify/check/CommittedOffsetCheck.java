@@ -1,10 +1,12 @@
 package io.quorumlog.verify.check;
 
+import io.quorumlog.harness.check.OffsetRegister;
 import io.quorumlog.verify.history.Event;
 import io.quorumlog.verify.history.Event.OffsetCommit;
 import io.quorumlog.verify.history.Event.OffsetRead;
 import io.quorumlog.verify.history.History;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,33 +15,34 @@ import java.util.Set;
 
 /** Checks that a group's committed offset behaves as one register on all brokers. */
 final class CommittedOffsetCheck {
-  private record CommitKey(String group, long offset) {}
 
   private CommittedOffsetCheck() {}
 
   static Verdict check(History history) {
     List<String> violations = new ArrayList<>();
-    Map<CommitKey, OffsetCommit> commits = new HashMap<>();
-    CompletedMaximum<String> acknowledgedOffsets = new CompletedMaximum<>();
+    Map<String, OffsetRegister> registers = new HashMap<>();
     Set<List<Object>> coordinators = new HashSet<>();
-    for (OffsetCommit commit : history.listEvents(OffsetCommit.class)) {
-      commits.put(new CommitKey(commit.group(), commit.offset()), commit);
-      if (commit.outcome() == Event.Outcome.ACKNOWLEDGED) {
-        acknowledgedOffsets.addValue(commit.group(), commit.endMicros(), commit.offset());
+    List<OffsetCommit> commits = history.listEvents(OffsetCommit.class);
+    for (OffsetCommit commit : commits) {
+      boolean isAcknowledged = commit.outcome() == Event.Outcome.ACKNOWLEDGED;
+      registers
+          .computeIfAbsent(commit.group(), _ -> new OffsetRegister())
+          .addCommit(
+              new OffsetRegister.Commit(
+                  commit.offset(), commit.startMicros(), commit.endMicros(), isAcknowledged, true));
+      if (isAcknowledged) {
         coordinators.add(List.of(commit.group(), commit.brokerId()));
       }
     }
-    List<OffsetRead> reads = history.listEvents(OffsetRead.class);
+    List<OffsetRead> reads =
+        history.listEvents(OffsetRead.class).stream()
+            .sorted(Comparator.comparingLong(OffsetRead::endMicros))
+            .toList();
     for (OffsetRead read : reads) {
-      OffsetCommit source = commits.get(new CommitKey(read.group(), read.offset()));
-      long acknowledgedOffset =
-          acknowledgedOffsets.getMaximumBefore(read.group(), read.startMicros());
-
-      if (read.offset() != -1 && (source == null || source.startMicros() > read.endMicros())) {
-        violations.add("never committed: " + read);
-      } else if (read.offset() < acknowledgedOffset) {
-        violations.add("offset %d was acknowledged before %s".formatted(acknowledgedOffset, read));
-      }
+      registers
+          .computeIfAbsent(read.group(), _ -> new OffsetRegister())
+          .checkRead(read.offset(), read.startMicros(), read.endMicros())
+          .ifPresent(violation -> violations.add(violation + " " + read));
     }
     long moveCount =
         coordinators.size() - coordinators.stream().map(List::getFirst).distinct().count();

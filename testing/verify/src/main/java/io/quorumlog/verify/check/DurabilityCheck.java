@@ -1,14 +1,15 @@
 package io.quorumlog.verify.check;
 
+import io.quorumlog.harness.check.ProducerOrder;
+import io.quorumlog.harness.check.RecordPositions;
+import io.quorumlog.harness.check.RequiredRecords;
 import io.quorumlog.verify.history.Event.FinalRecord;
 import io.quorumlog.verify.history.Event.Write;
 import io.quorumlog.verify.history.History;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Compares the acknowledged writes with the final logs. */
 final class DurabilityCheck {
@@ -17,29 +18,29 @@ final class DurabilityCheck {
   static Verdict check(History history, FinalLogs logs) {
     List<String> violations = new ArrayList<>();
     List<Write> acknowledged = FinalLogs.listAcknowledgedWrites(history);
-    if (logs.isComplete()) {
-      acknowledged.stream()
-          .filter(
-              write -> logs.findRecord(write.partition(), write.offset(), write.value()) == null)
-          .forEach(write -> violations.add("not at its acknowledged offset: " + write));
-    }
+    RequiredRecords<Integer, Long, Write> requiredRecords = new RequiredRecords<>();
+    acknowledged.forEach(
+        write ->
+            requiredRecords.addRecord(write.partition(), write.offset(), write.value(), write));
+    logs.listLostRecords(requiredRecords)
+        .forEach(write -> violations.add("not at its acknowledged offset: " + write));
     Map<Long, Write> writesByValue = new HashMap<>();
     history.listEvents(Write.class).forEach(write -> writesByValue.put(write.value(), write));
-    Set<Long> storedValues = new HashSet<>();
-    Map<List<Integer>, Long> lastValueByProducerAndPartition = new HashMap<>();
+    RecordPositions<Integer, Long> positions = new RecordPositions<>();
+    ProducerOrder<Integer> order = new ProducerOrder<>();
     for (FinalRecord record : logs.getRecords()) {
       Write write = writesByValue.get(record.value());
       if (write == null || write.partition() != record.partition()) {
         violations.add("never written to that partition: " + record);
-      } else if (!storedValues.add(record.value())) {
-        violations.add("stored twice: " + record);
-      } else if (write.brokerId() == Write.STOCK_CLIENT) {
-        Long previousValue =
-            lastValueByProducerAndPartition.put(
-                List.of(write.getWriterId(), write.partition()), record.value());
-        if (previousValue != null && previousValue > record.value()) {
-          violations.add("stored after a later write of its idempotent producer: " + record);
-        }
+        continue;
+      }
+      positions
+          .checkRecord(record.partition(), record.offset(), record.value())
+          .ifPresent(violations::add);
+      if (write.brokerId() == Write.STOCK_CLIENT) {
+        order
+            .checkRecord(write.partition(), write.getWriterId(), write.value(), record.offset())
+            .ifPresent(violation -> violations.add(violation + ": " + record));
       }
     }
     long leaderChangeCount =

@@ -1,5 +1,6 @@
 package io.quorumlog.verify.check;
 
+import io.quorumlog.harness.check.RequiredRecords;
 import io.quorumlog.verify.history.Event;
 import io.quorumlog.verify.history.Event.FinalPhase;
 import io.quorumlog.verify.history.Event.FinalRecord;
@@ -43,6 +44,16 @@ final class FinalLogs {
   @Nullable FinalRecord findRecord(int partition, long offset, long value) {
     FinalRecord record = recordsByPosition.get(new Position(partition, offset));
     return record != null && record.value() == value ? record : null;
+  }
+
+  /** Returns the events of the {@code requiredRecords} that complete logs lack. */
+  <E> List<E> listLostRecords(RequiredRecords<Integer, Long, E> requiredRecords) {
+    Map<Integer, Map<Long, Long>> logs = new HashMap<>();
+    for (FinalRecord record : records) {
+      logs.computeIfAbsent(record.partition(), _ -> new HashMap<>())
+          .put(record.offset(), record.value());
+    }
+    return complete ? requiredRecords.listLostRecords(logs) : List.of();
   }
 
   static List<Write> listAcknowledgedWrites(History history) {

@@ -1,5 +1,6 @@
 package io.quorumlog.verify.check;
 
+import io.quorumlog.harness.check.CompletedMaximum;
 import io.quorumlog.verify.history.Event;
 import io.quorumlog.verify.history.Event.FinalRecord;
 import io.quorumlog.verify.history.Event.Leadership;

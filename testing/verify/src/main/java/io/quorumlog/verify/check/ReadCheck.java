@@ -1,5 +1,7 @@
 package io.quorumlog.verify.check;
 
+import io.quorumlog.harness.check.CompletedMaximum;
+import io.quorumlog.harness.check.RequiredRecords;
 import io.quorumlog.verify.history.Event.Delivery;
 import io.quorumlog.verify.history.Event.EndOffsetRead;
 import io.quorumlog.verify.history.Event.FinalPhase;
@@ -20,15 +22,16 @@ final class ReadCheck {
     List<String> violations = new ArrayList<>();
     List<Delivery> deliveries = history.listEvents(Delivery.class);
     Map<String, Set<FinalLogs.Position>> positionsByReader = new HashMap<>();
+    RequiredRecords<Integer, Long, Delivery> requiredRecords = new RequiredRecords<>();
     for (Delivery delivery : deliveries) {
       positionsByReader
           .computeIfAbsent(delivery.reader(), _ -> new HashSet<>())
           .add(new FinalLogs.Position(delivery.partition(), delivery.offset()));
-      if (logs.isComplete()
-          && logs.findRecord(delivery.partition(), delivery.offset(), delivery.value()) == null) {
-        violations.add("delivered, but not in the final log: " + delivery);
-      }
+      requiredRecords.addRecord(
+          delivery.partition(), delivery.offset(), delivery.value(), delivery);
     }
+    logs.listLostRecords(requiredRecords)
+        .forEach(delivery -> violations.add("delivered, but not in the final log: " + delivery));
     List<Write> acknowledged = FinalLogs.listAcknowledgedWrites(history);
     history.listEvents(FinalPhase.class).stream()
         .flatMap(phase -> phase.groups().stream())

@@ -15,33 +15,38 @@ import org.apache.kafka.common.serialization.LongSerializer;
 /** Creates stock clients with their default timeouts. */
 record SoakClients(String bootstrapServers) {
   Admin createAdmin() {
-    return Admin.create(Map.of("bootstrap.servers", bootstrapServers));
+    return Admin.create(createBaseConfig());
   }
 
   Producer<Long, byte[]> createProducer() {
-    return new KafkaProducer<>(
-        Map.of("bootstrap.servers", bootstrapServers),
-        new LongSerializer(),
-        new ByteArraySerializer());
+    return new KafkaProducer<>(createBaseConfig(), new LongSerializer(), new ByteArraySerializer());
   }
 
   KafkaConsumer<Long, byte[]> joinGroup(String groupId, GroupProtocol protocol, String topicName) {
     var consumer =
         new KafkaConsumer<>(
-            Map.of(
-                "bootstrap.servers",
-                bootstrapServers,
-                "group.id",
-                groupId,
-                "group.protocol",
-                protocol.name(),
-                "auto.offset.reset",
-                "earliest",
-                "allow.auto.create.topics",
-                false),
+            createGroupConfig(groupId, protocol),
             new LongDeserializer(),
             new ByteArrayDeserializer());
     consumer.subscribe(List.of(topicName));
     return consumer;
+  }
+
+  Map<String, Object> createBaseConfig() {
+    return Map.of("bootstrap.servers", bootstrapServers);
+  }
+
+  Map<String, Object> createGroupConfig(String groupId, GroupProtocol protocol) {
+    return Map.of(
+        "bootstrap.servers",
+        bootstrapServers,
+        "group.id",
+        groupId,
+        "group.protocol",
+        protocol.name(),
+        "auto.offset.reset",
+        "earliest",
+        "allow.auto.create.topics",
+        false);
   }
 }

@@ -1,19 +1,26 @@
 package io.quorumlog.verify.soak;
 
+import io.quorumlog.harness.load.ArrivalSchedule;
+import io.quorumlog.harness.load.ConsumerLoop;
+import io.quorumlog.harness.load.ProducerLoop;
+import io.quorumlog.harness.load.RecordChecker;
+import io.quorumlog.harness.load.RecordValues;
+import io.quorumlog.harness.load.Violations;
 import io.quorumlog.operations.AdminCalls;
 import io.quorumlog.verify.load.ClientThreads;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.GroupProtocol;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * run.
  */
 final class SteadyLoad {
-  private static final Duration SEND_INTERVAL = Duration.ofMillis(2);
+  private static final int KEYS_PER_SECOND = 500;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration DELETION_INTERVAL = Duration.ofSeconds(10);
   private static final int VALUE_BYTES = 1000;
@@ -31,11 +38,15 @@ final class SteadyLoad {
 
   private final AtomicLong acknowledgedCount = new AtomicLong();
   private final AtomicLong consumedCount = new AtomicLong();
-  private volatile @Nullable Exception sendFailure;
+  private final Violations violations = new Violations();
+  private final RecordChecker checker =
+      RecordChecker.createForTopic(
+          SoakTopic.RETAINED_BY_TIME.name(), SoakTopic.PARTITION_COUNT, violations);
 
-  // Confined to the producer's and the consumer's thread respectively.
+  // Confined to the producer loop's thread.
+  private final SplittableRandom random = new SplittableRandom();
+  private final RecordValues values = new RecordValues(VALUE_BYTES, VALUE_BYTES, random);
   private long nextKey;
-  private final long[] expectedKeys = LongStream.range(0, SoakTopic.PARTITION_COUNT).toArray();
 
   void startClients(SoakClients clients, Admin admin, ClientThreads threads)
       throws InterruptedException {
@@ -45,29 +56,40 @@ final class SteadyLoad {
             .createTopics(
                 Arrays.stream(SoakTopic.values()).map(SoakTopic::createDefinition).toList())
             .all());
-    Producer<Long, byte[]> producer = clients.createProducer();
-    long startNanos = System.nanoTime();
+    var producerLoop =
+        new ProducerLoop(
+            "steady-send",
+            ProducerLoop.createProducer(clients.createBaseConfig()),
+            List.of(),
+            ArrivalSchedule.createUniform(KEYS_PER_SECOND),
+            this::sendRecords,
+            violations);
+    var consumer =
+        ConsumerLoop.createConsumer(clients.createGroupConfig("steady", GroupProtocol.CLASSIC));
+    consumer.subscribe(List.of(SoakTopic.RETAINED_BY_TIME.name()));
+    var consumerLoop =
+        new ConsumerLoop(
+            "steady-poll",
+            consumer,
+            POLL_INTERVAL,
+            records -> {
+              records.forEach(this::checkRecord);
+              consumer.commitSync();
+              LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+              return true;
+            },
+            violations);
+    producerLoop.start();
+    consumerLoop.start();
     threads.startClient(
         () -> {
-          producer.close();
-          checkSends();
+          consumerLoop.requestStop();
+          producerLoop.finishSends();
+          consumerLoop.waitUntilStopped();
+          violations.requireNone();
         },
         POLL_INTERVAL,
-        () -> {
-          checkSends();
-          while (nextKey < (System.nanoTime() - startNanos) / SEND_INTERVAL.toNanos()) {
-            sendRecords(producer, nextKey++);
-          }
-        });
-    var consumer =
-        clients.joinGroup("steady", GroupProtocol.CLASSIC, SoakTopic.RETAINED_BY_TIME.name());
-    threads.startClient(
-        consumer,
-        POLL_INTERVAL,
-        () -> {
-          consumer.poll(POLL_INTERVAL).forEach(this::checkRecord);
-          consumer.commitSync();
-        });
+        violations::requireNone);
     threads.startClient(
         () -> {},
         DELETION_INTERVAL,
@@ -94,48 +116,42 @@ final class SteadyLoad {
     return consumedCount.get();
   }
 
-  private void sendRecords(Producer<Long, byte[]> producer, long key) {
-    byte[] value = new byte[VALUE_BYTES];
-    ThreadLocalRandom.current().nextBytes(value);
+  private void sendRecords(ProducerLoop loop, long scheduledNanos) {
+    long key = nextKey++;
+    int partition = getPartition(key);
+    byte[] value =
+        values.createValue(
+            partition, 0, checker.assignSequence(0, partition), scheduledNanos, random);
     EnumSet.complementOf(EnumSet.of(SoakTopic.PERMANENT))
-        .forEach(topic -> sendRecord(producer, topic, key, value));
+        .forEach(topic -> sendRecord(loop, topic, key, value));
     if (key >= LIVE_KEY_COUNT) {
-      sendRecord(producer, SoakTopic.COMPACTED, key - LIVE_KEY_COUNT, null);
+      sendRecord(loop, SoakTopic.COMPACTED, key - LIVE_KEY_COUNT, null);
     }
   }
 
-  private void sendRecord(
-      Producer<Long, byte[]> producer, SoakTopic topic, long key, byte @Nullable [] value) {
-    var _ =
-        producer.send(
-            new ProducerRecord<>(topic.name(), (int) (key % SoakTopic.PARTITION_COUNT), key, value),
-            (_, failure) -> {
-              if (failure == null) {
-                acknowledgedCount.incrementAndGet();
-              } else {
-                sendFailure = failure;
-              }
-            });
+  private void sendRecord(ProducerLoop loop, SoakTopic topic, long key, byte @Nullable [] value) {
+    loop.sendRecord(
+        new ProducerRecord<>(topic.name(), getPartition(key), encodeKey(key), value),
+        acknowledgedCount::incrementAndGet);
   }
 
-  private void checkSends() {
-    if (sendFailure != null) {
-      throw new IllegalStateException("a send failed: " + sendFailure, sendFailure);
+  private void checkRecord(ConsumerRecord<byte[], ByteBuffer> record) {
+    long expectedKey = record.offset() * SoakTopic.PARTITION_COUNT + record.partition();
+    if (checker.checkExclusiveDelivery(record.partition(), record.offset(), record.value())
+        && Arrays.equals(record.key(), encodeKey(expectedKey))) {
+      consumedCount.incrementAndGet();
+    } else {
+      violations.addViolation(
+          "expected the first delivery of key %d at offset %d of %s-%d"
+              .formatted(expectedKey, record.offset(), record.topic(), record.partition()));
     }
   }
 
-  private void checkRecord(ConsumerRecord<Long, byte[]> record) {
-    if (record.key() != expectedKeys[record.partition()]) {
-      throw new IllegalStateException(
-          "expected key %d at offset %d of %s-%d, got %d"
-              .formatted(
-                  expectedKeys[record.partition()],
-                  record.offset(),
-                  record.topic(),
-                  record.partition(),
-                  record.key()));
-    }
-    expectedKeys[record.partition()] += SoakTopic.PARTITION_COUNT;
-    consumedCount.incrementAndGet();
+  private static int getPartition(long key) {
+    return (int) (key % SoakTopic.PARTITION_COUNT);
+  }
+
+  private static byte[] encodeKey(long key) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(key).array();
   }
 }

@@ -1,5 +1,7 @@
 package io.quorumlog.cli.demo;
 
+import io.quorumlog.harness.load.GroupReader;
+import io.quorumlog.harness.load.RecordStream;
 import io.quorumlog.launcher.TemporaryCluster;
 import java.io.IOException;
 import java.time.Duration;

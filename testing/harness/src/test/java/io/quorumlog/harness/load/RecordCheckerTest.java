@@ -1,20 +1,23 @@
-package io.quorumlog.bench.load;
+package io.quorumlog.harness.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.quorumlog.bench.workload.RecordValues;
-import io.quorumlog.bench.workload.TopicSet;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecordCheckerTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final RecordValues values = new RecordValues(30, 60, random);
   private final Violations violations = new Violations();
   private final RecordChecker checker =
-      new RecordChecker(new TopicSet("orders", 1, 2), 1, 2, violations);
+      new RecordChecker(
+          2, index -> new TopicPartition("orders-0", index), 1, 2, _ -> true, violations);
 
   @BeforeEach
   void sendThreeRecords() {
@@ -86,6 +89,34 @@ class RecordCheckerTest {
     checker.assignSequence(0, 0);
     assertThat(checker.capturePendingRecords().findIncompleteRecord())
         .contains("unacknowledged record: orders-0-0, producer=0, sequence=3");
+  }
+
+  @Test
+  void countsRepeatedExclusiveDeliveryOnce() {
+    assertThat(deliverExclusively(0, 0)).isTrue();
+    assertThat(deliverExclusively(0, 0)).isFalse();
+    assertThat(deliverExclusively(1, 1)).isTrue();
+    violations.requireNone();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 0, unexpected record",
+    "1, 2, unexpected record",
+    "2, 1, unexpected record",
+    "0, 1, unexpected record",
+    "2, 2, missing record"
+  })
+  void rejectsExclusiveDeliveryAtWrongOffset(long offset, int sequence, String expectedPrefix) {
+    deliverExclusively(0, 0);
+    deliverExclusively(offset, sequence);
+    assertViolation(expectedPrefix);
+    assertThatThrownBy(violations::requireNone).hasMessageContaining(expectedPrefix);
+  }
+
+  private boolean deliverExclusively(long offset, int sequence) {
+    return checker.checkExclusiveDelivery(
+        0, offset, ByteBuffer.wrap(values.createValue(0, 0, sequence, 0, random)));
   }
 
   private void deliverSequences(int groupIndex, int... sequences) {

@@ -1,21 +1,33 @@
-package io.quorumlog.bench.load;
+package io.quorumlog.harness.load;
 
 import java.util.SplittableRandom;
 import java.util.function.DoubleSupplier;
 
 /**
- * One producer's Poisson process. It never adapts to the cluster: a late record keeps its scheduled
+ * One producer's send times. It never adapts to the cluster: a late record keeps its scheduled
  * time. Not thread-safe.
  */
 public final class ArrivalSchedule {
   private final DoubleSupplier recordsPerSecond;
-  private final SplittableRandom random;
+
+  /** Supplies the intervals between records, as multiples of their mean. */
+  private final DoubleSupplier relativeIntervals;
+
   private boolean isStarted;
   private long nextNanos;
 
-  ArrivalSchedule(DoubleSupplier recordsPerSecond, SplittableRandom random) {
+  private ArrivalSchedule(DoubleSupplier recordsPerSecond, DoubleSupplier relativeIntervals) {
     this.recordsPerSecond = recordsPerSecond;
-    this.random = random;
+    this.relativeIntervals = relativeIntervals;
+  }
+
+  public static ArrivalSchedule createPoisson(
+      DoubleSupplier recordsPerSecond, SplittableRandom random) {
+    return new ArrivalSchedule(recordsPerSecond, random::nextExponential);
+  }
+
+  public static ArrivalSchedule createUniform(double recordsPerSecond) {
+    return new ArrivalSchedule(() -> recordsPerSecond, () -> 1);
   }
 
   public boolean isRecordDue(long nowNanos) {
@@ -34,7 +46,7 @@ public final class ArrivalSchedule {
     long scheduledNanos = nextNanos;
     double rate = recordsPerSecond.getAsDouble();
     if (rate > 0) {
-      nextNanos += (long) (random.nextExponential() * 1e9 / rate);
+      nextNanos += (long) (relativeIntervals.getAsDouble() * 1e9 / rate);
     }
     return scheduledNanos;
   }

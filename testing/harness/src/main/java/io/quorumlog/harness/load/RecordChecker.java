@@ -1,7 +1,5 @@
-package io.quorumlog.bench.load;
+package io.quorumlog.harness.load;
 
-import io.quorumlog.bench.workload.RecordValues;
-import io.quorumlog.bench.workload.TopicSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,7 +7,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * counter per stream and group replaces a history.
  */
 public final class RecordChecker {
-  private final TopicSet topics;
+  private final IntFunction<TopicPartition> partitionsByIndex;
   private final Violations violations;
   private final int partitionCount;
   private final IntPredicate isReadPartition;
@@ -29,24 +29,21 @@ public final class RecordChecker {
 
   private record GroupProgress(AtomicIntegerArray deliveredCounts, AtomicLongArray nextOffsets) {}
 
-  public RecordChecker(
-      TopicSet topics, int producerCount, int groupsPerTopic, Violations violations) {
-    this(topics, producerCount, groupsPerTopic, _ -> true, violations);
-  }
-
   /**
+   * @param partitionsByIndex names the partitions, which are numbered from 0 across all topics
    * @param isReadPartition whether the groups of this process read the partition with that index
    */
   public RecordChecker(
-      TopicSet topics,
+      int partitionCount,
+      IntFunction<TopicPartition> partitionsByIndex,
       int producerCount,
       int groupsPerTopic,
       IntPredicate isReadPartition,
       Violations violations) {
     this.isReadPartition = isReadPartition;
-    this.topics = topics;
+    this.partitionsByIndex = partitionsByIndex;
     this.violations = violations;
-    partitionCount = topics.getPartitionCount();
+    this.partitionCount = partitionCount;
     int streamCount = Math.multiplyExact(partitionCount, producerCount);
     sentCounts = new AtomicIntegerArray(streamCount);
     acknowledgedCounts = new AtomicIntegerArray(streamCount);
@@ -55,6 +52,13 @@ public final class RecordChecker {
           new GroupProgress(
               new AtomicIntegerArray(streamCount), new AtomicLongArray(partitionCount)));
     }
+  }
+
+  /** Returns a checker for one producer and one group of {@code topic}. */
+  public static RecordChecker createForTopic(
+      String topic, int partitionCount, Violations violations) {
+    return new RecordChecker(
+        partitionCount, index -> new TopicPartition(topic, index), 1, 1, _ -> true, violations);
   }
 
   /** Counts a record as sent and returns its sequence number. */
@@ -84,7 +88,7 @@ public final class RecordChecker {
     if (!RecordValues.isIntact(value, partitionIndex)) {
       violations.addViolation(
           "corrupt record: %s, offset=%d"
-              .formatted(topics.getTopicPartition(partitionIndex), offset));
+              .formatted(partitionsByIndex.apply(partitionIndex), offset));
       return false;
     }
     int streamIndex = getStreamIndex(RecordValues.getProducerIndex(value), partitionIndex);
@@ -103,6 +107,23 @@ public final class RecordChecker {
     }
     group.deliveredCounts.setRelease(streamIndex, Math.max(expectedSequence, sequence + 1));
     return sequence >= expectedSequence;
+  }
+
+  /**
+   * Like {@link #checkDelivery} for group 0, in a partition that only producer 0 writes. There a
+   * record's offset must equal its sequence number, also in a repeated delivery.
+   */
+  public boolean checkExclusiveDelivery(
+      int partitionIndex, long offset, @Nullable ByteBuffer value) {
+    if (value == null
+        || !RecordValues.isIntact(value, partitionIndex)
+        || RecordValues.getSequence(value) != offset) {
+      violations.addViolation(
+          "unexpected record: %s, offset=%d does not hold an intact record with that sequence number"
+              .formatted(partitionsByIndex.apply(partitionIndex), offset));
+      return false;
+    }
+    return checkDelivery(0, partitionIndex, offset, value);
   }
 
   /** Returns a cursor over the records that have been sent so far. */
@@ -127,7 +148,7 @@ public final class RecordChecker {
     if (endOffset < expectedMinimum) {
       violations.addViolation(
           "truncated log: %s, endOffset=%d, expected at least %d"
-              .formatted(topics.getTopicPartition(partitionIndex), endOffset, expectedMinimum));
+              .formatted(partitionsByIndex.apply(partitionIndex), endOffset, expectedMinimum));
     }
   }
 
@@ -143,7 +164,7 @@ public final class RecordChecker {
   private String describeStream(int streamIndex) {
     return "%s, producer=%d"
         .formatted(
-            topics.getTopicPartition(streamIndex % partitionCount), streamIndex / partitionCount);
+            partitionsByIndex.apply(streamIndex % partitionCount), streamIndex / partitionCount);
   }
 
   /** The records that were sent before some instant. Not thread-safe. */

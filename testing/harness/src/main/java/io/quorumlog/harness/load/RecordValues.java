@@ -1,4 +1,4 @@
-package io.quorumlog.bench.workload;
+package io.quorumlog.harness.load;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
