@@ -29,10 +29,10 @@ public enum NodeEvent {
   ISR_EXPANSION_PROPOSED,
   FAILBACK_APPENDED;
 
-  private final Marker marker = MarkerFactory.getMarker(name().toLowerCase(Locale.ROOT));
+  private final String markerName = name().toLowerCase(Locale.ROOT);
 
   /** Returns the first argument of the event's log call. */
   public Marker getMarker() {
-    return marker;
+    return MarkerFactory.getMarker(markerName);
   }
 }

@@ -27,6 +27,7 @@ final class NodeProcess {
     report.logRemarks();
     RunningNode node = RunningNode.start(role, settings);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(node), "shutdown"));
+    ClassPreloader.preloadClasses(role);
     new FileReloader(
             node.runtime(),
             settings,

@@ -51,5 +51,6 @@ final class TrainingHost implements Callable<Integer> {
         NodeSettings.LOG_DIRS.key(), (_, path) -> configFile.resolveSibling(path).toString());
     nodesByConfigFile.put(
         configFile, RunningNode.start(role, ConfigReport.checkValues(role, values).getSettings()));
+    ClassPreloader.preloadClasses(role);
   }
 }

@@ -11,7 +11,7 @@ public final class ReplicationSettings {
           "replica.stall.timeout.ms",
           350,
           70,
-          "How long a follower may be silent, or sync nothing that it was sent, before its leader proposes to remove it from the ISR of each partition in which a write waits.  The timeout grows to four times the longest delay in the last 5 to 10 s, of that follower or of most peers, plus 0.1 s for each MB in flight. A follower that the minimum ISR needs stays for replica.lag.time.max.ms.");
+          "How long a follower may be silent before its leader proposes to remove it from the ISR of each partition in which a write waits.  The timeout grows to four times the longest delay in the last 5 to 10 s, of that follower or of most peers, plus 0.1 s for each MB in flight. A follower that the minimum ISR needs stays for replica.lag.time.max.ms.");
 
   public static final Setting<Duration> MAX_LAG_TIME =
       Setting.ofMillis(

@@ -84,7 +84,9 @@ final class TrainCommand implements Callable<Integer> {
     builder
         .environment()
         .merge(
-            "QUORUMLOG_JAVA_OPTS", "-XX:AOTCacheOutput=cache", (old, added) -> old + " " + added);
+            "QUORUMLOG_JAVA_OPTS",
+            "-XX:AOTCacheOutput=cache -Dquorumlog.preload=true",
+            (old, added) -> old + " " + added);
     Process host = builder.start();
     try {
       for (NodeEntry node : manifest.nodes()) {

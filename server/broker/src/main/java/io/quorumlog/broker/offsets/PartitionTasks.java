@@ -42,10 +42,10 @@ final class PartitionTasks extends Deadlines.Entry {
     void runOnLeader(Replica leader, Consumer<Errors> onComplete);
   }
 
-  private record Target(String topicName, int partitionIndex) {}
+  private record TargetKey(String topicName, int partitionIndex) {}
 
   private record Item(
-      Target target, int expectedLeaderEpoch, Consumer<Short> errorCodeSetter, Task task) {}
+      TargetKey target, int expectedLeaderEpoch, Consumer<Short> errorCodeSetter, Task task) {}
 
   private final EventLoop loop;
   private final LeaderLookup leaders;
@@ -55,7 +55,7 @@ final class PartitionTasks extends Deadlines.Entry {
   private final ApiMessage response;
   private final AclOperation operation;
   private final List<Item> items = new ArrayList<>();
-  private final Set<Target> targets = new HashSet<>();
+  private final Set<TargetKey> targets = new HashSet<>();
   private final ClusterImage initialImage;
   private boolean aheadOfImage;
   private boolean metadataCurrent;
@@ -93,7 +93,7 @@ final class PartitionTasks extends Deadlines.Entry {
       int expectedLeaderEpoch,
       Consumer<Short> errorCodeSetter,
       Task task) {
-    Target target = new Target(topicName, partitionIndex);
+    TargetKey target = new TargetKey(topicName, partitionIndex);
     if (!access.isAllowedOnTopic(operation, topicName)) {
       errorCodeSetter.accept(Errors.TOPIC_AUTHORIZATION_FAILED.code());
     } else if (targets.add(target)) {

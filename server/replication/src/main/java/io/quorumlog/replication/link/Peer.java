@@ -484,7 +484,10 @@ public final class Peer {
     long timeoutNanos = getStallTimeoutNanos();
     if (getSilenceNanos() > timeoutNanos + environment.config().getKeepAliveIntervalNanos()) {
       health = Health.SILENT;
-    } else if (link == null ? isUnreachable() : link.getPushStream().isStalled(timeoutNanos)) {
+    } else if (link == null
+        ? isUnreachable()
+        : link.getPushStream().isStalled(getSetupTimeoutNanos())) {
+      // Frames still arrive, so the peer runs. One long sync of a busy disk is no failure.
       health = Health.STALLED;
     } else {
       health = Health.RESPONSIVE;
