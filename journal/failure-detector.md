@@ -104,3 +104,7 @@ So the duplicates no longer gained anything: a crash now needs a peer's report, 
 slower than the old one here. The likely parts are the closing of the clients' sockets before those links, and the wait for every peer that ef50e2a9 later
 shortened; they were not separated. On separate machines under load, before ef50e2a9, four kills were decided after 29, 57, 76 and 93 ms, of which 16, 24,
 43 and 60 ms passed before the first peer lost its link. If that first part matters, duplicates for the replication links are the next thing to measure.
+
+After ef50e2a9, two more alternating runs at a load average of 55-106 gave a median of 51 ms (27-119) for 0d59a36, 68 (46-127) for this detector, and 64 (53-85)
+for it without the client connections. So those connections explain little. A controller's first decision came 14 to 51 ms after the last peer had lost its link,
+and later ones within 12 ms.

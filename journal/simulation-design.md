@@ -139,6 +139,7 @@ it fails when a silent leader is never fenced, and it catches the mutant `reques
 A new connection now waits for both directions of its link, as TCP's handshake does. Before, a broker that could send but not receive kept opening
 connections that carried its heartbeats, which a real one cannot.
 
-**Cost.** The goal was a quarter of a CPU-second per small seed, and it was missed. A seed has about 100,000 events, and the profile is flat: the product's
+**Cost.** The goal was a quarter of a CPU-second per small seed, and it was missed: 400 small seeds took 1.7 CPU-seconds each and 24 large ones 8.6, with
+the JIT's warm-up, on a machine at a load average of 50-100. A seed has about 100,000 events, and the profile is flat: the product's
 codecs take 19%, the per-event checkers 10%, and the hashes of the metadata images 6%. Checkers now run only for the node whose code ran in an event, so their
 cost no longer grows with the cluster. Anything further would have to drop work from the runs.
