@@ -1,6 +1,6 @@
 # One quorum rule, with a small witness set
 
-All times are simulated. This replaces the elections, stable entries and reserved epochs of
+Times are simulated unless they are marked as real. This replaces the elections, stable entries and reserved epochs of
 [voter-verification.md](voter-verification.md), and most of [repeated-elections.md](repeated-elections.md).
 
 ## Problem
@@ -32,7 +32,7 @@ now uses at most 10 epoch numbers, so 32 bits last for 200 million elections.
 
 A witness stores an epoch and a position, no entries. While one voter more than a majority keeps up, commits do not involve it. An election
 costs one state write on each of at most nine brokers. One or two voters need no witnesses, which removes the state of seed 5980. The harness has changed, so
-that seed no longer has its old schedule; `VoterChangeTest.growsToTwoVotersWhileMostWitnessesHaveLostTheirData` stages the state.
+that seed no longer has its old schedule; `VoterChangeTest.growsToTwoVotersWhileMostWitnessesHaveLostTheirData` stages the state, and its steps time out on 0d59a36.
 
 ### The price
 
@@ -105,6 +105,29 @@ behind its WAL was always safe, since it acts on nothing before it has fetched i
 a broker has synced what it applies, and the mutant `observer-sync`, are deleted with that rule. What is given up: after a power loss of all nodes, the brokers cannot veto for the last 200 ms, which matters only
 with two or more controller disk faults.
 
-In the setting of the table above, the first row falls from 7.7 to 5.9 ms, and the second from 13.6 to 10.9 ms. The gain on real machines is not measured yet.
+In the setting of the table above, the first row falls from 7.7 to 5.9 ms, and the second from 13.6 to 10.9 ms. The gain on separate machines is not measured yet.
 
 Not built: delaying the *delivery* to brokers that an entry does not involve. A broker cannot know that the next entry will not involve it, and a controller sends an entry before it has decoded it.
+
+## Results
+
+Real processes at cc4029d4: five controllers and six brokers with 24 partitions, on a shared machine with a load average of 55 on 32 cores. One run, with each fault three times:
+
+| Measure | Median, worst (ms) | Target |
+|---|---|---|
+| The active controller is killed, until the next change | 125, 165 | 100, missed |
+| Of that, from the refused connection to the activation | 55, 87 (best 23) | |
+| The active controller is paused, until the next change | 379, 383 | 500 |
+| A fencing, from its commit until the last broker has applied it | 3, 6 | 20 for peers; the target is for 400 brokers under load |
+
+`RandomFaultTest` passed seeds 200 to 9,999, in three ranges on three builds during this work. The whole-cluster simulator passed 200 small seeds, and 120 of the `DISK` profile, with the final sync rule.
+
+| Mutant | First failing seed | Check |
+|---|---|---|
+| `raft-witness-commit`, `raft-witness-sync`, `raft-leader-sync`, `raft-follower-sync` | 1 | `MetadataDurabilityMonitor`: one rollback could lose it |
+| `raft-witness`, `raft-current-epoch-commit` (profile `ALL`) | 1, 2 | `MetadataDurabilityMonitor`: a voter that lacks it could be elected |
+| `raft-all-witnesses`, `raft-snapshot-voters` (`ALL`) | 12, 1 | `TakeoverMonitor` |
+| `raft-vote-log-comparison` | 6 | An unjustified halt |
+| `raft-unverified-voter` (`ALL`) | 65 | `MetadataAgreementChecker` |
+
+These ran before brokers applied entries ahead of their sync. `observer-stable` and `raft-voter-change-stability` are deleted with their rules, as is `VoterChangeMonitor`.
