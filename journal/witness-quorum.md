@@ -120,7 +120,8 @@ Real processes at cc4029d4: five controllers and six brokers with 24 partitions,
 | The active controller is paused, until the next change | 379, 383 | 500 |
 | A fencing, from its commit until the last broker has applied it | 3, 6 | 20 for peers; the target is for 400 brokers under load |
 
-`RandomFaultTest` passed seeds 200 to 9,999, in three ranges on three builds during this work. The whole-cluster simulator passed 200 small seeds, and 120 of the `DISK` profile, with the final sync rule.
+`RandomFaultTest` passed seeds 200 to 9,999, in three ranges on three builds during this work. The whole-cluster simulator passed 200 small seeds, and 120 of the `DISK` profile, with the final sync rule,
+and 12 large ones. `TakeoverMonitor` counts any active controller as serving, so only `WitnessTest` checks a leader that cannot reach its witnesses.
 
 | Mutant | First failing seed | Check |
 |---|---|---|
