@@ -25,7 +25,7 @@
  *     which the reconciliation by leader epoch finds.
  *   - There is one moment at which the disks are copied, and any of them can return to that copy.
  *     A WAL position is therefore one bit: at the copy, or beyond it.
- *   - Messages are implicit, except for the acknowledgements and the ISR proposal, which outlive
+ *   - Messages are implicit, except for the acknowledgements and the ISR proposal, which survive
  *     their senders. An election reads its answers at once, and a checkpoint its heartbeats.
  *   - The ELR may be released at any moment at which the ISR has its minimum size, even if the
  *     leader is dead. That includes every order of early removal proposals and confirmations.

@@ -51,10 +51,10 @@
 #define VOTER_COUNT 3
 #define VOTERS 7
 #ifdef WITNESS_CHANGE
-#define NODE_COUNT 5
+#define PARTICIPANT_COUNT 5
 #define FOR_EACH_WITNESS(step) step(3) step(4)
 #else
-#define NODE_COUNT 6
+#define PARTICIPANT_COUNT 6
 #define FOR_EACH_WITNESS(step) step(3) step(4) step(5)
 #endif
 #define FOR_EACH_VOTER(step) step(0) step(1) step(2)
@@ -72,8 +72,8 @@
 mtype = { FOLLOWER, CANDIDATE, LEADER };
 
 /* On disk. A witness's log has one bit: the last position that it has stored. */
-byte epoch[NODE_COUNT];
-short log[NODE_COUNT];
+byte epoch[PARTICIPANT_COUNT];
+short log[PARTICIPANT_COUNT];
 byte nodesWithLostData;
 byte votersThatKnowChange; /* They know that the witness change has committed. */
 

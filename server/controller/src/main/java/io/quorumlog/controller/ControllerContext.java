@@ -7,7 +7,7 @@ import io.quorumlog.raft.Voter;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 
-/** The parts of a controller that outlive each of its leaderships. */
+/** The parts of a controller that persist across its leader epochs. */
 record ControllerContext(
     NodeRuntime runtime,
     EventLoop loop,

@@ -95,7 +95,8 @@ class ControllerFailoverTest {
   }
 
   /**
-   * The deposed leader still hears every broker, and they must find its successor by themselves.
+   * The deposed leader still receives every broker's heartbeats, and they must find its successor
+   * by themselves.
    */
   @Test
   void followsNewLeaderWhenOldOneIsCutOffFromVotersOnly() {

@@ -252,7 +252,7 @@ class VerificationTest {
     assertThat(quorum.findLeader()).isNull();
   }
 
-  /** The candidate forgets that it won, and asks a voter that never heard of that epoch. */
+  /** The candidate forgets that it won, and asks a voter that has not seen that epoch. */
   @Test
   void choosesHigherEpochAfterForgottenElection() {
     var quorum = startQuorum(8, 3, 3);

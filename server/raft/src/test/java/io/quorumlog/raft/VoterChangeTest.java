@@ -277,7 +277,9 @@ class VoterChangeTest {
     return added;
   }
 
-  /** Lets {@code node} hear the other controllers' voter sets before it can stand for election. */
+  /**
+   * Lets {@code node} receive the other controllers' voter sets before it can stand for election.
+   */
   private static void startWithDelayedCandidacy(SimulatedQuorum quorum, SimulatedNode node) {
     node.startProcess();
     node.machine.stallEventLoop("application", Duration.ofSeconds(1));

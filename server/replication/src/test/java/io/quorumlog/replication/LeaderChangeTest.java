@@ -104,8 +104,7 @@ class LeaderChangeTest {
   }
 
   /**
-   * A new leader does not vouch for its high watermark before that covers its predecessor's
-   * (KIP-207).
+   * A new leader does not report its high watermark before that covers its predecessor's (KIP-207).
    */
   @Test
   void reportsHighWatermarkAsCurrentOnlyAtEpochStart() {

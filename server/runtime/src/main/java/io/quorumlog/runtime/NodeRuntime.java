@@ -19,7 +19,7 @@ public interface NodeRuntime {
     return MemoryBudget.LARGE;
   }
 
-  /** Returns the memory that outlives this process, until the machine reboots. */
+  /** Returns the memory that persists after this process exits, until the machine reboots. */
   SharedMemory getSharedMemory();
 
   /** Counts one occurrence of an uncommon event, such as {@code raft.snapshot_installed}. */

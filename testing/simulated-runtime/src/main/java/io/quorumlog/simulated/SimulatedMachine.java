@@ -11,7 +11,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A host with a clock, a disk and at most one process. The disk and the clock outlive the process.
+ * A host with a clock, a disk and at most one process. The disk and the clock survive a restart.
  */
 public final class SimulatedMachine {
   private static final int INTERNAL_PORT = 9192;
@@ -134,7 +134,7 @@ public final class SimulatedMachine {
   }
 
   /**
-   * Cuts the power: unsynced disk state is partly lost, and peers hear nothing until the power
+   * Cuts the power: unsynced disk state is partly lost, and peers receive nothing until the power
    * returns.
    */
   public void losePower() {

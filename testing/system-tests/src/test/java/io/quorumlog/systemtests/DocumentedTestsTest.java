@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The pages that cite tests as evidence name only tests that exist. */
+/** The pages that cite tests name only tests that exist. */
 class DocumentedTestsTest {
   private static final Path REPOSITORY = Path.of("../..");
   private static final Pattern TEST_REFERENCE = Pattern.compile("`(\\w+Test(?:\\.\\w+)?)`");

@@ -77,9 +77,9 @@ class OperationCommandsTest {
   void restartsEveryNodeButNoneThatIsUnsafeToStop() throws Exception {
     assertThat(runCommand("safe-to-stop", 1, 4, 9001).getSuccessfulOutput()).contains("It is safe");
     runCommand("safe-to-stop", 77).assertFailsWith("node 77 is neither");
-    Commands.Result verdict = runCommand("safe-to-stop", "--json", 2, 3, 9001, 9002);
-    assertThat(verdict.exitStatus()).isOne();
-    assertThat(verdict.output())
+    Commands.Result stopCheck = runCommand("safe-to-stop", "--json", 2, 3, 9001, 9002);
+    assertThat(stopCheck.exitStatus()).isOne();
+    assertThat(stopCheck.output())
         .contains("\"safe\" : false", "too many of their replicas", "lose their majority");
 
     cluster.killNode(3);

@@ -5,7 +5,7 @@ import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.launcher.Topology;
 import io.quorumlog.operations.ConnectionOptions;
-import io.quorumlog.verify.check.Verdict;
+import io.quorumlog.verify.check.CheckResult;
 import io.quorumlog.verify.fault.ClusterHealth;
 import io.quorumlog.verify.fault.FaultKind;
 import io.quorumlog.verify.fault.FaultScheduler;
@@ -161,7 +161,7 @@ public final class VerifyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     if (historyFile != null) {
-      return printVerdicts(History.readFrom(historyFile)) ? 0 : 1;
+      return printResults(History.readFrom(historyFile)) ? 0 : 1;
     }
     if (paddingBytes < 0 || paddingBytes > MAX_PADDING_BYTES) {
       throw new StartupException(
@@ -270,13 +270,14 @@ public final class VerifyCommand implements Callable<Integer> {
     workload.readFinalState();
     history.writeTo(directory.resolve(HISTORY_FILE_NAME));
     System.out.printf("%nThe history is in %s.%n%n", directory.resolve(HISTORY_FILE_NAME));
-    return printVerdicts(history);
+    return printResults(history);
   }
 
-  private boolean printVerdicts(History history) {
-    List<Verdict> verdicts = Verdict.checkHistory(history, Duration.ofMillis(failoverBoundMillis));
-    verdicts.forEach(verdict -> System.out.println(verdict.formatReport()));
-    return verdicts.stream().allMatch(verdict -> verdict.violations().isEmpty());
+  private boolean printResults(History history) {
+    List<CheckResult> results =
+        CheckResult.checkHistory(history, Duration.ofMillis(failoverBoundMillis));
+    results.forEach(result -> System.out.println(result.formatReport()));
+    return results.stream().allMatch(result -> result.violations().isEmpty());
   }
 
   private static void printOutage(FaultEpisode outage) {

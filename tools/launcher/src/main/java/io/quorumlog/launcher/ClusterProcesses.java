@@ -25,9 +25,9 @@ public final class ClusterProcesses {
   private static final int DENSE_BROKERS_PER_CORE = 4;
 
   /**
-   * Runs a node in a session of its own. It then outlives the terminal, and Linux divides the CPU
-   * among sessions instead of threads, so that a client with hundreds of threads cannot starve it.
-   * See journal/broker-failover.md.
+   * Runs a node in a session of its own. It then survives a terminal hangup, and Linux divides the
+   * CPU among sessions instead of threads, so that a client with hundreds of threads cannot starve
+   * it. See journal/broker-failover.md.
    */
   private static final String SETSID = "setsid";
 

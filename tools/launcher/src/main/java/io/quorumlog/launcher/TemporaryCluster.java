@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A loopback cluster on free ports that does not outlive this process. Closing it kills the nodes
+ * A loopback cluster on free ports that stops when this process exits. Closing it kills the nodes
  * and deletes their files.
  */
 public final class TemporaryCluster implements AutoCloseable {

@@ -36,7 +36,7 @@ public record RollingRestart(
   public void restartNodes(Set<Integer> selectedIds) throws IOException, InterruptedException {
     Admin admin = check.admin();
     // This also refuses unknown ids before anything is stopped.
-    check.findObstacles(selectedIds);
+    check.findUnsafeReasons(selectedIds);
     Predicate<Integer> isSelected = nodeId -> selectedIds.isEmpty() || selectedIds.contains(nodeId);
     QuorumInfo quorum = StopCheck.readQuorum(admin);
     for (int voterId :
@@ -87,11 +87,11 @@ public record RollingRestart(
   }
 
   private void restartOnceSafe(Set<Integer> nodeIds) throws IOException, InterruptedException {
-    for (List<String> obstacles = check.findObstacles(nodeIds);
-        !obstacles.isEmpty();
-        obstacles = check.findObstacles(nodeIds)) {
+    for (List<String> reasons = check.findUnsafeReasons(nodeIds);
+        !reasons.isEmpty();
+        reasons = check.findUnsafeReasons(nodeIds)) {
       progress.waitForNextPoll(
-          "it is not safe to stop %s: %s".formatted(nodeIds, String.join("; ", obstacles)));
+          "it is not safe to stop %s: %s".formatted(nodeIds, String.join("; ", reasons)));
     }
     progress.reportStep("Restarting " + nodeIds);
     restarter.restartNodes(nodeIds);

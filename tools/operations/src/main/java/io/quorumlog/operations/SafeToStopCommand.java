@@ -35,23 +35,23 @@ public final class SafeToStopCommand implements Callable<Integer> {
       description = "The brokers and controllers to stop.")
   private List<Integer> nodeIds = new ArrayList<>();
 
-  record Verdict(List<Integer> nodes, boolean safe, List<String> reasons) {}
+  record StopCheckResult(List<Integer> nodes, boolean safe, List<String> reasons) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    List<String> obstacles;
+    List<String> reasons;
     try (Admin admin = connection.createAdmin()) {
-      obstacles = new StopCheck(admin, ignoresUnreplicated).findObstacles(new TreeSet<>(nodeIds));
+      reasons = new StopCheck(admin, ignoresUnreplicated).findUnsafeReasons(new TreeSet<>(nodeIds));
     }
     if (printsJson) {
       System.out.println(
-          JsonFiles.formatValue(new Verdict(nodeIds, obstacles.isEmpty(), obstacles)));
+          JsonFiles.formatValue(new StopCheckResult(nodeIds, reasons.isEmpty(), reasons)));
     } else {
       System.out.printf(
           "It is %s to stop %s%s%n",
-          obstacles.isEmpty() ? "safe" : "not safe", nodeIds, obstacles.isEmpty() ? "." : ":");
-      obstacles.forEach(obstacle -> System.out.println("  " + obstacle));
+          reasons.isEmpty() ? "safe" : "not safe", nodeIds, reasons.isEmpty() ? "." : ":");
+      reasons.forEach(reason -> System.out.println("  " + reason));
     }
-    return obstacles.isEmpty() ? 0 : 1;
+    return reasons.isEmpty() ? 0 : 1;
   }
 }

@@ -26,7 +26,7 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
   private static final long MAX_VOTER_LAG_MILLIS = 500;
 
   /** Returns why {@code nodeIds} must not stop now, or nothing. */
-  public List<String> findObstacles(Set<Integer> nodeIds) throws InterruptedException {
+  public List<String> findUnsafeReasons(Set<Integer> nodeIds) throws InterruptedException {
     QuorumInfo quorum = readQuorum(admin);
     ClusterState state = ClusterState.readState(admin);
     Set<Integer> voterIds =
@@ -40,18 +40,18 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
                 .formatted(nodeId, voterIds));
       }
     }
-    List<String> obstacles = findPartitionObstacles(state, nodeIds);
+    List<String> reasons = findPartitionReasons(state, nodeIds);
     Set<Integer> remainingIds =
         listCurrentVoters(quorum, getLeaderMillis(quorum) - MAX_VOTER_LAG_MILLIS);
     int majorityCount = voterIds.size() / 2 + 1;
     if (remainingIds.removeAll(nodeIds)
         && remainingIds.size() < majorityCount
         && !(ignoresUnreplicated && voterIds.size() - 1 < majorityCount)) {
-      obstacles.add(
+      reasons.add(
           "the controllers would lose their majority: it takes %d of %s, and only %s would be up and caught up"
               .formatted(majorityCount, voterIds, remainingIds));
     }
-    return obstacles;
+    return reasons;
   }
 
   /** Fails without an active controller, when no node is safe to stop. */
@@ -76,7 +76,7 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  private List<String> findPartitionObstacles(ClusterState state, Set<Integer> nodeIds)
+  private List<String> findPartitionReasons(ClusterState state, Set<Integer> nodeIds)
       throws InterruptedException {
     List<Integer> runningIds = nodeIds.stream().filter(state::isRunning).toList();
     List<Partition> partitions =
@@ -84,24 +84,25 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
             .filter(partition -> !Collections.disjoint(partition.replicaIds(), runningIds))
             .toList();
     Map<String, Integer> minIsrs = ClusterState.readMinIsrs(admin, partitions);
-    Map<String, List<TopicPartition>> partitionsByObstacle = new TreeMap<>();
+    Map<String, List<TopicPartition>> partitionsByReason = new TreeMap<>();
     for (Partition partition : partitions) {
       int minIsr =
           Math.min(
               minIsrs.getOrDefault(partition.id().topic(), 0), partition.getOriginalReplicaCount());
-      String obstacle = findObstacle(partition, minIsr, runningIds);
-      if (obstacle != null) {
-        partitionsByObstacle.computeIfAbsent(obstacle, _ -> new ArrayList<>()).add(partition.id());
+      String reason = findUnsafeReason(partition, minIsr, runningIds);
+      if (reason != null) {
+        partitionsByReason.computeIfAbsent(reason, _ -> new ArrayList<>()).add(partition.id());
       }
     }
-    List<String> obstacles = new ArrayList<>();
-    partitionsByObstacle.forEach(
-        (obstacle, ids) ->
-            obstacles.add("partitions %s %s".formatted(Lists.abbreviateList(ids), obstacle)));
-    return obstacles;
+    List<String> reasons = new ArrayList<>();
+    partitionsByReason.forEach(
+        (reason, ids) ->
+            reasons.add("partitions %s %s".formatted(Lists.abbreviateList(ids), reason)));
+    return reasons;
   }
 
-  private @Nullable String findObstacle(Partition partition, int minIsr, List<Integer> stoppedIds) {
+  private @Nullable String findUnsafeReason(
+      Partition partition, int minIsr, List<Integer> stoppedIds) {
     if (partition.leaderId() < 0) {
       return "have no leader, and their election may need the node";
     }

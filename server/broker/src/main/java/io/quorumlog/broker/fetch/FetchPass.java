@@ -64,8 +64,8 @@ final class FetchPass {
 
   /** Starts reading the partitions whose records were not in memory. */
   void startDiskReads() {
-    if (diskTargets != null && !fetch.getEvidence().hasStartedDiskReads()) {
-      fetch.getEvidence().startDiskReads(diskTargets, maxBytes);
+    if (diskTargets != null && !fetch.getLookups().hasStartedDiskReads()) {
+      fetch.getLookups().startDiskReads(diskTargets, maxBytes);
     }
   }
 
@@ -136,7 +136,7 @@ final class FetchPass {
     int partitionIndex = partition.key.partitionIndex();
     boolean metadataCurrent =
         LeaderLookup.isAheadOfImage(topic, partitionIndex, partition.currentLeaderEpoch)
-            && fetch.getEvidence().checkMetadataCurrent();
+            && fetch.getLookups().checkMetadataCurrent();
     Errors error =
         LeaderLookup.explainMissingLeader(
             topic, partitionIndex, partition.currentLeaderEpoch, metadataCurrent);
@@ -167,7 +167,7 @@ final class FetchPass {
       return true;
     }
     // Both answers make the client reset its position, which may have come from a later leader.
-    if (!fetch.getEvidence().checkLeadershipConfirmed(partition.key, leader)) {
+    if (!fetch.getLookups().checkLeadershipConfirmed(partition.key, leader)) {
       addError(partition, Errors.NOT_LEADER_OR_FOLLOWER, null);
     } else if (divergingEpoch == null) {
       addError(partition, Errors.OFFSET_OUT_OF_RANGE, null);
@@ -202,7 +202,7 @@ final class FetchPass {
         log.readFromMemory(partition.fetchOffset, log.getHighWatermark(), Math.max(1, limitBytes));
     if (records == null) {
       urgent = true;
-      DiskReads.Result diskRead = fetch.getEvidence().getDiskRead(partition);
+      DiskReads.Result diskRead = fetch.getLookups().getDiskRead(partition);
       if (diskRead == null || !diskRead.leader().equals(leader)) {
         if (diskTargets == null) {
           diskTargets = new ArrayList<>();

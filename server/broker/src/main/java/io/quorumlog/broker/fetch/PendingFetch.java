@@ -24,7 +24,7 @@ final class PendingFetch extends Deadlines.Entry {
   private final RequestContext context;
   private final int minBytes;
   private final int maxBytes;
-  private @Nullable FetchEvidence evidence;
+  private @Nullable FetchLookups lookups;
   private boolean wakeUpScheduled;
   private boolean waitsForTick;
 
@@ -96,14 +96,14 @@ final class PendingFetch extends Deadlines.Entry {
   }
 
   /**
-   * Returns the request's evidence, which is created on first use because the usual request needs
+   * Returns the request's lookups, which are created on first use because the usual request needs
    * none.
    */
-  FetchEvidence getEvidence() {
-    if (evidence == null) {
-      evidence = new FetchEvidence(shared.leaders(), shared.diskReadBudget(), this::wakeUp);
+  FetchLookups getLookups() {
+    if (lookups == null) {
+      lookups = new FetchLookups(shared.leaders(), shared.diskReadBudget(), this::wakeUp);
     }
-    return evidence;
+    return lookups;
   }
 
   @Override
@@ -116,17 +116,17 @@ final class PendingFetch extends Deadlines.Entry {
    * @param onlyIfUrgent whether a response that merely has the newest records waits for the tick
    */
   private void tryFinish(boolean onlyIfUrgent) {
-    if (finished || isGatheringEvidence()) {
+    if (finished || hasRunningLookups()) {
       return;
     }
 
     FetchPass pass = runPass();
     pass.startDiskReads();
-    if (evidence != null && evidence.hasStartedDiskReads()) {
+    if (lookups != null && lookups.hasStartedDiskReads()) {
       // A client that pipelines requests and reads no response must not fill the disk queue.
       context.suspendReading();
     }
-    if (!isGatheringEvidence() && (waitEnded || pass.isSufficient(minBytes))) {
+    if (!hasRunningLookups() && (waitEnded || pass.isSufficient(minBytes))) {
       if (!onlyIfUrgent || pass.isUrgent()) {
         sendResponse(pass);
         return;
@@ -138,8 +138,8 @@ final class PendingFetch extends Deadlines.Entry {
     session.readyPartitions.forEach(SessionPartition::subscribe);
   }
 
-  private boolean isGatheringEvidence() {
-    return evidence != null && evidence.isGathering();
+  private boolean hasRunningLookups() {
+    return lookups != null && lookups.hasRunningTasks();
   }
 
   private FetchPass runPass() {
@@ -167,8 +167,8 @@ final class PendingFetch extends Deadlines.Entry {
         output ->
             FetchResponseEncoder.encodeResponse(
                 output, context, throttleMillis, Errors.NONE, session.id, pass.results));
-    if (evidence != null) {
-      evidence.close();
+    if (lookups != null) {
+      lookups.close();
     }
     if (session.id == FetchSession.NO_SESSION_ID) {
       session.close();

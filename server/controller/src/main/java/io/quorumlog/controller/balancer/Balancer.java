@@ -47,7 +47,10 @@ public final class Balancer {
   /** The intervals for which a cell is left alone after one of its brokers has changed state. */
   private static final int SETTLING_INTERVAL_COUNT = 4;
 
-  /** The intervals' worth of copies that may wait for one broker. More would outlive their plan. */
+  /**
+   * The intervals' worth of copies that may wait for one broker. More would start after their plan
+   * is stale.
+   */
   private static final int BACKLOG_INTERVAL_COUNT = 3;
 
   /** Planned copies outlast a pause of this many intervals, so that their topics move only once. */

@@ -79,7 +79,7 @@ public final class IsrChanges {
             state,
             keepsLeader ? state.leaderId() : selector.selectLeader(state, isrMask),
             isrMask);
-    // The proposal shows that the leader has outlived the removal of the ELR members from the ISR.
+    // The proposal shows that the leader was still running after the ELR members left the ISR.
     boolean releasesElr =
         keepsLeader && Integer.bitCount(isrMask) >= batch.getMinIsr(partitionId, state);
     batch.addChange(partitionId, releasesElr ? PartitionTransitions.releaseElr(change) : change);

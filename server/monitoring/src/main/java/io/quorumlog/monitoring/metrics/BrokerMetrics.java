@@ -41,7 +41,7 @@ public final class BrokerMetrics {
     metrics.addGauge("broker_connections", "Open client connections.", state.connectionCount());
     metrics.addFlag(
         "broker_quorum_reachable",
-        "Whether this broker hears from a controller that knows an active one.",
+        "Whether this broker receives responses from a controller that knows an active one.",
         state.isQuorumReachable());
     metrics.addFlag(
         "broker_disk_nearly_full",

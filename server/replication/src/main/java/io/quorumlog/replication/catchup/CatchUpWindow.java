@@ -6,8 +6,8 @@ import io.quorumlog.runtime.PauseAwareClock;
 /**
  * The limit on the unacknowledged catch-up bytes to one peer. A small window keeps the follower's
  * syncs, which live traffic shares, short. It doubles only while the backlogs together are sent at
- * less than twice the rate at which they grow. One partition's rate is no evidence, because it
- * shares the window with all others.
+ * less than twice the rate at which they grow. One partition's rate is not used, because it shares
+ * the window with all others.
  */
 final class CatchUpWindow {
   private final ReplicationEnvironment environment;

@@ -117,7 +117,7 @@ public sealed interface ControlMessage {
    * follows. It keeps replicating meanwhile.
    */
   @WireTag(14)
-  record Departure() implements ControlMessage {}
+  record ShutdownNotice() implements ControlMessage {}
 
   /** What is known about the follower's log below the offset of a {@link Start}. */
   enum Prefix {

@@ -56,13 +56,13 @@ public final class Peer {
 
   private @Nullable Connection dialedConnection;
   private long dialNanos = PauseAwareClock.NEVER;
-  private long lastHeardNanos;
+  private long lastReceiveNanos;
   private long lastRequestNanos;
   private long lastFrameLoopNanos;
   private Health health = Health.RESPONSIVE;
   private long lastProgressNanos;
   private boolean lost;
-  private boolean departing;
+  private boolean shuttingDown;
   private long lastRequestNumber;
   private long confirmedRequestNumber;
   private boolean hasLostLink;
@@ -81,7 +81,7 @@ public final class Peer {
     this.peers = peers;
     this.brokerId = brokerId;
     // The peer may not know yet that it shares a partition with this broker.
-    this.lastHeardNanos =
+    this.lastReceiveNanos =
         environment.clock().getNanos() + environment.config().getSetupTimeoutNanos();
     this.lastFrameLoopNanos = environment.loop().getNanos();
     this.lastProgressNanos = environment.clock().getNanos();
@@ -110,7 +110,7 @@ public final class Peer {
         || getSilenceNanos()
             > environment.config().getKeepAliveIntervalNanos()
                 + environment.config().getMonitorIntervalNanos()
-        || (departing && !peers.isStopping());
+        || (shuttingDown && !peers.isStopping());
   }
 
   /**
@@ -157,19 +157,19 @@ public final class Peer {
   }
 
   /** Returns whether the peer has announced its shutdown on the current link. */
-  public boolean isDeparting() {
-    return departing;
+  public boolean isShuttingDown() {
+    return shuttingDown;
   }
 
-  void handleDeparture() {
-    departing = true;
+  void handleShutdownNotice() {
+    shuttingDown = true;
     peers.updateRemovalProposal();
     reviewLeaders();
   }
 
-  void announceDeparture() {
+  void sendShutdownNotice() {
     if (link != null) {
-      link.sendControl(new ControlMessage.Departure());
+      link.sendControl(new ControlMessage.ShutdownNotice());
     }
   }
 
@@ -217,7 +217,7 @@ public final class Peer {
   }
 
   public long getSilenceNanos() {
-    return environment.clock().getNanos() - lastHeardNanos;
+    return environment.clock().getNanos() - lastReceiveNanos;
   }
 
   /**
@@ -226,7 +226,7 @@ public final class Peer {
   public boolean isEligibleForIsr() {
     BrokerRegistration registration = getRegistration();
     return link != null
-        && !departing
+        && !shuttingDown
         && registration != null
         && registration.state() == BrokerRegistration.State.ACTIVE
         && registration.brokerEpoch() == link.getPeerBrokerEpoch();
@@ -269,13 +269,13 @@ public final class Peer {
                 - environment.config().getKeepAliveIntervalNanos()
             : 0;
     lastFrameLoopNanos = environment.loop().getNanos();
-    lastHeardNanos = environment.clock().getNanos() + creditNanos;
+    lastReceiveNanos = environment.clock().getNanos() + creditNanos;
   }
 
   /** Records that either end has asked for an acknowledgement, from when on silence counts. */
   void recordRequest() {
     lastRequestNanos = environment.clock().getNanos();
-    if (lastHeardNanos > lastRequestNanos) {
+    if (lastReceiveNanos > lastRequestNanos) {
       recordFrame();
     }
   }
@@ -345,7 +345,7 @@ public final class Peer {
     hasLostLink = true;
     lostLink = link;
     link = null;
-    departing = false;
+    shuttingDown = false;
     peers.updateRemovalProposal();
     environment.session().reportPeerLoss();
     // The fencing waits for those two messages, which leave at the end of this iteration of the
@@ -447,7 +447,7 @@ public final class Peer {
       lostLink = link;
       link = null;
     }
-    departing = false;
+    shuttingDown = false;
     closeLostLink();
   }
 

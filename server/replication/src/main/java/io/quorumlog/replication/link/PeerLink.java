@@ -67,7 +67,7 @@ public final class PeerLink {
   private boolean tickRequested;
   private boolean flushNeeded;
   private boolean hasUnreportedProgress;
-  private long heardTickNanos;
+  private long lastCountedTickNanos;
   private long lastSendNanos;
 
   PeerLink(
@@ -203,7 +203,7 @@ public final class PeerLink {
       boolean needsSync = (flags & SYNC_REQUESTED) != 0;
       acks.addFrame(needsSync);
       if (needsSync) {
-        heardTickNanos = scheduler.handlePeerFrame(heardTickNanos);
+        lastCountedTickNanos = scheduler.handlePeerFrame(lastCountedTickNanos);
       }
       sendAckIfSynced();
     }
@@ -259,7 +259,7 @@ public final class PeerLink {
       case ControlMessage.ProducerBatches batches -> receiveStream.handleProducerBatches(batches);
       case ControlMessage.ReadRange request -> listener.handleReadRange(this, request);
       case ControlMessage.RangeData data -> listener.handleRangeData(peer, data);
-      case ControlMessage.Departure _ -> peer.handleDeparture();
+      case ControlMessage.ShutdownNotice _ -> peer.handleShutdownNotice();
       case ControlMessage.Cancel cancel -> receiveStream.handleCancel(cancel);
       case ControlMessage.Position position -> pushStream.handlePosition(position);
       case ControlMessage.Accept accept -> pushStream.handleAccept(accept);

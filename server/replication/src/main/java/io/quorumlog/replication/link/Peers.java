@@ -24,10 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Peers {
   /**
-   * The monitor intervals of a departure: a delay, the leaders' next review, and two for the
-   * commit.
+   * The monitor intervals of a shutdown: a delay, the leaders' next review, and two for the commit.
    */
-  private static final int DEPARTURE_INTERVAL_COUNT = 4;
+  private static final int SHUTDOWN_INTERVAL_COUNT = 4;
 
   private final ReplicationEnvironment environment;
   private final FlushScheduler scheduler;
@@ -186,8 +185,8 @@ public final class Peers {
     long intervalNanos = environment.config().getMonitorIntervalNanos();
     environment
         .loop()
-        .schedule(intervalNanos, () -> peersById.values().forEach(Peer::announceDeparture));
-    environment.loop().schedule(DEPARTURE_INTERVAL_COUNT * intervalNanos, onComplete);
+        .schedule(intervalNanos, () -> peersById.values().forEach(Peer::sendShutdownNotice));
+    environment.loop().schedule(SHUTDOWN_INTERVAL_COUNT * intervalNanos, onComplete);
   }
 
   public void disconnectAll() {

@@ -150,7 +150,7 @@ final class FollowerProgress implements Follower, PeerReplica {
         || stalled
         || peer.isLost()
         || isSlowAndSpare()
-        || (peer.isDeparting() && !services.peers().isStopping())
+        || (peer.isShuttingDown() && !services.peers().isStopping())
         || (!peer.isResponsive() && leader.hasUncommittedWork());
   }
 

@@ -42,7 +42,7 @@ public final class PartitionReplica implements Replica {
   /** The previous leadership, which may still complete appends that were already replicated. */
   private @Nullable LeaderState deposedLeader;
 
-  private long depositionNanos = PauseAwareClock.NEVER;
+  private long stepDownNanos = PauseAwareClock.NEVER;
   private @Nullable RangeRepair repair;
   private int lastRefusedEpoch = ReadableLog.NO_EPOCH;
   private int publishedEpoch;
@@ -78,8 +78,8 @@ public final class PartitionReplica implements Replica {
 
   @Override
   public boolean wasDeposedWithin(long periodNanos) {
-    return depositionNanos != PauseAwareClock.NEVER
-        && !environment.clock().hasElapsed(depositionNanos, periodNanos);
+    return stepDownNanos != PauseAwareClock.NEVER
+        && !environment.clock().hasElapsed(stepDownNanos, periodNanos);
   }
 
   @Override
@@ -337,7 +337,7 @@ public final class PartitionReplica implements Replica {
     if (previous != null) {
       leader = null;
       deposedLeader = previous;
-      depositionNanos = environment.clock().getNanos();
+      stepDownNanos = environment.clock().getNanos();
       previous.startDrain();
     }
   }

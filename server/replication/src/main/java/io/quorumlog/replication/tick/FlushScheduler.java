@@ -33,9 +33,9 @@ public final class FlushScheduler {
   private long tickStartNanos;
 
   /** The links that have delivered a frame in this tick, and in the one before. */
-  private int heardLinkCount;
+  private int activeLinkCount;
 
-  private int previousHeardLinkCount;
+  private int previousActiveLinkCount;
 
   /** The higher count of the last two ticks, because a peer may have twice the interval. */
   private int expectedLinkCount;
@@ -65,21 +65,21 @@ public final class FlushScheduler {
    * Schedules the sync for a frame that a link has delivered. Only a link's first frame in the
    * first half of an interval can cause a sync before the next tick.
    *
-   * @param heardTickNanos what this method last returned to the link
+   * @param lastCountedTickNanos what this method last returned to the link
    */
-  public long handlePeerFrame(long heardTickNanos) {
+  public long handlePeerFrame(long lastCountedTickNanos) {
     long nowNanos = clock.getNanos();
     long startNanos = interval.roundDown(nowNanos);
-    if (startNanos == heardTickNanos || nowNanos - startNanos >= interval.getNanos() / 2) {
+    if (startNanos == lastCountedTickNanos || nowNanos - startNanos >= interval.getNanos() / 2) {
       requestSync();
-      return heardTickNanos;
+      return lastCountedTickNanos;
     }
     if (startNanos == tickStartNanos) {
-      heardLinkCount++;
+      activeLinkCount++;
       scheduleSync();
     } else {
       beginTick(startNanos);
-      heardLinkCount++;
+      activeLinkCount++;
       tickTrigger.runWithin(0);
     }
     return startNanos;
@@ -99,9 +99,9 @@ public final class FlushScheduler {
 
   private void beginTick(long startNanos) {
     tickStartNanos = startNanos;
-    expectedLinkCount = Math.max(heardLinkCount, previousHeardLinkCount);
-    previousHeardLinkCount = heardLinkCount;
-    heardLinkCount = 0;
+    expectedLinkCount = Math.max(activeLinkCount, previousActiveLinkCount);
+    previousActiveLinkCount = activeLinkCount;
+    activeLinkCount = 0;
   }
 
   private void runTick() {
@@ -125,7 +125,7 @@ public final class FlushScheduler {
 
   private void scheduleSync() {
     syncTrigger.runWithin(
-        heardLinkCount >= expectedLinkCount ? 0 : interval.getNanos() / SYNC_DELAY_DIVISOR);
+        activeLinkCount >= expectedLinkCount ? 0 : interval.getNanos() / SYNC_DELAY_DIVISOR);
   }
 
   private void startSync() {

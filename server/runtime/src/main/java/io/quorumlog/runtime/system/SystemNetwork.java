@@ -138,9 +138,7 @@ record SystemNetwork(SystemEventLoop loop, Transport transport) implements Netwo
     new OutboundHandshake(loop, connection, handshake, endpoint).sendRequest(channel);
   }
 
-  /**
-   * A {@link ConnectException} also reports timeouts, which are no evidence that the peer is dead.
-   */
+  /** A {@link ConnectException} also reports timeouts, which do not show that the peer is dead. */
   private static boolean isRefusal(Throwable cause) {
     String message = String.valueOf(cause.getMessage());
     return cause instanceof ConnectException

@@ -48,7 +48,8 @@ public record RangePatch(
 
   /**
    * Changes the checkpoint worker's state, unless the two logs have removed different tombstones
-   * from this range on. A key's record from one log could then outlive its tombstone in the other.
+   * from this range on. A key's record from one log could then remain after the other removed its
+   * tombstone.
    */
   boolean applyPatch(CleanerContext context, ByteBuffer window) throws IOException {
     LogState log = context.state().logs.get(partitionId);

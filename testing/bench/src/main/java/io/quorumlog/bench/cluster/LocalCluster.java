@@ -23,7 +23,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The node processes on this machine. A cluster that this process started does not outlive it; its
+ * The node processes on this machine. A cluster that this process started stops when it exits; its
  * logs stay.
  */
 public final class LocalCluster implements Closeable {

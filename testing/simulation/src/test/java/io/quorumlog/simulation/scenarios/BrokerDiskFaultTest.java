@@ -124,7 +124,9 @@ class BrokerDiskFaultTest {
     assertAllReplicasAreRepaired();
   }
 
-  /** Broker 3 runs and is heard, but it cannot answer before it has received the metadata. */
+  /**
+   * Broker 3 runs and sends heartbeats, but it cannot answer before it has received the metadata.
+   */
   @Test
   void waitsForLiveReplicaAfterTwoRecentRollbacks() {
     losePowerOnAllNodes();

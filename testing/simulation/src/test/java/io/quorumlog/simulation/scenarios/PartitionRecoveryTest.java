@@ -132,7 +132,7 @@ class PartitionRecoveryTest {
     scenario.assertReplicasHold(values);
   }
 
-  /** The last leader outlives its followers for long enough to report its high watermark. */
+  /** The last leader runs without its followers for long enough to report its high watermark. */
   @Test
   void servesWithoutLastLeaderAfterStaggeredPowerLoss() {
     produceValues(1);

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Runs workloads side by side. A workload that fails drops out, so that each gets its own verdict.
+ * Runs workloads side by side. A workload that fails drops out, so that each gets its own result.
  */
 final class WorkloadRunner implements AutoCloseable {
   private static final Duration SEND_INTERVAL = Duration.ofMillis(10);

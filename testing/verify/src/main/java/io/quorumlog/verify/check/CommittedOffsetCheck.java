@@ -18,7 +18,7 @@ final class CommittedOffsetCheck {
 
   private CommittedOffsetCheck() {}
 
-  static Verdict check(History history) {
+  static CheckResult check(History history) {
     List<String> violations = new ArrayList<>();
     Map<String, OffsetRegister> registers = new HashMap<>();
     Set<List<Object>> coordinators = new HashSet<>();
@@ -46,7 +46,7 @@ final class CommittedOffsetCheck {
     }
     long moveCount =
         coordinators.size() - coordinators.stream().map(List::getFirst).distinct().count();
-    return new Verdict(
+    return new CheckResult(
         "An acknowledged offset commit is never lost or answered stale.",
         moveCount > 0 && !reads.isEmpty(),
         "%d commits and %d reads, across at least %d coordinator changes"

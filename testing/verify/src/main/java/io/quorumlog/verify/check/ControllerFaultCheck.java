@@ -27,7 +27,7 @@ final class ControllerFaultCheck {
 
   private ControllerFaultCheck() {}
 
-  static Verdict checkFailover(History history, Duration failoverBound) {
+  static CheckResult checkFailover(History history, Duration failoverBound) {
     List<String> violations = new ArrayList<>();
     List<FaultEpisode> failovers = listEpisodes(history, Event.Scope.ACTIVE_CONTROLLER);
     long worstMicros = 0;
@@ -56,7 +56,7 @@ final class ControllerFaultCheck {
                     episode.startMicros(),
                     episode.recoveredMicros(),
                     violations));
-    return new Verdict(
+    return new CheckResult(
         "4. A new active controller serves within %d ms%s."
             .formatted(
                 failoverBound.toMillis(),
@@ -66,7 +66,7 @@ final class ControllerFaultCheck {
         violations);
   }
 
-  static Verdict checkMajorityLoss(History history) {
+  static CheckResult checkMajorityLoss(History history) {
     List<String> violations = new ArrayList<>();
     List<FaultEpisode> outages = listEpisodes(history, Event.Scope.CONTROLLER_MAJORITY);
     List<Write> writes = FinalLogs.listAcknowledgedWrites(history);
@@ -107,7 +107,7 @@ final class ControllerFaultCheck {
         }
       }
     }
-    return new Verdict(
+    return new CheckResult(
         "5. Without a controller majority, metadata does not change and healthy leaders keep serving.",
         clientStartCount > 0,
         "%d outages of %d s in all, in which %d new producers and groups started"

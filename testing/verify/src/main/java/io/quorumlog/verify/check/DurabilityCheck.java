@@ -15,7 +15,7 @@ import java.util.Map;
 final class DurabilityCheck {
   private DurabilityCheck() {}
 
-  static Verdict check(History history, FinalLogs logs) {
+  static CheckResult check(History history, FinalLogs logs) {
     List<String> violations = new ArrayList<>();
     List<Write> acknowledged = FinalLogs.listAcknowledgedWrites(history);
     RequiredRecords<Integer, Long, Write> requiredRecords = new RequiredRecords<>();
@@ -49,7 +49,7 @@ final class DurabilityCheck {
                 .distinct()
                 .count()
             - logs.getRecords().stream().map(FinalRecord::partition).distinct().count();
-    return new Verdict(
+    return new CheckResult(
         "1. An acknowledged record is never lost, duplicated or reordered.",
         logs.isComplete() && leaderChangeCount > 0,
         "%d acknowledged records, across %d leader changes"

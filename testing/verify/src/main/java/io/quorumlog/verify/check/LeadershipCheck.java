@@ -22,7 +22,7 @@ final class LeadershipCheck {
 
   private LeadershipCheck() {}
 
-  static Verdict check(History history, FinalLogs logs) {
+  static CheckResult check(History history, FinalLogs logs) {
     List<String> violations = new ArrayList<>();
     Map<PartitionEpoch, Integer> leaderIds = new HashMap<>();
     for (MetadataRead read : history.listEvents(MetadataRead.class)) {
@@ -83,7 +83,7 @@ final class LeadershipCheck {
                               write.partition(), write.endMicros());
                 })
             .toList();
-    return new Verdict(
+    return new CheckResult(
         "2. One broker acknowledges writes in each leader epoch, and a deposed leader refuses them.",
         !deposedWrites.isEmpty(),
         "%d leader epochs; deposed leaders refused %d writes, %d of them with acks=1"

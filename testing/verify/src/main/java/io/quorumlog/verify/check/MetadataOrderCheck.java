@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 final class MetadataOrderCheck {
   private MetadataOrderCheck() {}
 
-  static Verdict check(History history) {
+  static CheckResult check(History history) {
     List<String> violations = new ArrayList<>();
     // Markers are never deleted and leader epochs only grow, so in one sequence each state includes
     // the one before it.
@@ -80,7 +80,7 @@ final class MetadataOrderCheck {
                   violations.add(
                       "%s lacks the earlier %s".formatted(describeRead(read), creation)));
     }
-    return new Verdict(
+    return new CheckResult(
         "3. An acknowledged metadata change survives, and all brokers apply changes in one order without gaps.",
         !acknowledged.isEmpty() && lastReadByBroker.size() > 1,
         "%d acknowledged changes; %d states read from %d brokers"

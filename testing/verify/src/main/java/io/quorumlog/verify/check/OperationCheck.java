@@ -12,7 +12,7 @@ import java.util.Optional;
 final class OperationCheck {
   private OperationCheck() {}
 
-  static Verdict check(History history) {
+  static CheckResult check(History history) {
     List<String> violations = new ArrayList<>();
     List<Operation> operations = history.listEvents(Operation.class);
     List<FaultEpisode> episodes = history.listEvents(FaultEpisode.class);
@@ -34,7 +34,7 @@ final class OperationCheck {
         violations.add("had to be repeated after %s: %s".formatted(fault.get().name(), operation));
       }
     }
-    return new Verdict(
+    return new CheckResult(
         "An operation continues through a controller failover, and completes when repeated after any other fault.",
         overlapCount > 0,
         "%d operations of %d kinds; %d met a fault, and %d were repeated"

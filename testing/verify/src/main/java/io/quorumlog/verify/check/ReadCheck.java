@@ -18,7 +18,7 @@ import java.util.Set;
 final class ReadCheck {
   private ReadCheck() {}
 
-  static Verdict check(History history, FinalLogs logs) {
+  static CheckResult check(History history, FinalLogs logs) {
     List<String> violations = new ArrayList<>();
     List<Delivery> deliveries = history.listEvents(Delivery.class);
     Map<String, Set<FinalLogs.Position>> positionsByReader = new HashMap<>();
@@ -61,7 +61,7 @@ final class ReadCheck {
         violations.add("end offset %d was already known before %s".formatted(knownEndOffset, read));
       }
     }
-    return new Verdict(
+    return new CheckResult(
         "Consumers receive every acknowledged record and only committed ones, and the end offset is never stale.",
         logs.isComplete() && !deliveries.isEmpty() && !reads.isEmpty(),
         "%d deliveries and %d end offsets".formatted(deliveries.size(), reads.size()),

@@ -11,7 +11,7 @@ import java.util.List;
 final class RecoveryCheck {
   private RecoveryCheck() {}
 
-  static Verdict check(History history) {
+  static CheckResult check(History history) {
     List<String> violations = new ArrayList<>();
     List<FaultEpisode> episodes = history.listEvents(FaultEpisode.class);
     episodes.stream()
@@ -25,7 +25,7 @@ final class RecoveryCheck {
     if (history.listEvents(FinalPhase.class).isEmpty()) {
       violations.add("the cluster could not be read to its end after the faults");
     }
-    return new Verdict(
+    return new CheckResult(
         "Once a fault ends, every replica and voter catches up without an operator.",
         !episodes.isEmpty(),
         "%d faults of %d kinds"

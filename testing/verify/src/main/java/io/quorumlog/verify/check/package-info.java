@@ -1,4 +1,4 @@
-/** Pure functions from a history to a verdict on each promise. */
+/** Pure functions from a history to a result for each promise. */
 @NullMarked
 package io.quorumlog.verify.check;
 

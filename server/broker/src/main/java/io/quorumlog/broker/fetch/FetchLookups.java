@@ -8,14 +8,13 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one Fetch request has learned asynchronously: records from disk, whether the image is
- * current, and whether leaders still lead. Each kind is gathered at most once, so a request ends in
- * bounded time.
+ * The asynchronous lookups of one Fetch request: records from disk, whether the image is current,
+ * and whether leaders still lead. Each kind runs at most once, so a request ends in bounded time.
  */
-final class FetchEvidence {
+final class FetchLookups {
   private final LeaderLookup leaders;
   private final DiskReadBudget diskReadBudget;
-  private final Runnable onGathered;
+  private final Runnable onCompleted;
   private final Map<PartitionKey, Boolean> leadershipConfirmations = new HashMap<>();
   private @Nullable DiskReads diskReads;
   private boolean metadataRequested;
@@ -23,16 +22,16 @@ final class FetchEvidence {
   private int runningTaskCount;
 
   /**
-   * {@code onGathered} runs whenever the last running task ends, which may be inside the call that
+   * {@code onCompleted} runs whenever the last running task ends, which may be inside the call that
    * starts it.
    */
-  FetchEvidence(LeaderLookup leaders, DiskReadBudget diskReadBudget, Runnable onGathered) {
+  FetchLookups(LeaderLookup leaders, DiskReadBudget diskReadBudget, Runnable onCompleted) {
     this.leaders = leaders;
     this.diskReadBudget = diskReadBudget;
-    this.onGathered = onGathered;
+    this.onCompleted = onCompleted;
   }
 
-  boolean isGathering() {
+  boolean hasRunningTasks() {
     return runningTaskCount > 0;
   }
 
@@ -87,7 +86,7 @@ final class FetchEvidence {
 
   private void finishTask() {
     if (--runningTaskCount == 0) {
-      onGathered.run();
+      onCompleted.run();
     }
   }
 }

@@ -11,20 +11,21 @@ import java.util.List;
  * The result of checking one promise.
  *
  * @param exercised whether the history contains the situation that the promise is about
- * @param evidence what was checked, with counts
+ * @param coverage what was checked, with counts
  */
-public record Verdict(String promise, boolean exercised, String evidence, List<String> violations) {
+public record CheckResult(
+    String promise, boolean exercised, String coverage, List<String> violations) {
   private static final int MAX_PRINTED_VIOLATION_COUNT = 5;
 
   /**
    * Checks every promise. A controller failover that takes longer than {@code failoverBound} is a
    * violation.
    */
-  public static List<Verdict> checkHistory(History history, Duration failoverBound) {
+  public static List<CheckResult> checkHistory(History history, Duration failoverBound) {
     FinalLogs logs = new FinalLogs(history);
-    List<Verdict> verdicts = new ArrayList<>();
+    List<CheckResult> results = new ArrayList<>();
     Collections.addAll(
-        verdicts,
+        results,
         DurabilityCheck.check(history, logs),
         LeadershipCheck.check(history, logs),
         MetadataOrderCheck.check(history),
@@ -34,15 +35,15 @@ public record Verdict(String promise, boolean exercised, String evidence, List<S
         CommittedOffsetCheck.check(history),
         RecoveryCheck.check(history));
     if (!history.listEvents(Event.Operation.class).isEmpty()) {
-      verdicts.add(OperationCheck.check(history));
+      results.add(OperationCheck.check(history));
     }
-    return verdicts;
+    return results;
   }
 
   public String formatReport() {
     String status = !violations.isEmpty() ? "VIOLATED" : exercised ? "HELD" : "NOT EXERCISED";
     StringBuilder report =
-        new StringBuilder("%-13s %s%n%14s%s".formatted(status, promise, "", evidence));
+        new StringBuilder("%-13s %s%n%14s%s".formatted(status, promise, "", coverage));
     violations.stream()
         .limit(MAX_PRINTED_VIOLATION_COUNT)
         .forEach(violation -> report.append("%n%14s- %s".formatted("", violation)));

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Starts from a history that exercises and keeps every promise, and breaks each rule in turn. */
-class VerdictTest {
+class CheckResultTest {
   private static final long SECOND = 1_000_000;
   private static final long STOCK_VALUE = 9L << 32;
 
@@ -74,9 +74,9 @@ class VerdictTest {
   void acceptsCorrectHistoryAfterRoundTripThroughFile(@TempDir Path directory) throws IOException {
     createHistory().writeTo(directory.resolve("history"));
     assertThat(
-            Verdict.checkHistory(
+            CheckResult.checkHistory(
                 History.readFrom(directory.resolve("history")), Duration.ofSeconds(1)))
-        .allSatisfy(verdict -> assertThat(verdict.formatReport()).startsWith("HELD"));
+        .allSatisfy(result -> assertThat(result.formatReport()).startsWith("HELD"));
   }
 
   @Test
@@ -87,8 +87,8 @@ class VerdictTest {
             createWrite(1, 1, 100, 0),
             new FinalRecord(0, 0, 0, 100),
             new FinalPhase(SECOND, List.of())));
-    assertThat(Verdict.checkHistory(createHistory(), Duration.ofSeconds(1)))
-        .allSatisfy(verdict -> assertThat(verdict.formatReport()).startsWith("NOT EXERCISED"));
+    assertThat(CheckResult.checkHistory(createHistory(), Duration.ofSeconds(1)))
+        .allSatisfy(result -> assertThat(result.formatReport()).startsWith("NOT EXERCISED"));
   }
 
   @Test
@@ -245,8 +245,8 @@ class VerdictTest {
   private void assertViolation(String expectedFragment, Event... addedEvents) {
     events.addAll(List.of(addedEvents));
     assertThat(
-            Verdict.checkHistory(createHistory(), Duration.ofSeconds(1)).stream()
-                .flatMap(verdict -> verdict.violations().stream()))
+            CheckResult.checkHistory(createHistory(), Duration.ofSeconds(1)).stream()
+                .flatMap(result -> result.violations().stream()))
         .anyMatch(violation -> violation.contains(expectedFragment));
   }
 
