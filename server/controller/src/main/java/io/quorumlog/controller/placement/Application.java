@@ -1,5 +1,7 @@
 package io.quorumlog.controller.placement;
 
+import java.util.HashSet;
+
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,7 +15,5 @@ final class Application {
   /** As many brokers as its share of the cluster's load needs. Set by {@link HomeAssigner}. */
   final Set<BrokerModel> homeBrokers = new LinkedHashSet<>();
 
-  boolean hasHomeInCell(int cell) {
-    return homeBrokers.stream().anyMatch(broker -> broker.getCell() == cell);
-  }
+  final Set<Integer> homeCells = new HashSet<>();
 }

@@ -49,11 +49,23 @@ final class BalancePlan {
     if (application.homeBrokers.contains(broker)) {
       return 0;
     }
-    return application.hasHomeInCell(broker.getCell()) ? 1 : 2;
+    return application.homeCells.contains(broker.getCell()) ? 1 : 2;
   }
 
   boolean hasCopyBudget(BrokerModel broker) {
     return broker.backlogBytes < limits.maxBacklogBytes();
+  }
+
+  boolean hasCopyBudgetWithPeers(BrokerModel leader, int replicationFactor) {
+    return hasCopyBudget(leader)
+        && model.getCopysets().listCopysets(leader.getId(), replicationFactor).stream()
+            .flatMapToInt(copyset -> Arrays.stream(copyset.followerIds))
+            .allMatch(followerId -> hasCopyBudget(model.getBroker(followerId)));
+  }
+
+  /** Returns whether {@code broker} may keep the replicas that the model has just given it. */
+  boolean canReceive(BrokerModel broker, double maxPressure) {
+    return hasCopyBudget(broker) && scale.computePressure(broker) <= maxPressure;
   }
 
   boolean allowsCopies() {

@@ -106,7 +106,7 @@ final class HomeAssigner {
   }
 
   private void takeBrokers(Demand demand, int cell) {
-    if (!needsCell(demand) || demand.application.hasHomeInCell(cell)) {
+    if (!needsCell(demand) || demand.application.homeCells.contains(cell)) {
       return;
     }
     List<BrokerModel> brokers = new ArrayList<>(listBrokers(cell));
@@ -122,6 +122,7 @@ final class HomeAssigner {
         freeLoads.put(broker, getFreeLoad(broker) - takenLoad);
         demand.unassignedLoad -= takenLoad;
         demand.application.homeBrokers.add(broker);
+        demand.application.homeCells.add(cell);
       }
     }
   }

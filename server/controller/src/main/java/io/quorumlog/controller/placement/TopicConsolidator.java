@@ -237,7 +237,7 @@ final class TopicConsolidator {
                           range,
                           candidatesByDistance.subList(0, distanceLimit + 1),
                           chosen))
-          && plan.listReceivers(change).stream().allMatch(plan::hasCopyBudget)) {
+          && plan.listReceivers(change).stream().allMatch(broker -> plan.canReceive(broker, LoadScale.HOT_PRESSURE))) {
         return change;
       }
       change.revert();
@@ -272,7 +272,8 @@ final class TopicConsolidator {
               .orElse(null);
       if (leader != null) {
         chosen.add(leader);
-        return change.movePartitions(range, leader);
+        // The budget is checked first, because most topics of a large migration must wait.
+        return plan.hasCopyBudgetWithPeers(leader, topic.replicas[range.getInt(0)].length) && change.movePartitions(range, leader);
       }
     }
     return false;
