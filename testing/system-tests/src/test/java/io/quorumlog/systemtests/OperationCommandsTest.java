@@ -100,6 +100,24 @@ class OperationCommandsTest {
   }
 
   @Test
+  void pausesAndResumesTheBalancer() throws Exception {
+    runCommand("balancer pause").getSuccessfulOutput();
+    Clients.waitUntil(
+        "the balancer is paused",
+        () -> runCommand("balancer status").getSuccessfulOutput().contains("PAUSED"));
+    assertThat(runCommand("balancer status").getSuccessfulOutput())
+        .contains("Cell 0: brokers [1, 2, 3, 4]", "Nothing has moved");
+
+    runCommand("balancer resume").getSuccessfulOutput();
+    Clients.waitUntil(
+        "the balancer is running",
+        () ->
+            runCommand("balancer status", "--json").getSuccessfulOutput().contains("\"BALANCED\""));
+    runCommand("balancer status", "--controller-url", "not a URL")
+        .assertFailsWith("found no active controller");
+  }
+
+  @Test
   void drainsRefillsAndUnregistersBroker() throws Exception {
     runCommand("decommission", 2).assertFailsWith("fewer racks");
     runCommand("decommission", 1, 4).assertFailsWith("more replicas than there are other brokers");
@@ -159,8 +177,9 @@ class OperationCommandsTest {
 
   private Commands.Result runCommand(String name, Object... arguments) throws Exception {
     return Commands.runQuorumlog(
-        Stream.concat(
-                Stream.of(name, "--dir", cluster.getDirectory().path()), Arrays.stream(arguments))
+        Stream.<Object[]>of(
+                name.split(" "), new Object[] {"--dir", cluster.getDirectory().path()}, arguments)
+            .flatMap(Arrays::stream)
             .toArray());
   }
 

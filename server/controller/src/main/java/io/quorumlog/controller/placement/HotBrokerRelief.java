@@ -276,7 +276,12 @@ final class HotBrokerRelief {
     var change = new TopicChange(model, topic);
     if (!change.movePartitions(indexes, receiver)
         || scale.computePressure(source.broker) >= previousPressure
-        || !plan.listReceivers(change).stream().allMatch(broker -> plan.canReceive(broker, Math.max(LoadScale.HOT_PRESSURE, scale.computePressure(source.broker))))) {
+        || !plan.listReceivers(change).stream()
+            .allMatch(
+                broker ->
+                    plan.canReceive(
+                        broker,
+                        Math.max(LoadScale.HOT_PRESSURE, scale.computePressure(source.broker))))) {
       change.revert();
       return false;
     }

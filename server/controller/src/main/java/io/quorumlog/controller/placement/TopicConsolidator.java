@@ -237,7 +237,8 @@ final class TopicConsolidator {
                           range,
                           candidatesByDistance.subList(0, distanceLimit + 1),
                           chosen))
-          && plan.listReceivers(change).stream().allMatch(broker -> plan.canReceive(broker, LoadScale.HOT_PRESSURE))) {
+          && plan.listReceivers(change).stream()
+              .allMatch(broker -> plan.canReceive(broker, LoadScale.HOT_PRESSURE))) {
         return change;
       }
       change.revert();
@@ -273,7 +274,8 @@ final class TopicConsolidator {
       if (leader != null) {
         chosen.add(leader);
         // The budget is checked first, because most topics of a large migration must wait.
-        return plan.hasCopyBudgetWithPeers(leader, topic.replicas[range.getInt(0)].length) && change.movePartitions(range, leader);
+        return plan.hasCopyBudgetWithPeers(leader, topic.replicas[range.getInt(0)].length)
+            && change.movePartitions(range, leader);
       }
     }
     return false;

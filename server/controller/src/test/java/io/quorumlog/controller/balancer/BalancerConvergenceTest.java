@@ -37,10 +37,13 @@ class BalancerConvergenceTest {
 
     runUntilStill(cluster, "one by one", TIMEOUT_SECONDS);
 
-    ModelCluster hinted = createKeyedCluster(seed, brokerCount, hostCount, rackCount, applicationCount);
+    ModelCluster hinted =
+        createKeyedCluster(seed, brokerCount, hostCount, rackCount, applicationCount);
     hinted.createTopicsByApplication();
-    assertThat(cluster.load.computeRequestRate(cluster.getImage())).isLessThan(1.05 * hinted.load.computeRequestRate(hinted.getImage()));
-    assertThat(cluster.countLeadersPerApplication().getAverage()).isLessThan(1.35 * brokerCount / applicationCount);
+    assertThat(cluster.load.computeRequestRate(cluster.getImage()))
+        .isLessThan(1.05 * hinted.load.computeRequestRate(hinted.getImage()));
+    assertThat(cluster.countLeadersPerApplication().getAverage())
+        .isLessThan(1.35 * brokerCount / applicationCount);
     assertThat(cluster.copiedReplicaCount).isLessThan((long) (1.05 * 1500 * brokerCount));
     assertSoundLayout(cluster);
   }

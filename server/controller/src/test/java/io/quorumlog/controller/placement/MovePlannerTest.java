@@ -50,7 +50,7 @@ class MovePlannerTest {
 
     assertBalanced(brokers, after);
     assertRacksDiffer(after, 3);
-    assertThat(countCopies(before, after)).isLessThanOrEqualTo(315_000);
+    assertThat(countCopies(before, after)).isLessThanOrEqualTo(306_000);
     assertWithinCells(brokers, after);
     assertThat(countMostPeers(after)).isLessThanOrEqualTo(24);
   }
