@@ -81,6 +81,20 @@ def roll_back_two_replicas(driver):
     time.sleep(15)
 
 
+def replace_disks_of_rack(driver):
+    """Each node of a rack returns on an empty disk or an old image, while the other nodes keep running or all restart."""
+    cluster = driver.cluster
+    rack = driver.random.choice(RACKS)
+    for node_id in rack:
+        cluster.save_image(node_id)
+    time.sleep(3)
+    if not wait_until(lambda: find_health_problem() is None, 60):
+        return
+    cluster.cut_power(driver.random.choice([rack, NODE_IDS]))
+    for node_id in rack:
+        driver.random.choice([cluster.restore_image, cluster.restore_image, cluster.wipe_disk])(node_id)
+
+
 def restart_controller_without_rack(driver):
     rack = driver.random.choice(RACKS[:2])
     controller_id = driver.random.choice(exclude_ids(CONTROLLER_IDS, rack))
@@ -213,7 +227,7 @@ def inject_random_faults(driver):
 SCENARIOS = {
     scenario.__name__: scenario
     for scenario in (
-        fail_active_controller, fail_broker_or_rack, fail_controller_majority, roll_back_two_replicas,
+        fail_active_controller, fail_broker_or_rack, fail_controller_majority, roll_back_two_replicas, replace_disks_of_rack,
         restart_controller_without_rack, restart_cluster_without_rack, isolate_leader, reconnect_deposed_leader_to_brokers,
         kill_follower_under_partial_cut, stop_replicas_in_turn, crash_controllers_after_fencing, inject_random_faults,
     )
