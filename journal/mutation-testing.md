@@ -4,7 +4,7 @@ All numbers here are from simulated runs.
 
 **Problem.** Passing seeds are evidence for a safety rule only if some seed fails without that rule.
 
-**Method.** Each rule has a search-and-replace definition in `simulation/mutants`, so the product needs no switch. `bin/mutate`
+**Method.** Each rule has a search-and-replace definition in `testing/simulation/mutants`, so the product needs no switch. `bin/mutate`
 compiles only the edited files and runs seeds in order. `MutantTest` fails when a definition no longer applies.
 
 ## First attempt: client histories and random faults
