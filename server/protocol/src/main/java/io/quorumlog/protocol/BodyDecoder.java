@@ -24,6 +24,7 @@ final class BodyDecoder {
   private static final long LARGE_REQUEST_FIELD_BYTES = 160;
 
   private final int maxFieldCount;
+  private final long maxHeapBytes;
   private final long fieldBytes;
   private final long maxProbeCount;
   private final Map<Integer, KeyCollisionGuard> collisionGuards = new HashMap<>();
@@ -31,38 +32,41 @@ final class BodyDecoder {
   /** A decoded body, which refers to the record batches in its input. */
   record Body(ApiMessage message, long heapBytes) {}
 
-  private BodyDecoder(int maxFieldCount, long fieldBytes, long maxProbeCount) {
-    this.fieldBytes = fieldBytes;
+  private BodyDecoder(int maxFieldCount, long maxHeapBytes, long fieldBytes, long maxProbeCount) {
     this.maxFieldCount = maxFieldCount;
+    this.maxHeapBytes = maxHeapBytes;
+    this.fieldBytes = fieldBytes;
     this.maxProbeCount = maxProbeCount;
   }
 
   static BodyDecoder createForLoop(int maxFieldCount) {
     return new BodyDecoder(
-        Math.min(maxFieldCount, MAX_INLINE_FIELD_COUNT), FIELD_BYTES, MAX_INLINE_PROBE_COUNT);
+        Math.min(maxFieldCount, MAX_INLINE_FIELD_COUNT),
+        Long.MAX_VALUE,
+        FIELD_BYTES,
+        MAX_INLINE_PROBE_COUNT);
   }
 
-  /**
-   * Lowers {@code maxFieldCount} so that a request and its response fit in {@code maxHeapBytes}.
-   */
+  /** Lowers {@code maxFieldCount} so that a request and its response fit in {@code maxHeapBytes}. */
   static BodyDecoder createForWorker(int maxFieldCount, long maxHeapBytes) {
-    return new BodyDecoder(
-        (int) Math.min(maxFieldCount, maxHeapBytes / LARGE_REQUEST_FIELD_BYTES),
-        LARGE_REQUEST_FIELD_BYTES,
-        MAX_PROBE_COUNT);
+    return new BodyDecoder(maxFieldCount, maxHeapBytes, LARGE_REQUEST_FIELD_BYTES, MAX_PROBE_COUNT);
   }
 
   /** Throws a {@link RuntimeException} of any type if {@code input} is invalid or too large. */
   Body decodeBody(RequestHeader header, ByteBuf input) {
+    // A member lists all its partitions and cannot split that list, which has no results.
+    long bytesPerField =
+        header.apiKey() == ApiKeys.CONSUMER_GROUP_HEARTBEAT ? FIELD_BYTES : fieldBytes;
+    int fieldLimit = (int) Math.min(maxFieldCount, maxHeapBytes / bytesPerField);
     int bodyIndex = input.readerIndex();
-    ByteBufReader reader = new ByteBufReader(input, maxFieldCount);
+    ByteBufReader reader = new ByteBufReader(input, fieldLimit);
     reader.setLargeInputCheck(
         () ->
             getCollisionGuard(header.apiKey(), header.version())
-                .checkBody(input.duplicate().readerIndex(bodyIndex), maxFieldCount));
+                .checkBody(input.duplicate().readerIndex(bodyIndex), fieldLimit));
     ApiMessage message = header.apiKey().messageType.newRequest();
     message.read(reader, header.version());
-    return new Body(message, fieldBytes * reader.getFieldCount() + reader.getCopiedBytes());
+    return new Body(message, bytesPerField * reader.getFieldCount() + reader.getCopiedBytes());
   }
 
   private KeyCollisionGuard getCollisionGuard(ApiKeys apiKey, short version) {

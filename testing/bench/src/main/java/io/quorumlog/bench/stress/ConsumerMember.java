@@ -72,7 +72,7 @@ final class ConsumerMember {
         });
   }
 
-  /** Commits offset 0 for the owned partitions, in requests of at most 50,000. */
+  /** Commits offset 0 for the owned partitions, in requests of about 20,000. */
   void commitOffsets(BrokerConnection connection) throws Exception {
     List<OffsetCommitRequestData.OffsetCommitRequestTopic> topics = new ArrayList<>();
     int partitionCount = 0;
@@ -88,7 +88,7 @@ final class ConsumerMember {
                                   .setPartitionIndex(index))
                       .toList()));
       partitionCount += topic.partitions().size();
-      if (partitionCount >= 50_000 || topic.equals(owned.getLast())) {
+      if (partitionCount >= 20_000 || topic.equals(owned.getLast())) {
         sendCommit(connection, List.copyOf(topics));
         topics.clear();
         partitionCount = 0;
