@@ -47,7 +47,9 @@ final class BodyDecoder {
         MAX_INLINE_PROBE_COUNT);
   }
 
-  /** Lowers {@code maxFieldCount} so that a request and its response fit in {@code maxHeapBytes}. */
+  /**
+   * Lowers {@code maxFieldCount} so that a request and its response fit in {@code maxHeapBytes}.
+   */
   static BodyDecoder createForWorker(int maxFieldCount, long maxHeapBytes) {
     return new BodyDecoder(maxFieldCount, maxHeapBytes, LARGE_REQUEST_FIELD_BYTES, MAX_PROBE_COUNT);
   }
