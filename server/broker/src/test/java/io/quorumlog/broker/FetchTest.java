@@ -151,7 +151,14 @@ class FetchTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 70, 0, 4", "8, 2, 5, 9", "8, 40, 15, 17", "8, 70, 30, 34", "4, 70, 15, 17"})
+  @CsvSource({
+    "0, 70, 0, 4",
+    "8, 2, 5, 9",
+    "8, 10, 15, 17",
+    "8, 20, 30, 34",
+    "8, 300, 30, 34",
+    "4, 70, 15, 17"
+  })
   void responseIntervalGrowsWithTickAndConsumerCount(
       int tickMillis, int consumerCount, double minIntervalMillis, double maxIntervalMillis) {
     int roundCount = 20;
