@@ -43,7 +43,7 @@ public final class ControllerSettings {
           1250,
           1,
           100_000,
-          "The most leaderships that return to one broker in one step. Steps are 500 ms apart and start at 128 leaderships. They double while the event loop and the disk of that broker have not been over 50 ms late.");
+          "The most leaderships that return to one broker in one step. Steps are 500 ms apart and start at 128 leaderships. They double while the event loop and the disk of that broker have not been over 50 ms late, and pause for 5 to 10 s after a delay of 250 ms.");
   public static final Setting<Duration> POSITION_CHECKPOINT_INTERVAL =
       Setting.ofMillis(
           "broker.position.checkpoint.interval.ms",

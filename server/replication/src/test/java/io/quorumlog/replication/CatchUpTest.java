@@ -59,6 +59,20 @@ class CatchUpTest {
   }
 
   @Test
+  void admitsRestartedFollowerThatStaysSlowAfterTheMaximumLagTime() {
+    cluster.crashAndFence(3);
+    cluster.restartBroker(3);
+    cluster.getMachine(3).getDisk().setSyncLatency(Duration.ofMillis(80), Duration.ofMillis(80));
+    for (int elapsedMillis = 0; elapsedMillis < 14_000; elapsedMillis += 50) {
+      cluster.startAppend(1, partition, elapsedMillis);
+      cluster.runMillis(50);
+      assertThat(elapsedMillis > 9_000 || !cluster.getIsr(partition).contains(3)).isTrue();
+    }
+
+    assertThat(cluster.getIsr(partition)).containsExactly(1, 2, 3);
+  }
+
+  @Test
   void catchesUpWhenMoreThanOneChunkIsAppendedPerRoundTrip() {
     TestCluster smallChunks = new TestCluster(4, 3, Map.of("replica.chunk.bytes", "100"));
     PartitionId partitionId = smallChunks.createPartition(1, 2, 3);

@@ -46,19 +46,30 @@ final class BrokerDirectory {
    * Returns the partitions of {@code topics}, by topic id, whose leaders a Metadata response must
    * not name, and closes the connection after that response if there are any. A client keeps asking
    * a broker that it is connected to and reconnects to a leader that it knows, so it takes both to
-   * make it ask elsewhere. The first request of a connection gets all leaders, so that a new client
-   * can read committed records during a controller outage.
+   * make it ask elsewhere. The first request of a connection gets the leaders unless this broker is
+   * one of them, so that a new client can read committed records during a controller outage.
    */
   Map<UUID, IntSet> selectWithheldLeaders(RequestContext context, Collection<TopicImage> topics) {
     Map<UUID, IntSet> unconfirmed = replicas.findUnconfirmedPartitions();
     if (unconfirmed.isEmpty()
-        || context.isFirstRequest()
-        || topics.stream().noneMatch(topic -> unconfirmed.containsKey(topic.getId()))) {
+        || topics.stream()
+            .noneMatch(topic -> withholdsLeader(context, topic, unconfirmed.get(topic.getId())))) {
       return Map.of();
     }
     runtime.countEvent("admin.leaders_withheld");
     context.closeAfterResponse("no controller quorum confirms the leaders that it asked for");
     return unconfirmed;
+  }
+
+  private boolean withholdsLeader(
+      RequestContext context, TopicImage topic, @Nullable IntSet unconfirmedIndexes) {
+    return unconfirmedIndexes != null
+        && (!context.isFirstRequest()
+            || unconfirmedIndexes
+                .intStream()
+                .anyMatch(
+                    index ->
+                        index < topic.getPartitionCount() && topic.getLeaderId(index) == brokerId));
   }
 
   /**

@@ -38,6 +38,7 @@ public record Failback(long delayNanos, int maxChangeCount) {
 
   /** What a broker's heartbeats show about its capacity for further leaderships. */
   public enum Capacity {
+    /** It has failed, is slow, or has recently stalled, as while it starts on a busy machine. */
     NONE,
     /** Its event loop or disk has recently been late, so its steps keep their initial size. */
     LIMITED,
@@ -46,7 +47,10 @@ public record Failback(long delayNanos, int maxChangeCount) {
   }
 
   /** A broker whose recent work was delayed by more than this has limited capacity. */
-  private static final long MAX_WORK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long LATE_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** A broker whose recent work was delayed by more than this would stall its new clients. */
+  private static final long STALLED_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** Two topics of the most partitions that placement gives to one leader. */
   private static final int INITIAL_STEP_SIZE = 128;
@@ -69,10 +73,10 @@ public record Failback(long delayNanos, int maxChangeCount) {
 
   /** Returns the capacity of a broker that is not known to be slow. */
   public static Capacity assessCapacity(@Nullable Heartbeat heartbeat) {
-    if (heartbeat == null) {
+    if (heartbeat == null || heartbeat.timing().workDelayNanos() > STALLED_WORK_NANOS) {
       return Capacity.NONE;
     }
-    return heartbeat.timing().workDelayNanos() > MAX_WORK_DELAY_NANOS
+    return heartbeat.timing().workDelayNanos() > LATE_WORK_NANOS
         ? Capacity.LIMITED
         : Capacity.AMPLE;
   }

@@ -25,6 +25,9 @@ public final class Peer {
   /** The time that a peer gets to receive, check and sync one byte: 10 MB/s. */
   private static final long TIMEOUT_NANOS_PER_BYTE = 100;
 
+  /** About this many acknowledgements make up the mean latency. */
+  private static final int ACK_SAMPLE_COUNT = 16;
+
   private static final long SESSION_CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private enum Health {
@@ -70,6 +73,8 @@ public final class Peer {
 
   /** Set from the first link to a restarted peer until that peer may join ISRs. */
   private @Nullable PeerWarmup warmup;
+
+  private long meanAckLatencyNanos;
 
   /**
    * When the peer last reported that it reaches a controller quorum, unless it has denied it since.
@@ -193,9 +198,16 @@ public final class Peer {
 
   /** Records the time from the sending of a frame until its acknowledgement. */
   void recordAckLatency(long latencyNanos) {
-    if (warmup != null) {
-      warmup.recordLatency(latencyNanos, peers.getMedianDelayNanos());
+    if (warmup == null) {
+      meanAckLatencyNanos += (latencyNanos - meanAckLatencyNanos) / ACK_SAMPLE_COUNT;
+    } else {
+      warmup.recordLatency(latencyNanos, peers.getSharedAckLatencyNanos());
     }
+  }
+
+  /** Returns 0 unless the peer is alive and has warmed up. */
+  long getMeanAckLatencyNanos() {
+    return warmup == null && isReachable() ? meanAckLatencyNanos : 0;
   }
 
   public boolean isReachable() {

@@ -144,6 +144,11 @@ public final class Peers {
     return medianDelayNanos;
   }
 
+  /** Returns the highest mean latency of a warm peer, which writes already wait for. */
+  long getSharedAckLatencyNanos() {
+    return peersById.values().stream().mapToLong(Peer::getMeanAckLatencyNanos).max().orElse(0);
+  }
+
   /** Returns how long a peer that makes progress may stay behind. */
   long getMaxLagNanos() {
     return Math.max(

@@ -34,7 +34,8 @@ class ClientRecoveryTest {
     // An unknown leader and a closed connection make a client ask another broker.
     assertThat(findLeader(scenario, 1).error()).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
     scenario.runForMillis(10);
-    assertThat(findLeader(scenario, 1).error()).isEqualTo(Errors.NETWORK_EXCEPTION);
+    assertThat(findLeader(scenario, 1).error()).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
+    assertThat(scenario.getEventCount("admin.leaders_withheld")).isEqualTo(2);
     assertThat(findLeader(scenario, 4).getResult().brokerId()).isEqualTo(leaderId);
     scenario.produceValues("accepted");
   }

@@ -98,6 +98,9 @@ class UnconfirmedLeaderTest {
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     assertThat(findLeader(scenario.client, 1, scenario.partition).isSuccess()).isFalse();
     scenario.runForMillis(10);
+    // The broker has closed that connection, so this is the first request of another.
+    assertThat(findLeader(scenario.client, 1, scenario.partition).isSuccess()).isFalse();
+    scenario.runForMillis(10);
   }
 
   private void moveAndDeleteFirstRecord(Integer... replicaIds) {
