@@ -19,11 +19,6 @@ public final class BalancerService {
 
   private static final Logger LOG = LoggerFactory.getLogger(BalancerService.class);
 
-  /**
-   * Moves start in this many batches per interval, as each makes clients refresh their metadata.
-   */
-  private static final int BATCHES_PER_INTERVAL = 5;
-
   private final LoadReports reports;
   private final EventLoop loop;
   private final Settings settings;
@@ -101,13 +96,13 @@ public final class BalancerService {
             actions.countFailure();
             startBalancer(actions);
           }
-          startMoves(current, actions, BATCHES_PER_INTERVAL);
+          startMoves(current, actions, MoveQueue.BATCHES_PER_INTERVAL);
         });
   }
 
   private void startMoves(Balancer current, Actions actions, int remainingBatchCount) {
     if (current.equals(balancer) && current.hasWaitingMoves()) {
-      long periodNanos = intervalNanos / BATCHES_PER_INTERVAL;
+      long periodNanos = intervalNanos / MoveQueue.BATCHES_PER_INTERVAL;
       List<QueuedMove> moves = current.pollMoves(image, loop.getNanos(), periodNanos);
       if (!moves.isEmpty()) {
         actions.startMoves(moves);

@@ -22,6 +22,11 @@ import java.util.stream.Stream;
 final class MoveQueue {
   private static final int MAX_RUNNING_COUNT_PER_BROKER = 64;
 
+  /**
+   * Moves start in this many batches per interval, as each makes clients refresh their metadata.
+   */
+  static final int BATCHES_PER_INTERVAL = 5;
+
   /** Bounds the time that each node needs to apply a batch. */
   private static final int MAX_BATCH_SIZE = 500;
 
@@ -34,6 +39,9 @@ final class MoveQueue {
 
   private final long intervalNanos;
 
+  /** Spreads the urgent moves of one plan over its interval. */
+  private int urgentBatchSize;
+
   private record Started(QueuedMove queued, long startNanos) {}
 
   /** A move that the metadata does not show {@code intervalNanos} after its start was refused. */
@@ -43,6 +51,8 @@ final class MoveQueue {
 
   void addMove(QueuedMove queued, boolean isUrgent) {
     (isUrgent ? urgentMoves : otherMoves).put(queued.partitionId(), queued);
+    urgentBatchSize =
+        Math.min(MAX_BATCH_SIZE, Math.ceilDiv(urgentMoves.size(), BATCHES_PER_INTERVAL));
   }
 
   /** Drops the moves that have not started. */
@@ -109,7 +119,7 @@ final class MoveQueue {
     List<QueuedMove> released = new ArrayList<>();
     for (boolean isUrgent : new boolean[] {true, false}) {
       Iterator<QueuedMove> waiting = (isUrgent ? urgentMoves : otherMoves).values().iterator();
-      while (waiting.hasNext() && released.size() < MAX_BATCH_SIZE) {
+      while (waiting.hasNext() && released.size() < (isUrgent ? urgentBatchSize : MAX_BATCH_SIZE)) {
         QueuedMove queued = waiting.next();
         PartitionState state = image.getPartition(queued.partitionId());
         if (state == null

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Takes load off hot brokers and machines. It passes leaderships to followers, which copies nothing
  * and widens a hot topic over its cell. Only a broker that has no such move left has partitions
  * copied to other brokers.
+ *
+ * <p>A leader change runs code that is not yet compiled on both brokers, and a hot machine has no
+ * time for much of that. So each machine gives or takes partitions of only one topic per plan.
  */
 final class HotBrokerRelief {
   /** These two bound the planning time for a broker that leads thousands of topics. */
@@ -30,6 +34,8 @@ final class HotBrokerRelief {
   private final BalancePlan plan;
   private final ClusterModel model;
   private final LoadScale scale;
+
+  private final Map<BrokerModel.Host, TopicModel> movedTopicsByHost = new HashMap<>();
 
   /** A hot broker, and the movable partitions that it leads in each topic. */
   private static final class Source {
@@ -64,7 +70,7 @@ final class HotBrokerRelief {
               Comparator.<Source>comparingDouble(
                       candidate -> scale.computePressure(candidate.broker))
                   .thenComparingDouble(candidate -> candidate.broker.load));
-      if (scale.computePressure(source.broker) <= LoadScale.TARGET_PRESSURE
+      if (scale.computePressure(source.broker) <= LoadScale.FULL_PRESSURE
           || ++source.stepCount > MAX_STEP_COUNT
           || !(moveLeaderships(source) || copyPartitions(source))) {
         sources.remove(source);
@@ -75,7 +81,11 @@ final class HotBrokerRelief {
   private List<Source> findSources() {
     Map<Integer, Source> sources = new TreeMap<>();
     for (BrokerModel broker : model.activeBrokers) {
-      if (scale.computePressure(broker) > LoadScale.HOT_PRESSURE
+      double threshold =
+          plan.hysteresis.isBeingRelieved(broker)
+              ? LoadScale.FULL_PRESSURE
+              : LoadScale.HOT_PRESSURE;
+      if (scale.computePressure(broker) > threshold
           && plan.hysteresis.recordProblem(broker.getId(), 0)) {
         sources.put(broker.getId(), new Source(broker, explainPressure(broker)));
       }
@@ -103,6 +113,17 @@ final class HotBrokerRelief {
     return new ArrayList<>(sources.values());
   }
 
+  private boolean isHostAvailable(BrokerModel broker, TopicModel topic) {
+    return movedTopicsByHost.getOrDefault(broker.host, topic).equals(topic);
+  }
+
+  private void addChange(TopicChange change, Source source, BrokerModel receiver) {
+    plan.addChange(change, PlannedChange.Reason.HOT_BROKER, source.explanation);
+    plan.hysteresis.recordRelief(source.broker);
+    movedTopicsByHost.put(source.broker.host, change.topic);
+    movedTopicsByHost.put(receiver.host, change.topic);
+  }
+
   private String explainPressure(BrokerModel broker) {
     double capacity = scale.referenceLoad / broker.host.costFactor;
     String load =
@@ -123,6 +144,9 @@ final class HotBrokerRelief {
     Handover best = null;
     for (LedPartitions group : source.groups) {
       TopicModel topic = group.topic();
+      if (!isHostAvailable(source.broker, topic)) {
+        continue;
+      }
       SortedMap<Integer, IntList> partitionsByLeader = topic.groupByLeader();
       for (var entry : groupByFollower(group).entrySet()) {
         Handover handover =
@@ -144,7 +168,7 @@ final class HotBrokerRelief {
     for (int partitionIndex : best.indexes) {
       change.moveLeadership(partitionIndex, best.receiver.getId());
     }
-    plan.addChange(change, PlannedChange.Reason.HOT_BROKER, source.explanation);
+    addChange(change, source, best.receiver);
     source.hasMovedLeadership = true;
     return true;
   }
@@ -159,7 +183,8 @@ final class HotBrokerRelief {
     for (int partitionIndex : indexes) {
       int[] replicas = topic.replicas[partitionIndex];
       for (int rank = 1; rank < replicas.length; rank++) {
-        if (model.getBroker(replicas[rank]).isActive()) {
+        if (model.getBroker(replicas[rank]).isActive()
+            && isHostAvailable(model.getBroker(replicas[rank]), topic)) {
           indexesByFollower
               .computeIfAbsent(replicas[rank], _ -> new IntArrayList())
               .add(partitionIndex);
@@ -243,7 +268,7 @@ final class HotBrokerRelief {
     }
     for (int distance = 0; distance <= 2; distance++) {
       for (LedPartitions group : source.groups) {
-        if (copyGroup(source, group, distance)) {
+        if (isHostAvailable(source.broker, group.topic()) && copyGroup(source, group, distance)) {
           return true;
         }
       }
@@ -258,7 +283,8 @@ final class HotBrokerRelief {
             .filter(
                 broker ->
                     scale.computePressure(broker) < LoadScale.TARGET_PRESSURE
-                        && plan.hasCopyBudget(broker))
+                        && plan.hasCopyBudget(broker)
+                        && isHostAvailable(broker, topic))
             .filter(
                 broker -> plan.computeDistance(topic, source.broker.getCell(), broker) == distance)
             .min(scale.compareLoads())
@@ -285,7 +311,7 @@ final class HotBrokerRelief {
       change.revert();
       return false;
     }
-    plan.addChange(change, PlannedChange.Reason.HOT_BROKER, source.explanation);
+    addChange(change, source, receiver);
     if (distance > 0) {
       plan.hysteresis.recordDisplacement(topic);
     }

@@ -1,7 +1,9 @@
 package io.quorumlog.controller.placement;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What the balancer remembers between plans: how long each problem has lasted, and which topics it
@@ -28,6 +30,7 @@ public final class Hysteresis {
   private final Map<String, Moves> movesByTopic = new HashMap<>();
   private Map<Object, Long> previousStartNanos = new HashMap<>();
   private Map<Object, Long> startNanos = new HashMap<>();
+  private final Set<Integer> relievedBrokerIds = new HashSet<>();
   private long nowNanos;
 
   /** Plans are {@code intervalNanos} apart. */
@@ -40,6 +43,7 @@ public final class Hysteresis {
     nowNanos = planNanos;
     previousStartNanos = startNanos;
     startNanos = new HashMap<>();
+    relievedBrokerIds.retainAll(previousStartNanos.keySet());
     movesByTopic
         .values()
         .removeIf(moves -> nowNanos - moves.lastNanos > 2 * computeBackoffNanos(MAX_MOVE_COUNT));
@@ -66,6 +70,15 @@ public final class Hysteresis {
                 subject, _ -> previousStartNanos.getOrDefault(subject, nowNanos));
     return durationNanos
         >= Math.max(MIN_INTERVAL_COUNT * intervalNanos, sizeBytes / COPY_BYTES_PER_SECOND * 1e9);
+  }
+
+  void recordRelief(BrokerModel broker) {
+    relievedBrokerIds.add(broker.getId());
+  }
+
+  /** Returns whether a relief of {@code broker} has begun, and each plan since has continued it. */
+  boolean isBeingRelieved(BrokerModel broker) {
+    return relievedBrokerIds.contains(broker.getId());
   }
 
   /** Notes a move that could be part of an oscillation. The topic pauses from its second one on. */

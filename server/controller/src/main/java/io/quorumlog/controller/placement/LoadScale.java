@@ -11,10 +11,10 @@ final class LoadScale {
   /** A broker above this pressure is relieved. */
   static final double HOT_PRESSURE = 1.35;
 
-  /** A move that saves requests may raise a broker to this pressure. */
+  /** A relief ends at this pressure, and a move that saves requests may raise a broker to it. */
   static final double FULL_PRESSURE = 1.22;
 
-  /** A relief ends at this pressure, and may raise another broker to it. */
+  /** One step of a relief aims at this pressure, and may raise another broker to it. */
   static final double TARGET_PRESSURE = 1.15;
 
   /** One topic should supply at most this part of a broker's load as a leader. */

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -122,6 +123,20 @@ class BalancerLimitsTest {
 
     assertThat(cluster.getStatus().costFactorsByHost()).containsOnlyKeys("host0");
     assertThat(sumBatchRates(cluster.load.slowBrokerIds) / previousRate).isBetween(0.5, 0.85);
+    assertThat(
+            cluster.getStatus().recentChanges().stream()
+                .filter(
+                    change ->
+                        change.reason() == PlannedChange.Reason.HOT_BROKER
+                            && cluster.load.slowBrokerIds.containsAll(change.previousLeaderIds()))
+                .collect(
+                    Collectors.groupingBy(
+                        BalancerStatus.Change::timeMillis,
+                        Collectors.mapping(BalancerStatus.Change::topic, Collectors.toSet())))
+                .values())
+        .as("the topics that left the machine in each plan")
+        .hasSizeGreaterThan(1)
+        .allMatch(topics -> topics.size() == 1);
     assertThat(cluster.lastMoveSeconds).isLessThan(400 + 300);
   }
 

@@ -115,7 +115,7 @@ final class ModelCluster {
         }
         List<LoadReport> reports = load.createReports(getImage());
         planCpuNanos -= ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        balancer.planMoves(getImage(), reports, nowNanos, 0);
+        balancer.planMoves(getImage(), reports, nowNanos, 1000L * elapsedSeconds);
         planCpuNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
       }
       List<QueuedMove> moves = balancer.pollMoves(getImage(), nowNanos, SECOND_NANOS);
