@@ -36,9 +36,10 @@ Metadata was the hard part. A broker cannot tell a controller outage from being 
 | Close the connection on each Metadata request | The Java client reconnects to the leader that it knows after 50 ms, asks for metadata after 100 ms, and prefers a connected broker, so it asks the same one. And with one dead broker in a small cluster, nobody would answer |
 | Report no leader, and keep the connection | The client again prefers the connected broker |
 | List only the brokers that this one cannot reach | If those are really dead, an older client has nobody left to ask |
-| **Report no leader for the affected partitions, then close; answer the first request of a connection in full** | Taken |
+| **Report no leader for the affected partitions, then close; answer the first request of a connection in full** | Taken. A leader withholds its own name in that first request too, after an independent check had found it there |
 
-These reasons follow from the client's rule for choosing a broker, and were not run. One case remains: a client that also uses a healthy partition on such a broker, and is connected to no broker
+These reasons follow from the client's rule for choosing a broker; the rejected options were not run. With real processes and a firewall around the leader and one follower, a Java producer, four Java
+consumers and kcat all had the next record 1.1 s after the cut. One case remains: a client that also uses a healthy partition on such a broker, and is connected to no broker
 of the majority, reconnects and asks it again. `UnconfirmedLeaderTest` failed before in two of four cases. The price: without controllers, a partition with a dead follower no longer
 reports its start offset, so only consumers that have a position can read it.
 

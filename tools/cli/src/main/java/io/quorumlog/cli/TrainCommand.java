@@ -170,13 +170,8 @@ final class TrainCommand implements Callable<Integer> {
   /** Waits for the first step of the failback, which follows the return to all ISRs. */
   private static void waitUntilLeading(Admin admin, NodeEntry broker)
       throws InterruptedException, ExecutionException {
-    while (admin
-        .describeTopics(List.of(TOPIC))
-        .topicNameValues()
-        .get(TOPIC)
-        .get()
-        .partitions()
-        .stream()
+    while (admin.describeTopics(List.of(TOPIC)).allTopicNames().get().values().stream()
+        .flatMap(topic -> topic.partitions().stream())
         .noneMatch(
             partition -> partition.leader() != null && partition.leader().id() == broker.id())) {
       Thread.sleep(POLL_INTERVAL);
