@@ -106,7 +106,7 @@ final class SeededRun {
       sequences.start();
     }
     if (profile == FaultProfile.PERSISTENT) {
-      checkAvailability(cluster, faults.createPersistentFaults(), widePartitions);
+      checkAvailability(cluster, faults.createPersistentFaults(), widePartitions, workloads);
     } else {
       simulator.runFor(
           FAULT_PHASE_DURATION.multipliedBy(profile == FaultProfile.REPLICATION ? 2 : 1));
@@ -175,13 +175,18 @@ final class SeededRun {
 
   /** The first round hits brokers that have only just registered, and the second older ones. */
   private static void checkAvailability(
-      SimulatedCluster cluster, PersistentFaults faults, List<TopicPartition> partitions) {
+      SimulatedCluster cluster,
+      PersistentFaults faults,
+      List<TopicPartition> partitions,
+      Workloads workloads) {
     var monitor = new AvailabilityMonitor(cluster, partitions);
     for (int round = 0; round < 2; round++) {
-      cluster.waitUntilConverged();
       faults.beginFaults();
       monitor.checkAvailability(PersistentFaults.INJECTION_PERIOD);
       faults.endFaults();
+      // A cluster does not converge while reassignments keep starting.
+      workloads.stopChanges();
+      cluster.waitUntilConverged();
     }
   }
 
