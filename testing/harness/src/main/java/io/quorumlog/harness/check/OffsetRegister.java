@@ -20,6 +20,8 @@ public final class OffsetRegister {
   public static final long NO_OFFSET = -1;
 
   /**
+   * An attempt to commit {@code offset}.
+   *
    * @param isOrdered whether the commit must not take effect after a higher offset was acknowledged
    */
   public record Commit(

@@ -27,6 +27,8 @@ public final class ConsumerLoop {
   private volatile boolean isStopping;
 
   /**
+   * Creates a loop that has not started.
+   *
    * @param consumer has subscribed already, and is closed when the loop ends
    */
   public ConsumerLoop(

@@ -28,6 +28,8 @@ public final class ProducerLoop {
   private volatile Duration closeTimeout = Duration.ZERO;
 
   /**
+   * Creates a loop that has not started.
+   *
    * @param producer is closed when the loop ends
    * @param topicNames the topics whose metadata is fetched before the schedule starts
    */
