@@ -24,7 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -60,7 +60,7 @@ public final class SimulatedCluster {
   private final List<ClusterNode> controllers = new ArrayList<>();
   private final List<ClusterNode> brokers = new ArrayList<>();
   private final NavigableMap<Integer, Endpoint> clientEndpoints = new TreeMap<>();
-  private final Map<SimulatedMachine, ClusterNode> nodesByMachine = new IdentityHashMap<>();
+  private final Map<SimulatedMachine, ClusterNode> nodesByMachine = new HashMap<>();
   private final Topology topology;
   private final SimulatedMachine clientMachine;
   private final SimulatedEventLoop clientLoop;
