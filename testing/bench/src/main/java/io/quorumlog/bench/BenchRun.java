@@ -109,11 +109,10 @@ final class BenchRun {
           stock.topics.getPartitionCount() + lean.topics.getPartitionCount(),
           client.fetchMetadata(List.of()).brokers().size());
       long creationStartNanos = System.nanoTime();
-      if (!options.usesExistingTopics) {
-        administrator.createTopics(
-            Stream.concat(stock.plan.listOwnTopics().stream(), lean.plan.listOwnTopics().stream())
-                .toList());
-      }
+      administrator.createTopics(
+          Stream.concat(stock.plan.listOwnTopics().stream(), lean.plan.listOwnTopics().stream())
+              .toList(),
+          options.usesExistingTopics);
       TopicAdministrator.waitUntilWritable(
           new TopicSet(
               Stream.concat(stock.topics.getTopics().stream(), lean.topics.getTopics().stream())

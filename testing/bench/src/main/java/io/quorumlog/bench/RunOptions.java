@@ -106,7 +106,7 @@ final class RunOptions {
   @Option(
       names = "--existing-topics",
       description =
-          "Uses the topics that an earlier run with this seed created and wrote no load to, such as a run before an upgrade.")
+          "Creates only the topics that are missing. The others must come from a run with this seed that wrote no load, such as a run before an upgrade.")
   boolean usesExistingTopics;
 
   @Option(

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
@@ -52,6 +53,10 @@ final class TopicAdministrator implements AutoCloseable {
 
   /** Creates {@code topics}, each in a request of its own if their names are random. */
   void createTopics(List<TopicSet.Topic> topics) throws InterruptedException {
+    createTopics(topics, false);
+  }
+
+  void createTopics(List<TopicSet.Topic> topics, boolean mayExist) throws InterruptedException {
     Map<String, String> config =
         new HashMap<>(
             Map.of(
@@ -77,7 +82,16 @@ final class TopicAdministrator implements AutoCloseable {
                                       workload.replicationFactor())
                                   .configs(config))
                       .toList())
-              .all());
+              .all()
+              .toCompletionStage()
+              .exceptionallyCompose(
+                  failure ->
+                      mayExist
+                              && (failure instanceof TopicExistsException
+                                  || failure.getCause() instanceof TopicExistsException)
+                          ? CompletableFuture.completedFuture(null)
+                          : CompletableFuture.failedFuture(failure))
+              .toCompletableFuture());
       requested.forEach(topic -> createdNames.add(topic.name()));
     }
   }
