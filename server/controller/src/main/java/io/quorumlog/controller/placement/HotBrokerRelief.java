@@ -312,7 +312,8 @@ final class HotBrokerRelief {
       return false;
     }
     addChange(change, source, receiver);
-    if (distance > 0) {
+    // A topic that is too wide has no home yet, and a pause would only delay its narrowing.
+    if (distance > 0 && !scale.isTooWide(topic, topic.groupByLeader().size())) {
       plan.hysteresis.recordDisplacement(topic);
     }
     return true;
