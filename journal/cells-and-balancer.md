@@ -33,8 +33,8 @@ broker's load lands on two others.
   fill the first cell from one machine.
 - **Few peers exposed the greedy copyset builder.** With 2 peers it formed 18 triples on 48 brokers instead of 16, because a cell's last brokers
   shared a rack. It now takes the best of up to 24 attempts per cell.
-- **The price is coarser balance.** In 3 racks a cell of 13 has racks of 5, 4 and 4, and its brokers cannot all be in two copysets. Before those retries, the fullest of 400
-  brokers had 21% more replicas than the mean, against 3% without cells. A drained broker's replicas go to the 3 others of its cell and rack, a third more each.
+- **The price is coarser balance.** In 3 racks a cell of 13 has racks of 5, 4 and 4, and its brokers cannot all be in two copysets. With 4 peers and before those retries, the fullest of 400
+  brokers had 21-30% more replicas than the mean, against 3% with 8 peers and no cells. A drained broker's replicas go to the 3 others of its cell and rack, a third more each.
 - **Weighting a leader's own rotation** over its copysets, to keep whole ranges of other leaders from confusing the replica counts, gave the fullest
   broker 25% more than the mean with 8 peers. Counting only followers gave 11%.
 
@@ -77,7 +77,34 @@ Considered and not built:
 
 ## Results on a model
 
-RESULTS
+Simulated: `BalancerConvergenceTest` runs the production balancer, placement and metadata image against modeled brokers with noisy reports. Each move takes 2 s,
+and requests are computed from the clients' rates, not counted. Each broker has 500 partitions and 5,200 records/s. One seed per row.
+
+| Brokers | Start | Last move | Replicas copied | Requests/s before and after | Brokers per application before and after |
+|---|---|---|---|---|---|
+| 48 in uneven racks | Random names, one by one | 285 s | 51,200 | 161,000, 97,000 | 47.5, 16.0 |
+| 48, five applications | The same | 191 s | 50,800 | 171,000, 99,000 | 46.8, 12.0 |
+| 48 | The same, with six controller failovers | 281 s | 53,600 | after: 101,000 | after: 12.5 |
+| 400 | The same, without failovers | 433 s | 567,600 | 1,692,000, 796,000 | 156, 12.6 |
+| 48 in uneven racks | The layout of 0.1.0 | 393 s | 67,500 | 323,000, 94,000 | 48, 12.0 |
+| 400, before the pacing below | The layout of 0.1.0 | 484 s | 602,200 | 3,305,000, 808,000 | 400, 10.4 |
+| 48 and 400 | Created with hints | none | 0 | 96,000 and 790,000 | 12 |
+
+No move followed for 300 s (90 s with 400 brokers), nor when all traffic fell to a hundredth and returned. A topic that became 20 times hotter took the busiest broker to 2.1-2.6 times the
+mean batch rate, and 55 s later it had 11 to 19 leaders and the ratio was 1.3-1.5. Mixed loads settle more slowly, in 220 to 1,120 s over the seeds and versions tried, because a displaced topic returns only after
+its pause. A plan took 10-50 ms of CPU time for 24,000 partitions and 140-380 ms for 200,000, or 1 s while those were all wide.
+
+## On real processes
+
+24 brokers on one overloaded machine, 4,000 records/s in two applications with random topic names, and a threshold lowered to match: 558 of 960 partitions moved, all but 25 within 25 s of the first record,
+and the last after 90 s. All 708,130 records were checked. `verify --operations=BALANCE` held every promise over 10 faults.
+
+**The first run with 400 brokers on 64 machines showed what the model lacks.** The machines' speed factors all took effect in the same plan, which moved about 150 topics in one instant. A leader change runs code that is
+not yet compiled on both brokers, so the hot machines stalled for 1 to 8 s, and the produce p99 went from about 150 to 1,100 ms. A machine now gives or takes one topic per plan, a plan's moves start in five batches, and a relief ends at
+122% instead of 115%. On the model that costs a hot topic nothing within its first minute. It made the older layout converge in 393 s instead of 264 s.
+
+**Dropping the queue at every problem** left topics half moved, and their second move counted as an oscillation. With a broker that was marked slow every 6 s, no problem would
+ever have lasted three plans. Planned copies now wait for up to a minute, and a pause forgets nothing. This was found by reading, not measured.
 
 ## Limits
 

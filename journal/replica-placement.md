@@ -1,5 +1,7 @@
 # Replica placement
 
+[cells-and-balancer.md](cells-and-balancer.md) replaces the choice of leaders and the default number of peers.
+
 ## Problem
 
 Replication is batched per broker pair, and a partition receives about 10 records a second. If a broker shares
