@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The procedures in docs/guarantees.md for faults that the cluster cannot repair by itself. */
+/** The procedures in docs/emergencies.md for faults that the cluster cannot repair by itself. */
 class OperatorRecoveryTest {
   private static final String METADATA_DIRECTORY = "metadata";
 
