@@ -26,6 +26,24 @@ class ElectionSafetyTest {
         .isPositive();
   }
 
+  @Test
+  void losesNothingAndRecoversWithIntactDisksDespiteTimeout() {
+    assertThat(countRecoveredHistories(DiskFaults.NONE, /* electsWithMissingReplicas= */ true))
+        .isEqualTo(SEED_COUNT);
+  }
+
+  @Test
+  void keepsRecordsOfAnyIntactReplicaUnderDetectableFaultsDespiteTimeout() {
+    assertThat(countRecoveredHistories(DiskFaults.DETECTABLE, /* electsWithMissingReplicas= */ true))
+        .isPositive();
+  }
+
+  @Test
+  void keepsRecordsOfAnyIntactReplicaUnderOneUndetectableRollbackDespiteTimeout() {
+    assertThat(countRecoveredHistories(DiskFaults.SINGLE_UNDETECTABLE, /* electsWithMissingReplicas= */ true))
+        .isPositive();
+  }
+
   /** This is why the timeout is off by default. It also shows that the model's check can fail. */
   @Test
   void canLoseRecordsWhenTimeoutEndsTheWaitForMissingReplicas() {

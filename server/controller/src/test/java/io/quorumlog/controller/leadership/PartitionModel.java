@@ -47,8 +47,15 @@ final class PartitionModel {
   /** What may happen to a disk while its broker is down. */
   enum DiskFaults {
     NONE,
+    /** Wipes, and rollbacks below the recorded WAL position. */
+    DETECTABLE,
     /** Wipes, and rollbacks to any earlier state. */
-    ANY
+    ANY,
+    /**
+     * Like {@link #ANY}, but with one undetectable rollback at a time. It lasts until its broker is
+     * in the ISR again.
+     */
+    SINGLE_UNDETECTABLE
   }
 
   private record DiskState(
@@ -62,6 +69,9 @@ final class PartitionModel {
     final Set<Integer> acknowledgedRecords = new TreeSet<>();
 
     boolean running;
+
+    /** Whether the disk was rolled back undetectably, and is not repaired yet. */
+    boolean faulty;
 
     /** The last process, with its final WAL position unless that was lost with the power. */
     EndedIncarnation predecessor = new EndedIncarnation(TOPIC_ID, UNKNOWN_POSITION, 0);
@@ -220,6 +230,7 @@ final class PartitionModel {
       follower.writeLog(state.leaderEpoch(), leader.getDisk().log());
     }
     proposeIsr(state.isrMask() ^ state.getReplicaBit(follower.id));
+    follower.faulty &= !(follower.running && getState().isInSync(follower.id));
   }
 
   private void proposeIsr(int isrMask) {
@@ -276,7 +287,7 @@ final class PartitionModel {
     long finalWalPosition =
         broker.running ? broker.getDisk().walPosition() : broker.predecessor.finalWalPosition();
     broker.running = false;
-    if (diskFaults == DiskFaults.ANY && random.nextInt(3) == 0) {
+    if (diskFaults != DiskFaults.NONE && random.nextInt(3) == 0) {
       injectDiskFault(broker);
     }
     boolean losesPower = random.nextInt(3) > 0;
@@ -290,9 +301,21 @@ final class PartitionModel {
   private void injectDiskFault(Broker broker) {
     int retainedCount =
         random.nextInt(10) == 0 ? 0 : Math.max(0, broker.history.size() - random.nextInt(1, 3));
-    broker.history.subList(retainedCount, broker.history.size()).clear();
-    if (retainedCount == 0) {
+    boolean isUndetectable =
+        retainedCount > 0
+            && broker.history.get(retainedCount - 1).walPosition()
+                >= getRegistration(broker).walPosition();
+    if (diskFaults == DiskFaults.SINGLE_UNDETECTABLE && isUndetectable) {
+      if (brokers.stream().anyMatch(other -> other.faulty && !other.equals(broker))) {
+        return;
+      }
+      broker.faulty = true;
+    }
+    if (retainedCount == 0 || (diskFaults == DiskFaults.DETECTABLE && isUndetectable)) {
+      broker.history.clear();
       broker.history.add(new DiskState(Uuids.createRandomUuid(random), 0, -1, List.of()));
+    } else {
+      broker.history.subList(retainedCount, broker.history.size()).clear();
     }
     broker.acknowledgedRecords.clear();
   }
@@ -301,17 +324,17 @@ final class PartitionModel {
     if (getState().leaderId() != PartitionState.NO_LEADER) {
       return;
     }
-    RecoveryRule.Election election =
+    List<MetadataRecord> records =
         switch (RecoveryRule.evaluateAnswers(image, PARTITION_ID, getState(), this::findPosition)) {
-          case Outcome.Electable electable -> electable.election();
+          case Outcome.Electable electable -> RecoveryRule.planElections(image, List.of(electable.election()));
           case Outcome.AwaitsBrokers waiting
               when electsWithMissingReplicas && waiting.intactElrCount() >= 2 ->
-              waiting.election();
-          default -> null;
+              OperatorElections.planUncleanElections(image, List.of(waiting.election()));
+          default -> List.of();
         };
-    if (election != null) {
+    if (!records.isEmpty()) {
       recoveryCount++;
-      applyRecords(RecoveryRule.planElections(image, List.of(election)));
+      applyRecords(records);
     }
   }
 
@@ -326,7 +349,8 @@ final class PartitionModel {
   private void checkLeader() {
     Broker leader = findRunningLeader();
     if (leader != null) {
-      Set<Integer> leaderRecords = new HashSet<>(leader.getDisk().log());
+      leader.faulty = false;
+Set<Integer> leaderRecords = new HashSet<>(leader.getDisk().log());
       for (Broker broker : brokers) {
         if (!leaderRecords.containsAll(broker.acknowledgedRecords)) {
           throw new AssertionError(
