@@ -1,5 +1,6 @@
 package io.quorumlog.systemtests;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.launcher.TemporaryCluster;
@@ -56,7 +57,7 @@ class LargeRecordTest {
               .partitionResult(PARTITION)
               .get();
       assertThat(end.offset()).isEqualTo(recordCount);
-      assertThat(end.leaderEpoch()).hasValue(0);
+      assertThat(end.leaderEpoch()).as(Files.readString(cluster.getDirectory().getLogFile(9001))).hasValue(0);
     }
   }
 }

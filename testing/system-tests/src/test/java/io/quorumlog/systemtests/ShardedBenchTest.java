@@ -15,12 +15,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The procedure for several machines, with all of its processes on this one. */
 class ShardedBenchTest {
-  private static final int SETUP_SECONDS = 20;
+  private static final int SETUP_SECONDS = 40;
+
+  /** The first fault leaves a busy machine time to finish the steady step, which reads every node. */
   private static final String SCHEDULE =
       """
       {"faults": [
-        {"name": "first", "action": "kill", "atSeconds": 3, "outageSeconds": 3, "recoverySeconds": 3, %s},
-        {"name": "second", "action": "pause", "atSeconds": 10, "outageSeconds": 4, "recoverySeconds": 1, "brokerIds": [2]}]}
+        {"name": "first", "action": "kill", "atSeconds": 15, "outageSeconds": 3, "recoverySeconds": 3, %s},
+        {"name": "second", "action": "pause", "atSeconds": 22, "outageSeconds": 4, "recoverySeconds": 1, "brokerIds": [2]}]}
       """;
 
   /** The injector kills a broker where the shards expect a controller fault, so leaders move. */
@@ -67,7 +69,7 @@ class ShardedBenchTest {
 
     assertThat(merged.exitStatus()).isEqualTo(1);
     assertThat(merged.output())
-        .contains("the controller fault first at 3 s changed the leader epoch of")
+        .contains("the controller fault first at 15 s changed the leader epoch of")
         .containsPattern("\\nsecond x1 +\\d+ ")
         .containsPattern("FAILED: [1-9]\\d* records acknowledged, 2 violations");
   }
