@@ -57,7 +57,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <quorumlog.launcher>${project.basedir}/../../bin/quorumlog</quorumlog.launcher>
           </systemPropertyVariables>
