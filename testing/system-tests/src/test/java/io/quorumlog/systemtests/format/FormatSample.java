@@ -27,7 +27,9 @@ import org.apache.kafka.common.resource.ResourceType;
 
 /** What {@link FormatSampleGenerator} and {@link StoredFormatTest} both know of the sample. */
 final class FormatSample {
-  static final Path ARCHIVE_FILE = Path.of("src/test/resources/format-0.1.zip");
+  /** The sample of the current formats. Those of earlier releases are beside it. */
+  static final Path ARCHIVE_FILE = Path.of("src/test/resources/format-0.2.zip");
+
   static final int BROKER_COUNT = 2;
 
   /** Nothing in the sample may expire, however old the archive is. */
@@ -40,6 +42,7 @@ final class FormatSample {
           "super.users", "User:ANONYMOUS");
 
   static final TopicPartition ORDERS = new TopicPartition("orders", 0);
+  static final TopicPartition RECOVERED = new TopicPartition("recovered", 0);
   static final String USER_NAME = "alice";
   static final String PASSWORD = "sample-password";
   static final AclBinding READ_ACL =

@@ -1,5 +1,8 @@
 package io.quorumlog.systemtests.format;
 
+import static io.quorumlog.systemtests.format.FormatSample.RECOVERED;
+import java.util.Set;
+import org.apache.kafka.common.ElectionType;
 import static io.quorumlog.systemtests.Clients.waitUntil;
 import static io.quorumlog.systemtests.format.FormatSample.ORDERS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -54,10 +57,13 @@ class FormatSampleGenerator {
     admin = Clients.createAdmin(cluster);
     try (var _ = cluster;
         var _ = admin) {
-      restartCluster(/* checkpointsOften= */ true);
+      restartWithoutSecondBroker(/* checkpointsOften= */ true);
+cluster.startStoppedNodes();
       changeVoters();
+      writeDivergedRecord();
       writeSecurityAndConfigs();
       writeOrders();
+      spillProducers();
       writeCompactedTopic();
       joinAndCommit("classic", 2);
       joinAndCommit("consumer", 2);
@@ -66,7 +72,10 @@ class FormatSampleGenerator {
       writeUncommittedRecord();
 
       // What follows is only in the WAL, and after the last checkpoint of the offsets log.
-      restartCluster(/* checkpointsOften= */ false);
+      restartWithoutSecondBroker(/* checkpointsOften= */ false);
+// As the leader, broker 2 would truncate the uncommitted record.
+waitUntil("broker 1 leads", () -> Clients.fetchLeaderId(admin, "pending") == 1);
+cluster.startStoppedNodes();
       produceOrder(3);
       admin
           .alterConsumerGroupOffsets("manual", Map.of(ORDERS, new OffsetAndMetadata(3)))
@@ -80,20 +89,27 @@ class FormatSampleGenerator {
   }
 
   /** Only broker 1 takes snapshots, so that the other nodes keep every metadata record. */
-  private void restartCluster(boolean checkpointsOften) throws Exception {
+  private void restartWithoutSecondBroker(boolean checkpointsOften) throws Exception {
     killAllNodes();
     String interval = checkpointsOften ? "100" : "3600000";
     new ClusterConfigurator(cluster.getDirectory())
         .reconfigureCluster(
             Map.of(
-                "log.checkpoint.interval.ms", interval,
+                "log.checkpoint.bytes", "1048576",
+"log.checkpoint.interval.ms", interval,
                 "log.retention.check.interval.ms", interval,
                 "offsets.checkpoint.interval.bytes", interval));
     Path configFile = cluster.getDirectory().getConfigFile(1);
     Map<String, String> values = PropertiesReader.readValues(configFile);
     values.put("metadata.log.max.entries.between.snapshots", "1");
     PropertiesFiles.writeValues(configFile, values);
-    cluster.startStoppedNodes();
+    startNode(9001);
+    startNode(1);
+  }
+
+  private void startNode(int nodeId) throws Exception {
+    Commands.runQuorumlog("cluster", "start-node", "--dir", cluster.getDirectory().path(), nodeId)
+        .getSuccessfulOutput();
   }
 
   private void changeVoters() throws Exception {
@@ -101,6 +117,41 @@ class FormatSampleGenerator {
     Commands.runQuorumlog("cluster", "add-node", "--dir", directory, "--role", "controller")
         .getSuccessfulOutput();
     Commands.runQuorumlog("cluster", "remove-node", "--dir", directory, 9002).getSuccessfulOutput();
+  }
+
+  /** Broker 1 is elected without a record that only broker 2 holds. */
+  private void writeDivergedRecord() throws Exception {
+    String topic = RECOVERED.topic();
+    createTopic(topic, List.of(1, 2), Map.of("retention.ms", "-1", "min.insync.replicas", "1"));
+    produceRecord(topic, "key", "shared");
+    cluster.killNode(1);
+    produceRecord(topic, "key", "diverged");
+    cluster.killNode(2);
+    startNode(1);
+    waitUntil("broker 2 is fenced", () -> Clients.fetchLeaderId(admin, topic) == -1);
+    admin.unregisterBroker(2).all().get();
+    waitUntil("broker 1 leads",
+        () -> {
+          admin.electLeaders(ElectionType.UNCLEAN, Set.of(RECOVERED)).partitions().get();
+          return Clients.fetchLeaderId(admin, topic) == 1;
+        });
+    produceRecord(topic, "key", "elected");
+    cluster.startStoppedNodes();
+    waitUntil("broker 2 has saved the record", () -> findFile(2, "diverged", "").isPresent());
+  }
+
+  /** Adds producer state until both brokers spill it, which includes the producer of the orders. */
+  private void spillProducers() throws Exception {
+    int partitionCount = 100;
+    admin.createTopics(List.of(new NewTopic("spill", partitionCount, (short) 2))).all().get();
+    while (findFile(1, "records", "producers-").isEmpty() || findFile(2, "records", "producers-").isEmpty()) {
+      try (var producer = Clients.createProducer(cluster, Map.of())) {
+        for (int partitionIndex = 0; partitionIndex < partitionCount; partitionIndex++) {
+          var _ = producer.send(new ProducerRecord<>("spill", partitionIndex, null, ""));
+        }
+      }
+    }
+    admin.deleteTopics(List.of("spill")).all().get();
   }
 
   private void writeSecurityAndConfigs() throws Exception {
@@ -201,11 +252,17 @@ class FormatSampleGenerator {
   }
 
   private boolean hasTailFileWith(String text) throws Exception {
-    try (Stream<Path> files =
-        Files.list(cluster.getDirectory().getDataDirectory(1).resolve("records"))) {
-      Optional<Path> tailFile =
-          files.filter(file -> file.getFileName().toString().startsWith("tail-")).findAny();
-      return tailFile.isPresent() && Files.readString(tailFile.get(), ISO_8859_1).contains(text);
+    Optional<Path> tailFile = findFile(1, "records", "tail-");
+    return tailFile.isPresent() && Files.readString(tailFile.get(), ISO_8859_1).contains(text);
+  }
+
+  private Optional<Path> findFile(int brokerId, String directoryName, String prefix) throws Exception {
+    Path directory = cluster.getDirectory().getDataDirectory(brokerId).resolve(directoryName);
+    if (!Files.isDirectory(directory)) {
+      return Optional.empty();
+    }
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> file.getFileName().toString().startsWith(prefix)).findAny();
     }
   }
 

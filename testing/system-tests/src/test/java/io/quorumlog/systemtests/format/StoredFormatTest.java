@@ -25,42 +25,39 @@ import org.junit.jupiter.api.Test;
 
 /** Starts nodes on data directories that earlier builds wrote, and checks their contents. */
 class StoredFormatTest {
+  private static final Path FIRST_ARCHIVE_FILE = Path.of("src/test/resources/format-0.1.zip");
+  private static final List<String> FIRST_FILE_KINDS =
+      List.of(".lock", "identity", "cluster-id", "meta.properties", "quorum-state", "entries.log", "entries.synced",
+          "snapshot", "checkpoint-a", "checkpoint-b", "wal", "segment", "tail");
+
   @Test
-  void sampleHasEveryKindOfFile() throws Exception {
-    try (var archive = new ZipFile(FormatSample.ARCHIVE_FILE.toFile())) {
-      assertThat(archive.stream().map(entry -> entry.getName().replaceAll(".*/|-\\d+$", "")))
-          .containsOnly(
-              ".lock",
-              "identity",
-              "cluster-id",
-              "meta.properties",
-              "quorum-state",
-              "entries.log",
-              "entries.synced",
-              "snapshot",
-              "checkpoint-a",
-              "checkpoint-b",
-              "wal",
-              "segment",
-              "tail");
-    }
+  void samplesHaveEveryKindOfFile() throws Exception {
+    assertThat(listFileKinds(FIRST_ARCHIVE_FILE)).hasSameElementsAs(FIRST_FILE_KINDS);
+    assertThat(listFileKinds(FormatSample.ARCHIVE_FILE))
+        .containsAll(FIRST_FILE_KINDS)
+        .filteredOn(kind -> !FIRST_FILE_KINDS.contains(kind))
+        .containsOnly("incarnations", "producers", "diverged");
   }
 
   @Test
   void readsDataOfFirstRelease() throws Exception {
-    try (var cluster =
-        TemporaryCluster.start(1, FormatSample.BROKER_COUNT, FormatSample.SETTINGS)) {
-      restoreData(cluster, FormatSample.ARCHIVE_FILE);
-      // Before the start, because a node would repair what it cannot read from the others.
-      checkFiles(cluster);
-      long producerId = readProducerId(cluster);
-      cluster.startStoppedNodes();
+    try (var cluster = TemporaryCluster.start(1, FormatSample.BROKER_COUNT, FormatSample.SETTINGS)) {
+      restoreData(cluster, FIRST_ARCHIVE_FILE);
 
-      try (Admin admin = Clients.createAdmin(cluster)) {
-        checkRecords(cluster, admin, producerId);
-        checkMetadata(admin);
-        checkGroups(admin);
-      }
+      checkSample(cluster, List.of("orders", "prices", "moving", "pending"));
+      checkLogin(cluster);
+    }
+  }
+
+  @Test
+  void readsDataOfSecondRelease() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, FormatSample.BROKER_COUNT, FormatSample.SETTINGS)) {
+      restoreData(cluster, FormatSample.ARCHIVE_FILE);
+      assertThat(runDump(cluster, 2, "diverged")).contains("topic=\"recovered\"", "value=\"diverged\"");
+      assertThat(runDump(cluster, 9001, "metadata-log")).contains("SetRecoveryStates", "SetWalPositions", "PinTopic");
+
+      checkSample(cluster, List.of("orders", "prices", "moving", "pending", "recovered"));
+      assertThat(readValues(cluster, FormatSample.RECOVERED.topic())).containsExactly("shared", "elected");
       checkLogin(cluster);
     }
   }
@@ -83,6 +80,29 @@ class StoredFormatTest {
     }
   }
 
+  /** Returns the file names without their numbers, and the directory's name for a diverged file. */
+  private static List<String> listFileKinds(Path archiveFile) throws Exception {
+    try (var archive = new ZipFile(archiveFile.toFile())) {
+      return archive.stream()
+          .map(entry -> entry.getName().replaceFirst("(?<=/diverged)/.*", "").replaceAll(".*/|-\\d+$", ""))
+          .toList();
+    }
+  }
+
+  /** Starts the stopped {@code cluster}, and checks what the samples of all releases hold. */
+  private static void checkSample(TemporaryCluster cluster, List<String> topicNames) throws Exception {
+    // Before the start, because a node would repair what it cannot read from the others.
+    checkFiles(cluster);
+    long producerId = readProducerId(cluster);
+    cluster.startStoppedNodes();
+
+    try (Admin admin = Clients.createAdmin(cluster)) {
+      checkRecords(cluster, admin, producerId);
+      checkMetadata(admin, topicNames);
+      checkGroups(admin);
+    }
+  }
+
   private static void checkFiles(TemporaryCluster cluster) throws Exception {
     assertThat(runDump(cluster, 1, "snapshot"))
         .contains("orders", FormatSample.USER_NAME, "targetReplicas");
@@ -100,7 +120,7 @@ class StoredFormatTest {
 
   private static void checkRecords(TemporaryCluster cluster, Admin admin, long producerId)
       throws Exception {
-    // The first retry is of a batch in the checkpoint, and the second of one in the WAL.
+    // The first retry is of a batch in the checkpoint or a producer file, and the second of one in the WAL.
     for (int sequence : List.of(2, 3, 4)) {
       waitUntil(
           "sequence " + sequence + " has that offset",
@@ -114,10 +134,10 @@ class StoredFormatTest {
     assertThat(readValues(cluster, "moving")).containsExactly("moved");
   }
 
-  private static void checkMetadata(Admin admin) throws Exception {
+  private static void checkMetadata(Admin admin, List<String> topicNames) throws Exception {
     assertThat(fetchFeatureLevel(admin)).isEqualTo(3);
     assertThat(admin.listTopics().names().get())
-        .containsOnly("orders", "prices", "moving", "pending");
+        .hasSameElementsAs(topicNames);
     assertThat(admin.describeAcls(AclBindingFilter.ANY).values().get())
         .containsExactly(FormatSample.READ_ACL);
     assertThat(admin.describeClientQuotas(ClientQuotaFilter.all()).entities().get())
