@@ -44,8 +44,15 @@ class ConsumerLagTest {
   void reportsBoundsWhilePartitionsWithRecordsHaveNoCommit() throws Exception {
     Clients.createTopic(cluster, TOPIC, 6);
     try (var producer = Clients.createProducer(cluster, Map.of())) {
-      IntStream.range(0, 100).forEach(_ -> producer.send(createRecord(0)));
-      IntStream.range(0, 5000).forEach(index -> producer.send(createRecord(index % 5)));
+      var sends =
+          IntStream.concat(
+                  IntStream.generate(() -> 0).limit(100),
+                  IntStream.range(0, 5000).map(index -> index % 5))
+              .mapToObj(partitionIndex -> producer.send(createRecord(partitionIndex)))
+              .toList();
+      for (var send : sends) {
+        send.get();
+      }
     }
     commitOffsets("billing", List.of(TOPIC), 1, 100).get();
 

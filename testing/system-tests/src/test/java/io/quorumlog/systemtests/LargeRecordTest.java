@@ -1,9 +1,9 @@
 package io.quorumlog.systemtests;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.launcher.TemporaryCluster;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +57,9 @@ class LargeRecordTest {
               .partitionResult(PARTITION)
               .get();
       assertThat(end.offset()).isEqualTo(recordCount);
-      assertThat(end.leaderEpoch()).as(Files.readString(cluster.getDirectory().getLogFile(9001))).hasValue(0);
+      assertThat(end.leaderEpoch())
+          .as(Files.readString(cluster.getDirectory().getLogFile(9001)))
+          .hasValue(0);
     }
   }
 }

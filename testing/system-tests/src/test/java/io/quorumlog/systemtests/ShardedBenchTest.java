@@ -17,7 +17,9 @@ import org.junit.jupiter.api.io.TempDir;
 class ShardedBenchTest {
   private static final int SETUP_SECONDS = 40;
 
-  /** The first fault leaves a busy machine time to finish the steady step, which reads every node. */
+  /**
+   * The first fault leaves a busy machine time to finish the steady step, which reads every node.
+   */
   private static final String SCHEDULE =
       """
       {"faults": [

@@ -1,6 +1,5 @@
 package io.quorumlog.broker.admin;
 
-import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import static io.quorumlog.broker.admin.AdminApisFixture.ORDERS_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +22,7 @@ import org.apache.kafka.common.message.AlterConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -71,35 +71,35 @@ class ConfigApisTest {
       assertThat(formatConfigs(results.get(1)))
           .containsExactly(
               "auto.create.topics.enable=true DEFAULT_CONFIG",
-"balancer.copy.rate=4194304 DEFAULT_CONFIG",
-"balancer.enable=true DEFAULT_CONFIG",
-"broker.cell=-1 DEFAULT_CONFIG",
-"compression.gzip.level=-1 DEFAULT_CONFIG",
-"compression.lz4.level=9 DEFAULT_CONFIG",
-"compression.type=producer DEFAULT_CONFIG",
-"compression.zstd.level=3 DEFAULT_CONFIG",
-"cordoned.log.dirs= DEFAULT_CONFIG",
-"follower.replication.throttled.rate=9223372036854775807 DEFAULT_CONFIG",
-"leader.replication.throttled.rate=9223372036854775807 DEFAULT_CONFIG",
-"log.cleaner.delete.retention.ms=86400000 DEFAULT_CONFIG",
-"log.cleaner.max.compaction.lag.ms=9223372036854775807 DEFAULT_CONFIG",
-"log.cleaner.min.cleanable.ratio=0.5 DEFAULT_CONFIG",
-"log.cleaner.min.compaction.lag.ms=0 DEFAULT_CONFIG",
-"log.cleanup.policy=delete DEFAULT_CONFIG",
-"log.message.timestamp.after.max.ms=3600000 DEFAULT_CONFIG",
-"log.message.timestamp.before.max.ms=9223372036854775807 DEFAULT_CONFIG",
-"log.message.timestamp.type=CreateTime DEFAULT_CONFIG",
-"log.retention.bytes=-1 DEFAULT_CONFIG",
-"log.retention.ms=604800000 DEFAULT_CONFIG",
-"max.connections=100000 DEFAULT_CONFIG",
-"max.connections.per.ip=20000 DEFAULT_CONFIG",
-"max.connections.per.ip.overrides= DEFAULT_CONFIG",
-"message.max.bytes=1048588 DEFAULT_CONFIG",
-"min.insync.replicas=2 DEFAULT_CONFIG",
-"node.id=2 STATIC_BROKER_CONFIG",
-"replica.alter.log.dirs.io.max.bytes.per.second=9223372036854775807 DEFAULT_CONFIG",
-"replica.reassignment.rate=52428800 DEFAULT_CONFIG",
-"replica.repair.enable=true DEFAULT_CONFIG");
+              "balancer.copy.rate=4194304 DEFAULT_CONFIG",
+              "balancer.enable=true DEFAULT_CONFIG",
+              "broker.cell=-1 DEFAULT_CONFIG",
+              "compression.gzip.level=-1 DEFAULT_CONFIG",
+              "compression.lz4.level=9 DEFAULT_CONFIG",
+              "compression.type=producer DEFAULT_CONFIG",
+              "compression.zstd.level=3 DEFAULT_CONFIG",
+              "cordoned.log.dirs= DEFAULT_CONFIG",
+              "follower.replication.throttled.rate=9223372036854775807 DEFAULT_CONFIG",
+              "leader.replication.throttled.rate=9223372036854775807 DEFAULT_CONFIG",
+              "log.cleaner.delete.retention.ms=86400000 DEFAULT_CONFIG",
+              "log.cleaner.max.compaction.lag.ms=9223372036854775807 DEFAULT_CONFIG",
+              "log.cleaner.min.cleanable.ratio=0.5 DEFAULT_CONFIG",
+              "log.cleaner.min.compaction.lag.ms=0 DEFAULT_CONFIG",
+              "log.cleanup.policy=delete DEFAULT_CONFIG",
+              "log.message.timestamp.after.max.ms=3600000 DEFAULT_CONFIG",
+              "log.message.timestamp.before.max.ms=9223372036854775807 DEFAULT_CONFIG",
+              "log.message.timestamp.type=CreateTime DEFAULT_CONFIG",
+              "log.retention.bytes=-1 DEFAULT_CONFIG",
+              "log.retention.ms=604800000 DEFAULT_CONFIG",
+              "max.connections=100000 DEFAULT_CONFIG",
+              "max.connections.per.ip=20000 DEFAULT_CONFIG",
+              "max.connections.per.ip.overrides= DEFAULT_CONFIG",
+              "message.max.bytes=1048588 DEFAULT_CONFIG",
+              "min.insync.replicas=2 DEFAULT_CONFIG",
+              "node.id=2 STATIC_BROKER_CONFIG",
+              "replica.alter.log.dirs.io.max.bytes.per.second=9223372036854775807 DEFAULT_CONFIG",
+              "replica.reassignment.rate=52428800 DEFAULT_CONFIG",
+              "replica.repair.enable=true DEFAULT_CONFIG");
     }
   }
 
@@ -246,7 +246,11 @@ class ConfigApisTest {
 
   private static List<String> formatConfigs(DescribeConfigsResult result) {
     return result.configs().stream()
-        .map(config -> "%s=%s %s".formatted(config.name(), config.value(), ConfigSource.forId(config.configSource())))
+        .map(
+            config ->
+                "%s=%s %s"
+                    .formatted(
+                        config.name(), config.value(), ConfigSource.forId(config.configSource())))
         .toList();
   }
 }

@@ -34,13 +34,16 @@ class ElectionSafetyTest {
 
   @Test
   void keepsRecordsOfAnyIntactReplicaUnderDetectableFaultsDespiteTimeout() {
-    assertThat(countRecoveredHistories(DiskFaults.DETECTABLE, /* electsWithMissingReplicas= */ true))
+    assertThat(
+            countRecoveredHistories(DiskFaults.DETECTABLE, /* electsWithMissingReplicas= */ true))
         .isPositive();
   }
 
   @Test
   void keepsRecordsOfAnyIntactReplicaUnderOneUndetectableRollbackDespiteTimeout() {
-    assertThat(countRecoveredHistories(DiskFaults.SINGLE_UNDETECTABLE, /* electsWithMissingReplicas= */ true))
+    assertThat(
+            countRecoveredHistories(
+                DiskFaults.SINGLE_UNDETECTABLE, /* electsWithMissingReplicas= */ true))
         .isPositive();
   }
 

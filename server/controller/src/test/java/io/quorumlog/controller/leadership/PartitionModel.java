@@ -326,7 +326,8 @@ final class PartitionModel {
     }
     List<MetadataRecord> records =
         switch (RecoveryRule.evaluateAnswers(image, PARTITION_ID, getState(), this::findPosition)) {
-          case Outcome.Electable electable -> RecoveryRule.planElections(image, List.of(electable.election()));
+          case Outcome.Electable electable ->
+              RecoveryRule.planElections(image, List.of(electable.election()));
           case Outcome.AwaitsBrokers waiting
               when electsWithMissingReplicas && waiting.intactElrCount() >= 2 ->
               OperatorElections.planUncleanElections(image, List.of(waiting.election()));
@@ -350,7 +351,7 @@ final class PartitionModel {
     Broker leader = findRunningLeader();
     if (leader != null) {
       leader.faulty = false;
-Set<Integer> leaderRecords = new HashSet<>(leader.getDisk().log());
+      Set<Integer> leaderRecords = new HashSet<>(leader.getDisk().log());
       for (Broker broker : brokers) {
         if (!leaderRecords.containsAll(broker.acknowledgedRecords)) {
           throw new AssertionError(

@@ -10,6 +10,8 @@ import org.apache.kafka.common.TopicPartition;
 /** The topics of one driver. A partition index numbers their partitions consecutively from 0. */
 public final class TopicSet {
   /**
+   * One topic of the set.
+   *
    * @param applicationIndex the application whose producers write most of the topic's records
    * @param shardNumber the shard that creates and reads the topic
    */

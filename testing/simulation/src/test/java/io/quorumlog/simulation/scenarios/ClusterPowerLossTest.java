@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class ClusterPowerLossTest {
   private static final int BROKER_COUNT = Integer.getInteger("scenario.brokers", 6);
   private static final int PARTITIONS_PER_BROKER = 500;
-  private static final int MAX_ENTRIES_PER_BROKER = 5;
+  private static final long MAX_ENTRIES_PER_BROKER = 5;
 
   private final Scenario scenario =
       new Scenario(Scenario.createBuilder().brokerCount(BROKER_COUNT).rackCount(3));

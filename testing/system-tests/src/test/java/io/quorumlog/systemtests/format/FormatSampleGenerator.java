@@ -1,10 +1,8 @@
 package io.quorumlog.systemtests.format;
 
-import static io.quorumlog.systemtests.format.FormatSample.RECOVERED;
-import java.util.Set;
-import org.apache.kafka.common.ElectionType;
 import static io.quorumlog.systemtests.Clients.waitUntil;
 import static io.quorumlog.systemtests.format.FormatSample.ORDERS;
+import static io.quorumlog.systemtests.format.FormatSample.RECOVERED;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.quorumlog.launcher.ClusterConfigurator;
@@ -20,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -32,6 +31,7 @@ import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -58,7 +58,7 @@ class FormatSampleGenerator {
     try (var _ = cluster;
         var _ = admin) {
       restartWithoutSecondBroker(/* checkpointsOften= */ true);
-cluster.startStoppedNodes();
+      cluster.startStoppedNodes();
       changeVoters();
       writeDivergedRecord();
       writeSecurityAndConfigs();
@@ -73,9 +73,9 @@ cluster.startStoppedNodes();
 
       // What follows is only in the WAL, and after the last checkpoint of the offsets log.
       restartWithoutSecondBroker(/* checkpointsOften= */ false);
-// As the leader, broker 2 would truncate the uncommitted record.
-waitUntil("broker 1 leads", () -> Clients.fetchLeaderId(admin, "pending") == 1);
-cluster.startStoppedNodes();
+      // As the leader, broker 2 would truncate the uncommitted record.
+      waitUntil("broker 1 leads", () -> Clients.fetchLeaderId(admin, "pending") == 1);
+      cluster.startStoppedNodes();
       produceOrder(3);
       admin
           .alterConsumerGroupOffsets("manual", Map.of(ORDERS, new OffsetAndMetadata(3)))
@@ -95,10 +95,14 @@ cluster.startStoppedNodes();
     new ClusterConfigurator(cluster.getDirectory())
         .reconfigureCluster(
             Map.of(
-                "log.checkpoint.bytes", "1048576",
-"log.checkpoint.interval.ms", interval,
-                "log.retention.check.interval.ms", interval,
-                "offsets.checkpoint.interval.bytes", interval));
+                "log.checkpoint.bytes",
+                "1048576",
+                "log.checkpoint.interval.ms",
+                interval,
+                "log.retention.check.interval.ms",
+                interval,
+                "offsets.checkpoint.interval.bytes",
+                interval));
     Path configFile = cluster.getDirectory().getConfigFile(1);
     Map<String, String> values = PropertiesReader.readValues(configFile);
     values.put("metadata.log.max.entries.between.snapshots", "1");
@@ -130,7 +134,8 @@ cluster.startStoppedNodes();
     startNode(1);
     waitUntil("broker 2 is fenced", () -> Clients.fetchLeaderId(admin, topic) == -1);
     admin.unregisterBroker(2).all().get();
-    waitUntil("broker 1 leads",
+    waitUntil(
+        "broker 1 leads",
         () -> {
           admin.electLeaders(ElectionType.UNCLEAN, Set.of(RECOVERED)).partitions().get();
           return Clients.fetchLeaderId(admin, topic) == 1;
@@ -144,7 +149,8 @@ cluster.startStoppedNodes();
   private void spillProducers() throws Exception {
     int partitionCount = 100;
     admin.createTopics(List.of(new NewTopic("spill", partitionCount, (short) 2))).all().get();
-    while (findFile(1, "records", "producers-").isEmpty() || findFile(2, "records", "producers-").isEmpty()) {
+    while (findFile(1, "records", "producers-").isEmpty()
+        || findFile(2, "records", "producers-").isEmpty()) {
       try (var producer = Clients.createProducer(cluster, Map.of())) {
         for (int partitionIndex = 0; partitionIndex < partitionCount; partitionIndex++) {
           var _ = producer.send(new ProducerRecord<>("spill", partitionIndex, null, ""));
@@ -256,7 +262,8 @@ cluster.startStoppedNodes();
     return tailFile.isPresent() && Files.readString(tailFile.get(), ISO_8859_1).contains(text);
   }
 
-  private Optional<Path> findFile(int brokerId, String directoryName, String prefix) throws Exception {
+  private Optional<Path> findFile(int brokerId, String directoryName, String prefix)
+      throws Exception {
     Path directory = cluster.getDirectory().getDataDirectory(brokerId).resolve(directoryName);
     if (!Files.isDirectory(directory)) {
       return Optional.empty();

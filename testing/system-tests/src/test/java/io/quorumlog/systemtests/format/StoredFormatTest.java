@@ -27,8 +27,20 @@ import org.junit.jupiter.api.Test;
 class StoredFormatTest {
   private static final Path FIRST_ARCHIVE_FILE = Path.of("src/test/resources/format-0.1.zip");
   private static final List<String> FIRST_FILE_KINDS =
-      List.of(".lock", "identity", "cluster-id", "meta.properties", "quorum-state", "entries.log", "entries.synced",
-          "snapshot", "checkpoint-a", "checkpoint-b", "wal", "segment", "tail");
+      List.of(
+          ".lock",
+          "identity",
+          "cluster-id",
+          "meta.properties",
+          "quorum-state",
+          "entries.log",
+          "entries.synced",
+          "snapshot",
+          "checkpoint-a",
+          "checkpoint-b",
+          "wal",
+          "segment",
+          "tail");
 
   @Test
   void samplesHaveEveryKindOfFile() throws Exception {
@@ -41,7 +53,8 @@ class StoredFormatTest {
 
   @Test
   void readsDataOfFirstRelease() throws Exception {
-    try (var cluster = TemporaryCluster.start(1, FormatSample.BROKER_COUNT, FormatSample.SETTINGS)) {
+    try (var cluster =
+        TemporaryCluster.start(1, FormatSample.BROKER_COUNT, FormatSample.SETTINGS)) {
       restoreData(cluster, FIRST_ARCHIVE_FILE);
 
       checkSample(cluster, List.of("orders", "prices", "moving", "pending"));
@@ -51,13 +64,17 @@ class StoredFormatTest {
 
   @Test
   void readsDataOfSecondRelease() throws Exception {
-    try (var cluster = TemporaryCluster.start(1, FormatSample.BROKER_COUNT, FormatSample.SETTINGS)) {
+    try (var cluster =
+        TemporaryCluster.start(1, FormatSample.BROKER_COUNT, FormatSample.SETTINGS)) {
       restoreData(cluster, FormatSample.ARCHIVE_FILE);
-      assertThat(runDump(cluster, 2, "diverged")).contains("topic=\"recovered\"", "value=\"diverged\"");
-      assertThat(runDump(cluster, 9001, "metadata-log")).contains("SetRecoveryStates", "SetWalPositions", "PinTopic");
+      assertThat(runDump(cluster, 2, "diverged"))
+          .contains("topic=\"recovered\"", "value=\"diverged\"");
+      assertThat(runDump(cluster, 9001, "metadata-log"))
+          .contains("SetRecoveryStates", "SetWalPositions", "PinTopic");
 
       checkSample(cluster, List.of("orders", "prices", "moving", "pending", "recovered"));
-      assertThat(readValues(cluster, FormatSample.RECOVERED.topic())).containsExactly("shared", "elected");
+      assertThat(readValues(cluster, FormatSample.RECOVERED.topic()))
+          .containsExactly("shared", "elected");
       checkLogin(cluster);
     }
   }
@@ -84,13 +101,19 @@ class StoredFormatTest {
   private static List<String> listFileKinds(Path archiveFile) throws Exception {
     try (var archive = new ZipFile(archiveFile.toFile())) {
       return archive.stream()
-          .map(entry -> entry.getName().replaceFirst("(?<=/diverged)/.*", "").replaceAll(".*/|-\\d+$", ""))
+          .map(
+              entry ->
+                  entry
+                      .getName()
+                      .replaceFirst("(?<=/diverged)/.*", "")
+                      .replaceAll(".*/|-\\d+$", ""))
           .toList();
     }
   }
 
   /** Starts the stopped {@code cluster}, and checks what the samples of all releases hold. */
-  private static void checkSample(TemporaryCluster cluster, List<String> topicNames) throws Exception {
+  private static void checkSample(TemporaryCluster cluster, List<String> topicNames)
+      throws Exception {
     // Before the start, because a node would repair what it cannot read from the others.
     checkFiles(cluster);
     long producerId = readProducerId(cluster);
@@ -120,7 +143,8 @@ class StoredFormatTest {
 
   private static void checkRecords(TemporaryCluster cluster, Admin admin, long producerId)
       throws Exception {
-    // The first retry is of a batch in the checkpoint or a producer file, and the second of one in the WAL.
+    // The first retry is of a batch in the checkpoint or a producer file, and the second of one in
+    // the WAL.
     for (int sequence : List.of(2, 3, 4)) {
       waitUntil(
           "sequence " + sequence + " has that offset",
@@ -136,8 +160,7 @@ class StoredFormatTest {
 
   private static void checkMetadata(Admin admin, List<String> topicNames) throws Exception {
     assertThat(fetchFeatureLevel(admin)).isEqualTo(3);
-    assertThat(admin.listTopics().names().get())
-        .hasSameElementsAs(topicNames);
+    assertThat(admin.listTopics().names().get()).hasSameElementsAs(topicNames);
     assertThat(admin.describeAcls(AclBindingFilter.ANY).values().get())
         .containsExactly(FormatSample.READ_ACL);
     assertThat(admin.describeClientQuotas(ClientQuotaFilter.all()).entities().get())
