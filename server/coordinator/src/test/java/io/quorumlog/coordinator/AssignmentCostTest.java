@@ -89,6 +89,33 @@ class AssignmentCostTest {
     assertThat(members.getFirst().countPartitions()).isEqualTo(2);
   }
 
+  @Test
+  void assignsOtherGroupWhileExpensivePatternIsMatched() {
+    IntStream.range(0, 2000).forEach(index -> fixture.createTopic("topic-" + index, 1));
+    ConsumerClient expensive = createPatternMember("expensive", "topic-7|(x{1,60}y){1,60}");
+    ConsumerClient cheap = createPatternMember("cheap", "topic-8");
+
+    for (int round = 0; cheap.countPartitions() == 0; round++) {
+      assertThat(round).isLessThan(10_000);
+      expensive.sendHeartbeat();
+      cheap.sendHeartbeat();
+      fixture.runForMillis(1);
+    }
+    expensive.sendHeartbeat();
+    assertThat(expensive.countPartitions()).isZero();
+
+    runHeartbeatRounds(List.of(expensive), 2);
+    assertThat(expensive.countPartitions()).isEqualTo(1);
+  }
+
+  private ConsumerClient createPatternMember(String groupId, String topicRegex) {
+    ConsumerClient member = new ConsumerClient(fixture, "member");
+    member.groupId = groupId;
+    member.topicNames = List.of();
+    member.topicRegex = topicRegex;
+    return member;
+  }
+
   private void runHeartbeatRounds(List<ConsumerClient> members, int roundCount) {
     for (int round = 0; round < roundCount; round++) {
       members.forEach(member -> assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE));

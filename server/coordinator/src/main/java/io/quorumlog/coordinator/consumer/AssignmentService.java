@@ -16,9 +16,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.resource.ResourceType;
@@ -86,7 +88,14 @@ public final class AssignmentService {
       ConsumerRoster roster, @Nullable Long assignedFingerprint, Consumer<Result> callback) {
     List<Member> members = List.copyOf(roster.getMembers());
     ClusterImage image = metadata.getImage();
-    long version = topicsVersion;
+    PatternMatches.Resolution resolution =
+        patternMatches.new Resolution(
+            members.stream()
+                .map(member -> member.profile().subscription())
+                .filter(subscription -> subscription.regexOwner() != null)
+                .map(ConsumerMembership.Subscription::topicRegex)
+                .distinct()
+                .toList());
     Map<RegexOwner, Access> rights = new HashMap<>();
     members.stream()
         .map(member -> member.profile().subscription().regexOwner())
@@ -98,19 +107,34 @@ public final class AssignmentService {
     Function<ConsumerMembership.Subscription, List<String>> regexMatcher =
         subscription -> {
           Access access = Objects.requireNonNull(rights.get(subscription.regexOwner()));
-          return patternMatches.findTopicNames(subscription.topicRegex(), image, version).stream()
+          return resolution.getTopicNames(subscription.topicRegex()).stream()
               .filter(name -> access.isVisible(ResourceType.TOPIC, name))
               .toList();
         };
+    submitStep(
+        resolution,
+        () ->
+            computeResult(
+                SubscribedTopics.resolveTopics(members, image, regexMatcher),
+                members,
+                assignedFingerprint),
+        callback);
+  }
+
+  /**
+   * Runs one step of {@code resolution}, and {@code computation} after the last one. Each step
+   * joins the end of the worker's queue with the current image, so versions reach it in order.
+   */
+  private void submitStep(
+      PatternMatches.Resolution resolution, Supplier<Result> computation, Consumer<Result> callback) {
+    ClusterImage image = metadata.getImage();
+    long version = topicsVersion;
     background
         .worker()
-        .computeResult(
-            () ->
-                computeResult(
-                    SubscribedTopics.resolveTopics(members, image, regexMatcher),
-                    members,
-                    assignedFingerprint),
-            callback);
+        .<Optional<Result>>computeResult(
+            () -> resolution.runStep(image, version) ? Optional.of(computation.get()) : Optional.empty(),
+            result ->
+                result.ifPresentOrElse(callback, () -> submitStep(resolution, computation, callback)));
   }
 
   private static Result computeResult(

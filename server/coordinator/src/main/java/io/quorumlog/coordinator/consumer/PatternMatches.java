@@ -3,11 +3,14 @@ package io.quorumlog.coordinator.consumer;
 import com.google.re2j.Pattern;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.TopicImage;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,9 @@ final class PatternMatches {
   private static final long MAX_WEIGHT = 1 << 20;
 
   private static final long ENTRY_WEIGHT = 50;
+
+  /** Bounds a step, in instructions of the expression times characters of the matched names. */
+  private static final long MAX_STEP_COST = 4_000_000;
 
   private final Map<String, Long> numbersByName = new HashMap<>();
   private final TreeMap<Long, String> namesByNumber = new TreeMap<>();
@@ -36,44 +42,91 @@ final class PatternMatches {
   /** The matching names among the topics below {@code endNumber}. */
   private record Matches(List<String> names, long endNumber) {}
 
+  /**
+   * Matches several expressions in bounded steps, between which the worker serves other groups. It
+   * holds its own progress, so evictions from the cache cannot keep it from completing.
+   */
+  final class Resolution {
+    private final ArrayDeque<String> remainingRegexes;
+    private final Map<String, List<String>> namesByRegex = new HashMap<>();
+    private @Nullable Matches partialMatches;
+    private long stepCost;
+
+    /** Each of {@code regexes} must be validated. */
+    Resolution(Collection<String> regexes) {
+      remainingRegexes = new ArrayDeque<>(regexes);
+    }
+
+    /**
+     * Returns whether all expressions are resolved.
+     *
+     * @param version is equal for two images only if they have the same topics, and never decreases
+     *     between the steps of any resolutions
+     */
+    boolean runStep(ClusterImage image, long version) {
+      if (!remainingRegexes.isEmpty() && version != topicsVersion) {
+        topicsVersion = version;
+        numberTopics(image);
+      }
+      stepCost = 0;
+      while (!remainingRegexes.isEmpty() && stepCost < MAX_STEP_COST) {
+        String regex = remainingRegexes.element();
+        Matches cached = removeMatches(regex);
+        boolean usesCache =
+            partialMatches == null
+                || (cached != null && cached.endNumber() > partialMatches.endNumber());
+        Matches matches = extendMatches(regex, usesCache ? cached : partialMatches);
+        cacheMatches(regex, matches);
+        partialMatches = matches.endNumber() < nextNumber ? matches : null;
+        if (partialMatches == null) {
+          namesByRegex.put(remainingRegexes.remove(), matches.names());
+        }
+      }
+      return remainingRegexes.isEmpty();
+    }
+
+    /** Returns the topics whose whole name matches the resolved {@code regex}. */
+    List<String> getTopicNames(String regex) {
+      return Objects.requireNonNull(namesByRegex.get(regex));
+    }
+
+    private Matches extendMatches(String regex, @Nullable Matches previous) {
+      long endNumber = previous == null ? 0 : previous.endNumber();
+      List<String> names = new ArrayList<>();
+      if (previous != null) {
+        previous.names().stream()
+            .filter(name -> numbersByName.getOrDefault(name, endNumber) < endNumber)
+            .forEach(names::add);
+      }
+      if (endNumber < nextNumber) {
+        Pattern pattern = Pattern.compile(regex);
+        long instructionCount = TopicPatterns.estimateExpandedLength(regex);
+        for (Map.Entry<Long, String> topic : namesByNumber.tailMap(endNumber).entrySet()) {
+          if (stepCost >= MAX_STEP_COST) {
+            return new Matches(names, topic.getKey());
+          }
+          stepCost += instructionCount * topic.getValue().length();
+          matchCount++;
+          if (pattern.matches(topic.getValue())) {
+            names.add(topic.getValue());
+          }
+        }
+      }
+      return new Matches(names, nextNumber);
+    }
+  }
+
   /** Returns how often a name has been matched against an expression. */
   long getMatchCount() {
     return matchCount;
   }
 
-  /**
-   * Returns the topics whose whole name matches a validated {@code regex}.
-   *
-   * @param version is equal for two images only if they have the same topics
-   */
-  List<String> findTopicNames(String regex, ClusterImage image, long version) {
-    if (version != topicsVersion) {
-      topicsVersion = version;
-      numberTopics(image);
-    }
-    Matches cached = removeMatches(regex);
-    long endNumber = cached == null ? 0 : cached.endNumber();
-    List<String> names = new ArrayList<>();
-    if (cached != null) {
-      cached.names().stream()
-          .filter(name -> numbersByName.getOrDefault(name, endNumber) < endNumber)
-          .forEach(names::add);
-    }
-    if (endNumber < nextNumber) {
-      Pattern pattern = Pattern.compile(regex);
-      for (String name : namesByNumber.tailMap(endNumber).values()) {
-        matchCount++;
-        if (pattern.matches(name)) {
-          names.add(name);
-        }
-      }
-    }
-    matchesByRegex.put(regex, new Matches(names, nextNumber));
-    totalWeight += ENTRY_WEIGHT + regex.length() + names.size();
+  private void cacheMatches(String regex, Matches matches) {
+    matchesByRegex.put(regex, matches);
+    totalWeight += ENTRY_WEIGHT + regex.length() + matches.names().size();
     while (totalWeight > MAX_WEIGHT) {
       removeMatches(matchesByRegex.firstEntry().getKey());
     }
-    return names;
   }
 
   private void numberTopics(ClusterImage image) {

@@ -41,8 +41,32 @@ class PatternMatchesTest {
     assertThat(findTopicNames("o.*")).containsExactly("orders");
   }
 
+  @Test
+  void resolvesExpensiveExpressionInStepsWhileTopicsChange() {
+    IntStream.range(0, 200).forEach(index -> createTopic(index, "topic-" + index));
+    String regex = "topic-.{1,1000}";
+    PatternMatches.Resolution resolution = matches.new Resolution(List.of(regex));
+
+    assertThat(resolution.runStep(image, image.getEndOffset())).isFalse();
+    assertThat(matches.getMatchCount()).isBetween(1L, 40L);
+
+    IntStream.range(0, 100).forEach(index -> applyRecord(new MetadataRecord.DeleteTopic(new UUID(1, index))));
+    IntStream.range(0, 50).forEach(index -> createTopic(200 + index, "topic-" + index));
+    assertThat(findTopicNames("topic-7")).containsExactly("topic-7");
+    completeResolution(resolution);
+    assertThat(resolution.getTopicNames(regex)).hasSize(150).doesNotHaveDuplicates();
+  }
+
   private List<String> findTopicNames(String regex) {
-    return matches.findTopicNames(regex, image, image.getEndOffset());
+    PatternMatches.Resolution resolution = matches.new Resolution(List.of(regex));
+    completeResolution(resolution);
+    return resolution.getTopicNames(regex);
+  }
+
+  private void completeResolution(PatternMatches.Resolution resolution) {
+    for (int stepCount = 0; !resolution.runStep(image, image.getEndOffset()); stepCount++) {
+      assertThat(stepCount).isLessThan(1000);
+    }
   }
 
   private void createTopic(int number, String name) {
