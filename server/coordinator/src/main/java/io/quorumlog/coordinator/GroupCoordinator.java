@@ -23,7 +23,6 @@ import io.quorumlog.protocol.Authorizer;
 import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;
-import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.SliceScheduler;
 import java.time.Duration;
@@ -56,9 +55,7 @@ public final class GroupCoordinator {
       Replicas replicas,
       Authorizer authorizer) {
     var background = new BackgroundWork(new SliceScheduler(loop), loop.createWorker("groups"));
-    var memory =
-        new GroupMemory(
-            runtime, loop, runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.GROUPS));
+    var memory = new GroupMemory(runtime, loop);
     var environment =
         new CoordinatorEnvironment(
             runtime,

@@ -47,7 +47,7 @@ final class CoordinatorFixture {
   final FakePartition partition;
   final MetadataLoader metadata;
   final UUID topicId;
-  private final NodeRuntime runtime;
+  final NodeRuntime runtime;
   private final EventLoop loop;
   private final Settings settings;
   private final UUID offsetsTopicId;

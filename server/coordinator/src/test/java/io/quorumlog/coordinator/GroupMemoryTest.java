@@ -38,6 +38,15 @@ class GroupMemoryTest {
   }
 
   @Test
+  void shrinksLimitWhileBrokerHoldsReplicas() {
+    fixture.runtime.setReplicaCount(500);
+    assertThat(fillMemory()).isBetween(10, 15);
+
+    fixture.runtime.setReplicaCount(0);
+    assertThat(fillMemory()).isBetween(20, 30);
+  }
+
+  @Test
   void refusesFurtherMembersOfBothProtocols() {
     int memberCount = 0;
     while (new ConsumerClient(fixture, "member-" + memberCount).sendHeartbeat() == Errors.NONE) {

@@ -57,7 +57,7 @@ final class ClientMemory {
     /** Records what the connection holds now. This may close any connection. */
     void updateHeldBytes() {
       refreshHeldBytes();
-      if (totalBytes > maxBytes) {
+      if (totalBytes > getLimitBytes()) {
         closeLargestHolders();
       }
       if (isUnderPressure()) {
@@ -99,13 +99,13 @@ final class ClientMemory {
     }
 
     int getMaxHeldBytes() {
-      return (int) maxBytes;
+      return getLimitBytes();
     }
 
     /** Returns the size for a response that may be shortened: a share of the free memory. */
     int getResponseAllowanceBytes() {
       return (int)
-          Math.max(MAX_UNRESERVED_BYTES, (maxBytes / 2 - totalBytes) / RESPONSE_ALLOWANCE_DIVISOR);
+          Math.max(MAX_UNRESERVED_BYTES, (getLimitBytes() / 2 - totalBytes) / RESPONSE_ALLOWANCE_DIVISOR);
     }
 
     void close() {
@@ -127,7 +127,7 @@ final class ClientMemory {
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
-  private final long maxBytes;
+  private final int configuredBytes;
   private final long reservationTimeoutNanos;
   private final Set<Account> accounts = new LinkedHashSet<>();
 
@@ -147,18 +147,13 @@ final class ClientMemory {
   ClientMemory(NodeRuntime runtime, EventLoop loop, Settings settings) {
     this.runtime = runtime;
     this.loop = loop;
-    maxBytes =
-        runtime
-            .getMemoryBudget()
-            .limitBytes(
-                MemoryBudget.Pool.CLIENT_CONNECTIONS,
-                settings.get(ProtocolSettings.MAX_CLIENT_MEMORY_BYTES));
+    configuredBytes = settings.get(ProtocolSettings.MAX_CLIENT_MEMORY_BYTES);
     reservationTimeoutNanos = settings.get(ProtocolSettings.REQUEST_READ_TIMEOUT).toNanos();
   }
 
   /** Returns the limit on all reservations together, and so on one request. */
   int getMaxReservedBytes() {
-    return (int) (maxBytes / 2);
+    return getLimitBytes() / 2;
   }
 
   Account openAccount(ClientConnection connection) {
@@ -167,13 +162,18 @@ final class ClientMemory {
     return account;
   }
 
-  private boolean isUnderPressure() {
-    return totalBytes > maxBytes / 2;
+  private int getLimitBytes() {
+    return runtime.getMemoryBudget().limitBytes(MemoryBudget.Pool.CLIENT_CONNECTIONS, configuredBytes);
   }
 
+  private boolean isUnderPressure() {
+    return totalBytes > getLimitBytes() / 2;
+  }
+
+  /** A request that was legal before the limit shrank may exceed it, and is then read alone. */
   private void grantReservations() {
     while (!waitingAccounts.isEmpty()
-        && reservedBytes + waitingAccounts.first().requestBytes <= getMaxReservedBytes()) {
+        && (reservedBytes == 0 || reservedBytes + waitingAccounts.first().requestBytes <= getMaxReservedBytes())) {
       Account account = waitingAccounts.removeFirst();
       reservedBytes += account.requestBytes;
       account.reserved = true;
@@ -192,12 +192,12 @@ final class ClientMemory {
                 Comparator.comparingLong(
                     account -> -account.heldBytes * (1 + account.holdingSweepCount)))
             .toList();
-    for (int index = 0; index < holders.size() && totalBytes > maxBytes - maxBytes / 4; index++) {
+    for (int index = 0; index < holders.size() && totalBytes > getLimitBytes() - getLimitBytes() / 4; index++) {
       Account account = holders.get(index);
       account.connection.abortConnection(
           "protocol.memory_limit",
           "it holds %d of %d bytes, with connections.max.memory.bytes=%d"
-              .formatted(account.heldBytes, totalBytes, maxBytes));
+              .formatted(account.heldBytes, totalBytes, getLimitBytes()));
     }
   }
 

@@ -3,6 +3,7 @@ package io.quorumlog.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.runtime.MemoryBudget;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,15 @@ class SlicedWorkTest {
     assertThat(cluster.getEventCount("opening_deferred")).isGreaterThanOrEqualTo(3 * 49);
     assertThat(cluster.getEventCount("session_deferred")).isPositive();
     assertThat(cluster.getBroker(1).session().getProposalRequestCount()).isZero();
+  }
+
+  @Test
+  void chargesReplicasToMemoryBudget() {
+    cluster.waitForLeader(partitions.getLast(), 1);
+
+    assertThat(cluster.getBroker(1).runtime().getMemoryBudget())
+        .isEqualTo(MemoryBudget.LARGE.subtractReplicas(PARTITION_COUNT))
+        .isNotEqualTo(MemoryBudget.LARGE);
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.replication.manager.ReplicaManager;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.storage.LogStore;
 import io.quorumlog.storage.ReadableLog;
@@ -12,7 +13,7 @@ import java.util.Objects;
 import java.util.UUID;
 
 /** One broker process with the real storage and replication, and no client protocol. */
-record TestBroker(
+record TestBroker(NodeRuntime runtime, 
     int id,
     SimulatedMachine machine,
     EventLoop loop,
@@ -31,7 +32,7 @@ record TestBroker(
           EventLoop loop = runtime.createEventLoop("main");
           LogStore store = WalLogStore.open(runtime, loop, brokerSettings);
           ScriptedSession session = new ScriptedSession(controller, loop, brokerId, incarnationId);
-          return new TestBroker(
+          return new TestBroker(runtime, 
               brokerId,
               machine,
               loop,

@@ -5,15 +5,18 @@ package io.quorumlog.runtime;
  * use within its pool, and past it pushes back or spills. Pools do not borrow from each other, so
  * one kind of load cannot starve another.
  *
- * @param heapBytes the JVM's heap limit
+ * @param heapBytes the JVM's heap limit, less what {@link #subtractReplicas} has charged
  * @param directBytes the JVM's limit on direct buffers
  */
 public record MemoryBudget(long heapBytes, long directBytes) {
   /** The budget of a broker with the default limits on a large machine. */
   public static final MemoryBudget LARGE = new MemoryBudget(4L << 30, 4L << 30);
 
-  /** The young generation, the cluster image and the replicas of a broker at the design size. */
+  /** The young generation and the cluster image at the design size. */
   private static final long BASE_HEAP_BYTES = 48L << 20;
+
+  /** The heap of one replica with its log and sessions (journal/long-tasks.md). */
+  private static final long REPLICA_HEAP_BYTES = 2000;
 
   /**
    * The percentages leave a fifth of the heap to the collector, and a quarter of the direct memory
@@ -43,6 +46,15 @@ public record MemoryBudget(long heapBytes, long directBytes) {
       this.heapPercent = heapPercent;
       this.directPercent = directPercent;
     }
+  }
+
+  /**
+   * Returns the budget that remains beside {@code replicaCount} replicas. They are charged at most
+   * half of the heap, so that a broker with too many of them still serves clients.
+   */
+  public MemoryBudget subtractReplicas(int replicaCount) {
+    return new MemoryBudget(
+        heapBytes - Math.min(replicaCount * REPLICA_HEAP_BYTES, heapBytes / 2), directBytes);
   }
 
   public long getLimitBytes(Pool pool) {

@@ -15,9 +15,13 @@ public interface NodeRuntime {
     return null;
   }
 
+  /** Returns the current budget, which changes with {@link #setReplicaCount}. */
   default MemoryBudget getMemoryBudget() {
     return MemoryBudget.LARGE;
   }
+
+  /** Charges the heap of this node's {@code replicaCount} replicas to the memory budget. */
+  default void setReplicaCount(int replicaCount) {}
 
   /** Returns the memory that persists after this process exits, until the machine reboots. */
   SharedMemory getSharedMemory();

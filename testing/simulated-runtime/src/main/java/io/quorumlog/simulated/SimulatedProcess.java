@@ -38,6 +38,7 @@ public final class SimulatedProcess implements NodeRuntime {
   private final List<Runnable> suspendedActions = new ArrayList<>();
   private boolean alive = true;
   private boolean paused;
+  private int replicaCount;
 
   SimulatedProcess(Simulator simulator, SimulatedMachine machine, SplittableRandom random) {
     this.simulator = simulator;
@@ -54,7 +55,12 @@ public final class SimulatedProcess implements NodeRuntime {
 
   @Override
   public MemoryBudget getMemoryBudget() {
-    return machine.getMemoryBudget();
+    return machine.getMemoryBudget().subtractReplicas(replicaCount);
+  }
+
+  @Override
+  public void setReplicaCount(int replicaCount) {
+    this.replicaCount = replicaCount;
   }
 
   @Override

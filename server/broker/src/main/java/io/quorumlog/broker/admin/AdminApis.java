@@ -56,7 +56,7 @@ public final class AdminApis {
     var directory = new BrokerDirectory(runtime, brokerId, view, replicas);
     var metadata =
         new MetadataHandler(
-            runtime.getMemoryBudget(), settings, view, controller, directory, worker, loop);
+            runtime, settings, view, controller, directory, worker, loop);
 
     var creation = new CreateTopicsHandler(view, controller, worker, loop.getRandom());
     var growth = new CreatePartitionsHandler(controller, worker);

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class MetadataEncoder {
   private static final int ENTRY_OVERHEAD_BYTES = 128;
 
-  private final long capacityBytes;
+  private final LongSupplier capacityBytesSupplier;
   private final LinkedHashMap<CacheKey, EncodedTopic> cache = new LinkedHashMap<>();
   private long sizeBytes;
 
@@ -67,8 +68,8 @@ final class MetadataEncoder {
   /** A requested topic that the response reports with an error. */
   record TopicError(Errors error, @Nullable String name, UUID topicId) {}
 
-  MetadataEncoder(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+  MetadataEncoder(LongSupplier capacityBytesSupplier) {
+    this.capacityBytesSupplier = capacityBytesSupplier;
   }
 
   /** {@code reportedTopicAccess} is null unless the client asks for its allowed operations. */
@@ -106,6 +107,7 @@ final class MetadataEncoder {
       encodedBytes += parts.getLast().length;
     }
     parts.add(MetadataWriter.encodeSuffix(version, clusterOperations));
+    long capacityBytes = capacityBytesSupplier.getAsLong();
     while (sizeBytes > capacityBytes) {
       sizeBytes -= ENTRY_OVERHEAD_BYTES + cache.pollFirstEntry().getValue().bytes.length;
     }

@@ -18,6 +18,7 @@ import io.quorumlog.protocol.admin.AdminRequest.CreateTopics;
 import io.quorumlog.protocol.admin.AdminRequest.TopicCreation;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.MemoryBudget;
+import io.quorumlog.runtime.NodeRuntime;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
@@ -54,7 +56,7 @@ final class MetadataHandler {
   private final MetadataEncoder workerEncoder;
 
   MetadataHandler(
-      MemoryBudget budget,
+      NodeRuntime runtime,
       Settings settings,
       MetadataView view,
       AdminForwarder controller,
@@ -72,12 +74,13 @@ final class MetadataHandler {
             loop, view, action -> controller.waitForCurrentMetadata(_ -> action.run()));
     autoCreatesTopics = settings.get(AdminSettings.AUTO_CREATE_TOPICS);
     largeResponsePartitionCount = settings.get(AdminSettings.LARGE_RESPONSE_PARTITION_COUNT);
-    long cacheBytes =
+    long configuredBytes = settings.get(AdminSettings.CACHE_SIZE_BYTES);
+    LongSupplier cacheBytes = () ->
         Math.min(
-            settings.get(AdminSettings.CACHE_SIZE_BYTES),
-            budget.getLimitBytes(MemoryBudget.Pool.METADATA_RESPONSES));
-    loopEncoder = new MetadataEncoder(cacheBytes / 5);
-    workerEncoder = new MetadataEncoder(cacheBytes - cacheBytes / 5);
+            configuredBytes,
+            runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.METADATA_RESPONSES));
+    loopEncoder = new MetadataEncoder(() -> cacheBytes.getAsLong() / 5);
+    workerEncoder = new MetadataEncoder(() -> cacheBytes.getAsLong() * 4 / 5);
   }
 
   void handleRequest(MetadataRequestData request, RequestContext context) {

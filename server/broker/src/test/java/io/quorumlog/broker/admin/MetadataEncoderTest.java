@@ -18,7 +18,7 @@ class MetadataEncoderTest {
   @Test
   void keepsNoGrowingSetOfDeletedTopics() {
     var broker = new AdminApisFixture(Map.of());
-    var encoder = new MetadataEncoder(Long.MAX_VALUE);
+    var encoder = new MetadataEncoder(() -> Long.MAX_VALUE);
     long entrySizeBytes = 0;
     for (int index = 1; index <= 100; index++) {
       var topicId = new UUID(99, index);
@@ -46,7 +46,7 @@ class MetadataEncoderTest {
     broker.createTopic(topicId, "cached", 100);
     List<TopicImage> topics = List.of(broker.getImage().getTopic(topicId));
     int[] replicaIds = topics.getFirst().getPartition(0).replicas();
-    var encoder = new MetadataEncoder(Long.MAX_VALUE);
+    var encoder = new MetadataEncoder(() -> Long.MAX_VALUE);
     IntSet liveIds = new IntOpenHashSet(replicaIds);
 
     assertThat(countEncodedBytes(encoder, topics, liveIds)).isPositive();

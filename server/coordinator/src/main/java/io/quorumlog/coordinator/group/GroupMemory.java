@@ -2,6 +2,7 @@ package io.quorumlog.coordinator.group;
 
 import io.quorumlog.common.LogThrottle;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import org.apache.kafka.common.protocol.Errors;
 import org.slf4j.Logger;
@@ -20,14 +21,12 @@ public final class GroupMemory {
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
-  private final long limitBytes;
   private final LogThrottle logThrottle = new LogThrottle();
   private long usedBytes;
 
-  public GroupMemory(NodeRuntime runtime, EventLoop loop, long limitBytes) {
+  public GroupMemory(NodeRuntime runtime, EventLoop loop) {
     this.runtime = runtime;
     this.loop = loop;
-    this.limitBytes = limitBytes;
   }
 
   /** Charges committed or pending state, or releases it if {@code sizeBytes} is negative. */
@@ -37,6 +36,7 @@ public final class GroupMemory {
 
   /** Returns whether {@code groupId} may grow by {@code growthBytes}, and reports a refusal. */
   public boolean admitGrowth(String groupId, long growthBytes) {
+    long limitBytes = runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.GROUPS);
     if (growthBytes <= 0 || usedBytes + growthBytes <= limitBytes) {
       return true;
     }

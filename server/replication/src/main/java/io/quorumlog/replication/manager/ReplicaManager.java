@@ -246,6 +246,7 @@ public final class ReplicaManager implements Replicas {
       peers.flushControls();
       services.proposer().runUrgentReviews();
     }
+    environment.runtime().setReplicaCount(replicas.size() + unopenedPartitions.size());
   }
 
   private void changeRegistration(ClusterImage image) {

@@ -54,8 +54,9 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
           - Duration.ofDays(1).toNanos()
           - LocalTime.now(ZoneOffset.UTC).toNanoOfDay();
 
-  private final MemoryBudget memoryBudget =
+  private final MemoryBudget totalMemoryBudget =
       new MemoryBudget(Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory());
+  private volatile MemoryBudget memoryBudget = totalMemoryBudget;
 
   private final DataDirectoryLock lock;
   private final Disk disk;
@@ -186,6 +187,11 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   @Override
   public MemoryBudget getMemoryBudget() {
     return memoryBudget;
+  }
+
+  @Override
+  public void setReplicaCount(int replicaCount) {
+    memoryBudget = totalMemoryBudget.subtractReplicas(replicaCount);
   }
 
   /** Returns the duration of each event loop's longest recent task, by the loop's name. */
