@@ -51,6 +51,7 @@ final class StubReplica implements Replica, ReadableLog {
   long memoryStartOffset;
 
   int readCount;
+  boolean logAccessed;
   int runningDiskReadCount;
 
   private final EventLoop loop;
@@ -121,6 +122,7 @@ final class StubReplica implements Replica, ReadableLog {
 
   @Override
   public ReadableLog getLog() {
+    logAccessed = true;
     return this;
   }
 

@@ -6,9 +6,12 @@ import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.broker.request.RequestSettings;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.SliceScheduler;
 import java.util.List;
 import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -23,16 +26,19 @@ public final class FetchHandler {
   private static final int MAX_WAIT_MILLIS = 60_000;
 
   private final FetchSessions sessions;
+  private final ResponseWorker worker;
   private final PendingFetch.Shared shared;
   private final int maxResponseBytes;
 
   public FetchHandler(BrokerServices services) {
     EventLoop loop = services.loop();
     sessions = new FetchSessions(services);
+    worker = new ResponseWorker(loop, "fetch-session");
     maxResponseBytes = services.settings().get(RequestSettings.MAX_FETCH_BYTES);
     shared =
         new PendingFetch.Shared(
             loop,
+            new SliceScheduler(loop),
             new LeaderLookup(services),
             new Deadlines(loop),
             new DiskReadBudget(loop, services.settings().get(RequestSettings.MAX_DISK_READ_BYTES)),
@@ -56,11 +62,7 @@ public final class FetchHandler {
       if (session != null) {
         sessions.removeSession(session);
       }
-      startFetch(
-          sessions.createSession(
-              request, principal, usesTopicIds, request.sessionEpoch() == INITIAL_SESSION_EPOCH),
-          request,
-          context);
+      startFullFetch(request, context, new FetchSession(principal, usesTopicIds));
     } else if (session == null) {
       refuseFetch(context, Errors.FETCH_SESSION_ID_NOT_FOUND);
     } else if (request.sessionEpoch() != session.nextEpoch) {
@@ -72,6 +74,27 @@ public final class FetchHandler {
     } else {
       refuseFetch(context, Errors.FETCH_SESSION_ID_NOT_FOUND);
     }
+  }
+
+  /** Nothing else refers to the new {@code session} yet, so the worker can fill a large one. */
+  private void startFullFetch(FetchRequestData request, RequestContext context, FetchSession session) {
+    long partitionCount = 0;
+    for (FetchTopic topic : request.topics()) {
+      partitionCount += topic.partitions().size();
+    }
+    worker.runSizedTask(
+        context,
+        partitionCount,
+        () -> {
+          session.applyRequest(request);
+          return session;
+        },
+        _ -> {
+          if (request.sessionEpoch() == INITIAL_SESSION_EPOCH) {
+            sessions.cacheSession(session);
+          }
+          startFetch(session, request, context);
+        });
   }
 
   private void startFetch(FetchSession session, FetchRequestData request, RequestContext context) {

@@ -20,6 +20,7 @@ final class FetchLookups {
   private boolean metadataRequested;
   private boolean metadataCurrent;
   private int runningTaskCount;
+  private int completedTaskCount;
 
   /**
    * {@code onCompleted} runs whenever the last running task ends, which may be inside the call that
@@ -33,6 +34,10 @@ final class FetchLookups {
 
   boolean hasRunningTasks() {
     return runningTaskCount > 0;
+  }
+
+  int getCompletedTaskCount() {
+    return completedTaskCount;
   }
 
   /** Returns whether the image is known to be current, and starts finding out on the first call. */
@@ -85,6 +90,7 @@ final class FetchLookups {
   }
 
   private void finishTask() {
+    completedTaskCount++;
     if (--runningTaskCount == 0) {
       onCompleted.run();
     }

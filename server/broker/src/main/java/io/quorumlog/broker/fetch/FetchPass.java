@@ -5,18 +5,19 @@ import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.replication.Replica;
+import io.quorumlog.runtime.SliceScheduler;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.EpochEnd;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One pass over a session's ready partitions, which builds a candidate response. Its slices are
- * valid only in the current task.
+ * One pass over a session's ready partitions, which builds a candidate response. Its records are
+ * valid only in the task that read them.
  *
  * <p>Partitions get only the error codes from which every client recovers. Java's {@code poll()}
  * throws on LEADER_NOT_AVAILABLE and REQUEST_TIMED_OUT.
@@ -28,7 +29,12 @@ final class FetchPass {
   private final FetchSession session;
   private final LeaderLookup leaders;
   private final Access access;
-  private final int maxBytes;
+  private int maxBytes;
+
+  /** The partitions with records that {@link #examineSlice} found, or null if reads are allowed. */
+  private @Nullable List<SessionPartition> postponedPartitions;
+
+  private int unexaminedCount;
   private @Nullable List<DiskReads.Target> diskTargets;
   private int recordBytes;
 
@@ -51,15 +57,37 @@ final class FetchPass {
    * report.
    */
   void readPartitions() {
-    ArrayDeque<SessionPartition> queue = session.readyPartitions;
-    for (int remainingCount = queue.size(); remainingCount > 0; remainingCount--) {
-      SessionPartition partition = queue.removeFirst();
-      if (!partition.removed && examinePartition(partition)) {
-        queue.addLast(partition);
-      } else {
-        partition.queued = false;
+    for (int remainingCount = session.readyPartitions.size(); remainingCount > 0; remainingCount--) {
+      examineNextPartition();
+    }
+  }
+
+  /**
+   * Does the work of {@link #readPartitions} for one slice of the queue, but reads no records.
+   * Returns true once {@link #readPostponedPartitions} can complete the pass.
+   */
+  boolean examineSlice() {
+    if (postponedPartitions == null) {
+      postponedPartitions = new ArrayList<>();
+      unexaminedCount = session.readyPartitions.size();
+    }
+    int sliceCount = Math.min(unexaminedCount, SliceScheduler.UNITS_PER_SLICE);
+    unexaminedCount -= sliceCount;
+    for (; sliceCount > 0; sliceCount--) {
+      if (examineNextPartition()) {
+        // Records may be committed before the pass ends.
+        session.readyPartitions.getLast().subscribe();
       }
     }
+    return unexaminedCount == 0;
+  }
+
+  /** Reads up to {@code currentMaxBytes} from the partitions in which the slices found records. */
+  void readPostponedPartitions(int currentMaxBytes) {
+    List<SessionPartition> partitions = Objects.requireNonNull(postponedPartitions);
+    postponedPartitions = null;
+    maxBytes = currentMaxBytes;
+    partitions.forEach(this::examinePartition);
   }
 
   /** Starts reading the partitions whose records were not in memory. */
@@ -102,6 +130,17 @@ final class FetchPass {
     }
   }
 
+  /** Examines the head of the ready queue, and returns whether it has moved to the tail. */
+  private boolean examineNextPartition() {
+    SessionPartition partition = session.readyPartitions.removeFirst();
+    if (!partition.removed && examinePartition(partition)) {
+      session.readyPartitions.addLast(partition);
+      return true;
+    }
+    partition.queued = false;
+    return false;
+  }
+
   /** Returns whether the partition stays in the ready queue. */
   private boolean examinePartition(SessionPartition partition) {
     if (!partition.isReadable(access, leaders)) {
@@ -118,6 +157,10 @@ final class FetchPass {
       return true;
     }
     boolean hasRecords = partition.fetchOffset < log.getHighWatermark();
+    if (hasRecords && postponedPartitions != null) {
+      postponedPartitions.add(partition);
+      return true;
+    }
     if (hasRecords && !readRecords(partition, leader)) {
       return true;
     }

@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class FetchSession {
   static final int NO_SESSION_ID = 0;
 
-  final int id;
   final String principal;
   final boolean usesTopicIds;
+
+  /** Assigned when {@link FetchSessions} caches the session. */
+  int id = NO_SESSION_ID;
 
   /**
    * The partitions that may have something to report, least recently served first. Every other
@@ -39,9 +41,8 @@ final class FetchSession {
 
   private final Map<PartitionKey, SessionPartition> partitions = new LinkedHashMap<>();
 
-  FetchSession(int id, String principal, boolean usesTopicIds) {
+  FetchSession(String principal, boolean usesTopicIds) {
     this.principal = principal;
-    this.id = id;
     this.usesTopicIds = usesTopicIds;
   }
 

@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +24,7 @@ final class FetchSessions {
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final int maxSessionCount;
-  private final int maxPartitionCount;
+  private final int configuredPartitionCount;
   private final long sweepIntervalNanos;
   private final Int2ObjectMap<FetchSession> sessionsById = new Int2ObjectOpenHashMap<>();
   private long partitionCount;
@@ -35,12 +34,7 @@ final class FetchSessions {
     runtime = services.runtime();
     loop = services.loop();
     maxSessionCount = services.settings().get(RequestSettings.MAX_SESSIONS);
-    maxPartitionCount =
-        (int)
-            Math.min(
-                services.settings().get(RequestSettings.MAX_SESSION_PARTITIONS),
-                runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.FETCH_SESSIONS)
-                    / PARTITION_HEAP_BYTES);
+    configuredPartitionCount = services.settings().get(RequestSettings.MAX_SESSION_PARTITIONS);
     sweepIntervalNanos =
         services.settings().get(RequestSettings.SESSION_IDLE_TIME).toNanos() / SWEEPS_PER_IDLE_TIME;
   }
@@ -51,22 +45,17 @@ final class FetchSessions {
     return session != null && session.principal.equals(principal) ? session : null;
   }
 
-  /**
-   * Creates the session of a full request. It is cached if the client asks for that and it fits.
-   */
-  FetchSession createSession(
-      FetchRequestData request, String principal, boolean usesTopicIds, boolean cachingRequested) {
-    boolean cached = cachingRequested && hasCapacityFor(request);
-    FetchSession session =
-        new FetchSession(
-            cached ? chooseSessionId() : FetchSession.NO_SESSION_ID, principal, usesTopicIds);
-    session.applyRequest(request);
-    if (cached) {
-      sessionsById.put(session.id, session);
-      partitionCount += session.getPartitionCount();
-      scheduleSweep();
+  /** Caches the new session of a full request, and gives it an id, if it fits. */
+  void cacheSession(FetchSession session) {
+    if (sessionsById.size() >= maxSessionCount
+        || partitionCount + session.getPartitionCount() > getMaxPartitionCount()) {
+      runtime.countEvent("broker.fetch_session_cache_full");
+      return;
     }
-    return session;
+    session.id = chooseSessionId();
+    sessionsById.put(session.id, session);
+    partitionCount += session.getPartitionCount();
+    scheduleSweep();
   }
 
   /**
@@ -79,7 +68,7 @@ final class FetchSessions {
     partitionCount -= session.getPartitionCount();
     session.applyRequest(request);
     partitionCount += session.getPartitionCount();
-    if (partitionCount > maxPartitionCount) {
+    if (partitionCount > getMaxPartitionCount()) {
       runtime.countEvent("broker.fetch_session_evicted");
       removeSession(session);
       return false;
@@ -93,17 +82,11 @@ final class FetchSessions {
     session.close();
   }
 
-  private boolean hasCapacityFor(FetchRequestData request) {
-    long requestedCount = 0;
-    for (FetchTopic topic : request.topics()) {
-      requestedCount += topic.partitions().size();
-    }
-    if (sessionsById.size() < maxSessionCount
-        && partitionCount + requestedCount <= maxPartitionCount) {
-      return true;
-    }
-    runtime.countEvent("broker.fetch_session_cache_full");
-    return false;
+  private long getMaxPartitionCount() {
+    return Math.min(
+        configuredPartitionCount,
+        runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.FETCH_SESSIONS)
+            / PARTITION_HEAP_BYTES);
   }
 
   /** Ids are random, so that one from before a restart does not select another client's session. */

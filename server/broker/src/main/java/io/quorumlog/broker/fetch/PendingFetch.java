@@ -5,6 +5,7 @@ import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.SliceScheduler;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +14,15 @@ final class PendingFetch extends Deadlines.Entry {
   /** The objects that all fetches of a broker share. */
   record Shared(
       EventLoop loop,
+      SliceScheduler slices,
       LeaderLookup leaders,
       Deadlines deadlines,
       DiskReadBudget diskReadBudget,
       FetchScheduler scheduler,
       LoadMeter loadMeter) {}
+
+  /** A pass over more ready partitions runs in slices. */
+  private static final int MAX_INLINE_PARTITION_COUNT = 3 * SliceScheduler.UNITS_PER_SLICE;
 
   private final Shared shared;
   private final FetchSession session;
@@ -27,6 +32,8 @@ final class PendingFetch extends Deadlines.Entry {
   private @Nullable FetchLookups lookups;
   private boolean wakeUpScheduled;
   private boolean waitsForTick;
+  private boolean slicedPassRunning;
+  private boolean wokenDuringPass;
 
   private boolean waitEnded;
   private boolean finished;
@@ -119,8 +126,45 @@ final class PendingFetch extends Deadlines.Entry {
     if (finished || hasRunningLookups()) {
       return;
     }
+    if (slicedPassRunning) {
+      wokenDuringPass = true;
+    } else if (session.readyPartitions.size() > MAX_INLINE_PARTITION_COUNT) {
+      startSlicedPass();
+    } else {
+      completePass(runPass(), onlyIfUrgent);
+    }
+  }
 
-    FetchPass pass = runPass();
+  private void startSlicedPass() {
+    slicedPassRunning = true;
+    wokenDuringPass = false;
+    FetchPass pass = createPass();
+    int initialLookupCount = getLookups().getCompletedTaskCount();
+    shared
+        .slices()
+        .runSlices(
+            () -> {
+              if (finished) {
+                return true;
+              }
+              if (!pass.examineSlice()) {
+                return false;
+              }
+              slicedPassRunning = false;
+              // An error from before a lookup's completion is provisional, and must not be sent.
+              boolean outdated = getLookups().getCompletedTaskCount() != initialLookupCount;
+              if (!outdated) {
+                pass.readPostponedPartitions(getAllowedBytes());
+                completePass(pass, false);
+              }
+              if (outdated || wokenDuringPass) {
+                wakeUp();
+              }
+              return true;
+            });
+  }
+
+  private void completePass(FetchPass pass, boolean onlyIfUrgent) {
     pass.startDiskReads();
     if (lookups != null && lookups.hasStartedDiskReads()) {
       // A client that pipelines requests and reads no response must not fill the disk queue.
@@ -143,15 +187,17 @@ final class PendingFetch extends Deadlines.Entry {
   }
 
   private FetchPass runPass() {
-    FetchPass pass =
-        new FetchPass(
-            this,
-            session,
-            shared.leaders(),
-            context.getAccess(),
-            Math.min(maxBytes, context.getResponseAllowanceBytes()));
+    FetchPass pass = createPass();
     pass.readPartitions();
     return pass;
+  }
+
+  private FetchPass createPass() {
+    return new FetchPass(this, session, shared.leaders(), context.getAccess(), getAllowedBytes());
+  }
+
+  private int getAllowedBytes() {
+    return Math.min(maxBytes, context.getResponseAllowanceBytes());
   }
 
   private void sendResponse(FetchPass pass) {

@@ -1,13 +1,16 @@
 package io.quorumlog.broker.produce;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderHint;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.broker.request.ResponseWriter;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.runtime.SliceScheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 
 /** A Produce request, from its arrival until all its batches are complete or it times out. */
@@ -27,6 +30,7 @@ final class PendingProduce extends Deadlines.Entry {
 
   private final LeaderLookup leaders;
   private final RefusalLog refusalLog;
+  private final SliceScheduler slices;
   private final int brokerId;
   private final boolean expectsResponse;
   private final List<PartitionAppend> appends = new ArrayList<>(4);
@@ -37,17 +41,22 @@ final class PendingProduce extends Deadlines.Entry {
   private boolean finished;
   private int throttleMillis;
 
+  /** The index after the last append of the topic that is being encoded. */
+  private int encodedTopicEndIndex;
+
   PendingProduce(
       RequestContext context,
       LeaderLookup leaders,
       SequenceGaps sequenceGaps,
       RefusalLog refusalLog,
+      SliceScheduler slices,
       int brokerId,
       boolean expectsResponse) {
     this.sequenceGaps = sequenceGaps;
     this.context = context;
     this.leaders = leaders;
     this.refusalLog = refusalLog;
+    this.slices = slices;
     this.brokerId = brokerId;
     this.expectsResponse = expectsResponse;
   }
@@ -94,10 +103,12 @@ final class PendingProduce extends Deadlines.Entry {
   private void finishRequest() {
     finished = true;
     cancelTimeout();
+    if (expectsResponse && context.ownsRecords()) {
+      respondInSlices();
+      return;
+    }
     for (PartitionAppend append : appends) {
-      if (append.error != Errors.NONE) {
-        refusalLog.recordRefusal(context, append);
-      }
+      recordOutcome(append);
     }
     if (!expectsResponse) {
       finishWithoutResponse();
@@ -111,6 +122,33 @@ final class PendingProduce extends Deadlines.Entry {
             attachLeaderHints();
             context.sendEncodedResponse(this::encodeResponse);
           });
+    }
+  }
+
+  /** Answers a request with thousands of partitions, which does not wait for better hints. */
+  private void respondInSlices() {
+    ByteBuf body = Unpooled.buffer();
+    ResponseWriter writer = startResponse(body);
+    slices.<Integer>processItems(
+        () -> IntStream.range(0, appends.size()).iterator(),
+        index -> {
+          PartitionAppend append = appends.get(index);
+          recordOutcome(append);
+          if (!attachLeaderHint(append)) {
+            append.leaderHint = null;
+          }
+          encodeAppend(body, writer, index);
+          return 1;
+        },
+        () -> {
+          endResponse(body, writer);
+          context.sendEncodedResponse(output -> output.writeBytes(body));
+        });
+  }
+
+  private void recordOutcome(PartitionAppend append) {
+    if (append.error != Errors.NONE) {
+      refusalLog.recordRefusal(context, append);
     }
   }
 
@@ -137,37 +175,57 @@ final class PendingProduce extends Deadlines.Entry {
   private boolean attachLeaderHints() {
     boolean allHintsUseful = true;
     for (PartitionAppend append : appends) {
-      if (append.error == Errors.NOT_LEADER_OR_FOLLOWER
-          && context.getApiVersion() >= FIRST_LEADER_HINT_VERSION
-          && context.getProducerProfile().allowsHints()) {
-        LeaderHint hint =
-            leaders.findLeaderHint(
-                leaders.getImage().getTopic(append.topicName), append.partitionIndex);
-        append.leaderHint = hint;
-        allHintsUseful &= hint == null || hint.leader().brokerId() != brokerId;
-      }
+      allHintsUseful &= attachLeaderHint(append);
     }
     return allHintsUseful;
   }
 
+  /** Returns false if the hint names this broker. */
+  private boolean attachLeaderHint(PartitionAppend append) {
+    if (append.error != Errors.NOT_LEADER_OR_FOLLOWER
+        || context.getApiVersion() < FIRST_LEADER_HINT_VERSION
+        || !context.getProducerProfile().allowsHints()) {
+      return true;
+    }
+    LeaderHint hint =
+        leaders.findLeaderHint(leaders.getImage().getTopic(append.topicName), append.partitionIndex);
+    append.leaderHint = hint;
+    return hint == null || hint.leader().brokerId() != brokerId;
+  }
+
   private void encodeResponse(ByteBuf output) {
-    short version = context.getApiVersion();
-    ResponseWriter writer = new ResponseWriter(output, version >= FIRST_FLEXIBLE_VERSION);
+    ResponseWriter writer = startResponse(output);
+    for (int index = 0; index < appends.size(); index++) {
+      encodeAppend(output, writer, index);
+    }
+    endResponse(output, writer);
+  }
+
+  private ResponseWriter startResponse(ByteBuf output) {
+    ResponseWriter writer = new ResponseWriter(output, context.getApiVersion() >= FIRST_FLEXIBLE_VERSION);
     int topicCount = 0;
     for (int index = 0; index < appends.size(); index = findTopicEnd(index)) {
       topicCount++;
     }
     writer.writeLength(topicCount);
-    int index = 0;
-    while (index < appends.size()) {
-      int topicEndIndex = findTopicEnd(index);
-      writer.writeString(appends.get(index).topicName);
-      writer.writeLength(topicEndIndex - index);
-      for (; index < topicEndIndex; index++) {
-        encodePartition(output, writer, version, appends.get(index));
-      }
+    return writer;
+  }
+
+  /** Encodes one partition, with the start or end of its topic if it is the first or last. */
+  private void encodeAppend(ByteBuf output, ResponseWriter writer, int index) {
+    PartitionAppend append = appends.get(index);
+    if (index == encodedTopicEndIndex) {
+      encodedTopicEndIndex = findTopicEnd(index);
+      writer.writeString(append.topicName);
+      writer.writeLength(encodedTopicEndIndex - index);
+    }
+    encodePartition(output, writer, context.getApiVersion(), append);
+    if (index + 1 == encodedTopicEndIndex) {
       writer.writeNoTaggedFields();
     }
+  }
+
+  private void endResponse(ByteBuf output, ResponseWriter writer) {
     output.writeInt(throttleMillis);
     writer.writeNodeEndpoints(context.getSession().getListenerName());
   }

@@ -110,7 +110,7 @@ public final class ProduceHandler {
   private void handleProduce(ProduceRequestData request, RequestContext context) {
     PendingProduce pending =
         new PendingProduce(
-            context, leaders, sequenceGaps, refusalLog, brokerId, request.acks() != 0);
+            context, leaders, sequenceGaps, refusalLog, slices, brokerId, request.acks() != 0);
     remainingInlineBytes = inlineDecompressionBytes;
     if (context.ownsRecords()) {
       submitInSlices(request, pending);
