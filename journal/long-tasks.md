@@ -68,17 +68,28 @@ The second figures are from a run with 1 GiB per node. The cause of the 2,388 ms
 | 2 GiB | All but `producer-restarts` and the three storage loads | No exit or fencing |
 | 1 GiB | The same | One fencing, while 24,650 topics were deleted |
 
-The 0.5 GiB cluster has the 1,500 replicas per broker for which docs/sizing.md recommends that size. The others have 50,000, which took about 100 MB of the heap. The memory budget does
-not count replicas, so at 1 GiB its pools overcommit the 256 MB heap. A repeat with a collector log reached 223 MB but no fencing, so a full collection is the likely cause and not a confirmed one.
+The 0.5 GiB cluster has the 1,500 replicas per broker for which docs/sizing.md recommends that size. The others have 50,000, which took about 100 MB of the heap. The memory budget did
+not count replicas, so at 1 GiB its pools overcommitted the 256 MB heap. A repeat with a collector log reached 223 MB but no fencing, so a full collection is the likely cause and not a confirmed one.
+
+## Replicas in the budget, wide requests and expensive patterns
+
+Each of these changes has a simulated test that counts work or bytes, and that fails with the change switched off.
+
+- **Replicas.** The budget now subtracts 2,000 bytes per replica, up to half of the heap. With 50,000 replicas in 256 MiB, the heap that the pools divide falls from 208 to 113 MiB.
+  Connections, Metadata caches, groups and fetch sessions read their limit on each use. The largest legal request keeps its size, and is read alone if it exceeds the reservations' new limit.
+- **Fetch** (70,000 partitions took 107 to 178 ms). A worker builds the session of a full request with over 3,000 partitions, and a pass over that many runs in slices. Records are valid only in the task
+  that read them, so the slices only note which partitions have some, and the last task reads those and encodes the response. A pass during which a lookup completed is repeated, because its errors are provisional.
+- **Produce** (109,000 partitions took 130 ms). The batches were already appended in slices. Now the refusals, hints and encoding of the response are sliced too.
+- **Patterns.** An expression is matched in steps of bounded cost, and each step joins the end of the worker's queue. A second worker for patterns was not built: one slow expression would still delay all other patterns.
 
 ## What remains
 
-- These are still one task each: a Fetch of 70,000 partitions (107 to 178 ms), the first assignment of 200,000 partitions to one member (61 to 164 ms), a subscription of 146,000 names (146 ms),
+- These are still one task each: reading and encoding a wide Fetch response, applying a wide incremental Fetch, the first assignment of 200,000 partitions to one member (61 to 164 ms), a subscription of 146,000 names (146 ms),
   and the controller's planning of a failback batch (55 to 63 ms).
 - `producer-restarts` saturates one broker. In one run its peers then left ISRs and it was declared slow, and the producer waited 2,026 ms.
-- The memory budget should shrink as a broker gets more replicas.
+- The limits of producer state, storage indexes and deferred batches, 23% of the pooled heap, are derived at start-up and do not follow the replicas.
+- The retention and compaction sweeps copy the set of partition ids in one task, and all replicas of a metadata entry's deleted topics are closed in one. Neither was measured.
 - The balancer's own loop has tasks of 70 to 300 ms at this size. It serves no client.
-- All groups of a broker share one worker, so a very slow expression delays the assignments and checkpoints of the others.
 
 ## Changing the protocol of a live group
 

@@ -118,6 +118,8 @@ class LargePartitionRequestTest {
   }
 
   private static List<String> listValues(List<PartitionData> partitions) {
-    return partitions.stream().flatMap(partition -> readValues(partition.records()).stream()).toList();
+    return partitions.stream()
+        .flatMap(partition -> readValues(partition.records()).stream())
+        .toList();
   }
 }

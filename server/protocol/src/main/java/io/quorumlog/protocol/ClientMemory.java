@@ -105,7 +105,9 @@ final class ClientMemory {
     /** Returns the size for a response that may be shortened: a share of the free memory. */
     int getResponseAllowanceBytes() {
       return (int)
-          Math.max(MAX_UNRESERVED_BYTES, (getLimitBytes() / 2 - totalBytes) / RESPONSE_ALLOWANCE_DIVISOR);
+          Math.max(
+              MAX_UNRESERVED_BYTES,
+              (getLimitBytes() / 2 - totalBytes) / RESPONSE_ALLOWANCE_DIVISOR);
     }
 
     void close() {
@@ -163,7 +165,9 @@ final class ClientMemory {
   }
 
   private int getLimitBytes() {
-    return runtime.getMemoryBudget().limitBytes(MemoryBudget.Pool.CLIENT_CONNECTIONS, configuredBytes);
+    return runtime
+        .getMemoryBudget()
+        .limitBytes(MemoryBudget.Pool.CLIENT_CONNECTIONS, configuredBytes);
   }
 
   private boolean isUnderPressure() {
@@ -173,7 +177,8 @@ final class ClientMemory {
   /** A request that was legal before the limit shrank may exceed it, and is then read alone. */
   private void grantReservations() {
     while (!waitingAccounts.isEmpty()
-        && (reservedBytes == 0 || reservedBytes + waitingAccounts.first().requestBytes <= getMaxReservedBytes())) {
+        && (reservedBytes == 0
+            || reservedBytes + waitingAccounts.first().requestBytes <= getMaxReservedBytes())) {
       Account account = waitingAccounts.removeFirst();
       reservedBytes += account.requestBytes;
       account.reserved = true;
@@ -192,7 +197,9 @@ final class ClientMemory {
                 Comparator.comparingLong(
                     account -> -account.heldBytes * (1 + account.holdingSweepCount)))
             .toList();
-    for (int index = 0; index < holders.size() && totalBytes > getLimitBytes() - getLimitBytes() / 4; index++) {
+    for (int index = 0;
+        index < holders.size() && totalBytes > getLimitBytes() - getLimitBytes() / 4;
+        index++) {
       Account account = holders.get(index);
       account.connection.abortConnection(
           "protocol.memory_limit",

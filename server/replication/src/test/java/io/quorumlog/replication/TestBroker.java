@@ -13,7 +13,8 @@ import java.util.Objects;
 import java.util.UUID;
 
 /** One broker process with the real storage and replication, and no client protocol. */
-record TestBroker(NodeRuntime runtime, 
+record TestBroker(
+    NodeRuntime runtime,
     int id,
     SimulatedMachine machine,
     EventLoop loop,
@@ -32,7 +33,8 @@ record TestBroker(NodeRuntime runtime,
           EventLoop loop = runtime.createEventLoop("main");
           LogStore store = WalLogStore.open(runtime, loop, brokerSettings);
           ScriptedSession session = new ScriptedSession(controller, loop, brokerId, incarnationId);
-          return new TestBroker(runtime, 
+          return new TestBroker(
+              runtime,
               brokerId,
               machine,
               loop,

@@ -55,8 +55,7 @@ public final class AdminApis {
     var worker = new ResponseWorker(loop, "admin-response");
     var directory = new BrokerDirectory(runtime, brokerId, view, replicas);
     var metadata =
-        new MetadataHandler(
-            runtime, settings, view, controller, directory, worker, loop);
+        new MetadataHandler(runtime, settings, view, controller, directory, worker, loop);
 
     var creation = new CreateTopicsHandler(view, controller, worker, loop.getRandom());
     var growth = new CreatePartitionsHandler(controller, worker);

@@ -75,10 +75,11 @@ final class MetadataHandler {
     autoCreatesTopics = settings.get(AdminSettings.AUTO_CREATE_TOPICS);
     largeResponsePartitionCount = settings.get(AdminSettings.LARGE_RESPONSE_PARTITION_COUNT);
     long configuredBytes = settings.get(AdminSettings.CACHE_SIZE_BYTES);
-    LongSupplier cacheBytes = () ->
-        Math.min(
-            configuredBytes,
-            runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.METADATA_RESPONSES));
+    LongSupplier cacheBytes =
+        () ->
+            Math.min(
+                configuredBytes,
+                runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.METADATA_RESPONSES));
     loopEncoder = new MetadataEncoder(() -> cacheBytes.getAsLong() / 5);
     workerEncoder = new MetadataEncoder(() -> cacheBytes.getAsLong() * 4 / 5);
   }

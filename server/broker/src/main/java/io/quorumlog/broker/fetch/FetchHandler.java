@@ -77,7 +77,8 @@ public final class FetchHandler {
   }
 
   /** Nothing else refers to the new {@code session} yet, so the worker can fill a large one. */
-  private void startFullFetch(FetchRequestData request, RequestContext context, FetchSession session) {
+  private void startFullFetch(
+      FetchRequestData request, RequestContext context, FetchSession session) {
     long partitionCount = 0;
     for (FetchTopic topic : request.topics()) {
       partitionCount += topic.partitions().size();

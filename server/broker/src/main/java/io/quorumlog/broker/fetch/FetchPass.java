@@ -57,7 +57,9 @@ final class FetchPass {
    * report.
    */
   void readPartitions() {
-    for (int remainingCount = session.readyPartitions.size(); remainingCount > 0; remainingCount--) {
+    for (int remainingCount = session.readyPartitions.size();
+        remainingCount > 0;
+        remainingCount--) {
       examineNextPartition();
     }
   }

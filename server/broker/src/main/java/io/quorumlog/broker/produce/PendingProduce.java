@@ -188,7 +188,8 @@ final class PendingProduce extends Deadlines.Entry {
       return true;
     }
     LeaderHint hint =
-        leaders.findLeaderHint(leaders.getImage().getTopic(append.topicName), append.partitionIndex);
+        leaders.findLeaderHint(
+            leaders.getImage().getTopic(append.topicName), append.partitionIndex);
     append.leaderHint = hint;
     return hint == null || hint.leader().brokerId() != brokerId;
   }
@@ -202,7 +203,8 @@ final class PendingProduce extends Deadlines.Entry {
   }
 
   private ResponseWriter startResponse(ByteBuf output) {
-    ResponseWriter writer = new ResponseWriter(output, context.getApiVersion() >= FIRST_FLEXIBLE_VERSION);
+    ResponseWriter writer =
+        new ResponseWriter(output, context.getApiVersion() >= FIRST_FLEXIBLE_VERSION);
     int topicCount = 0;
     for (int index = 0; index < appends.size(); index = findTopicEnd(index)) {
       topicCount++;

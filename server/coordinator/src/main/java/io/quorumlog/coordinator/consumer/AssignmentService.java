@@ -89,7 +89,8 @@ public final class AssignmentService {
     List<Member> members = List.copyOf(roster.getMembers());
     ClusterImage image = metadata.getImage();
     PatternMatches.Resolution resolution =
-        patternMatches.new Resolution(
+        patternMatches
+        .new Resolution(
             members.stream()
                 .map(member -> member.profile().subscription())
                 .filter(subscription -> subscription.regexOwner() != null)
@@ -126,15 +127,21 @@ public final class AssignmentService {
    * joins the end of the worker's queue with the current image, so versions reach it in order.
    */
   private void submitStep(
-      PatternMatches.Resolution resolution, Supplier<Result> computation, Consumer<Result> callback) {
+      PatternMatches.Resolution resolution,
+      Supplier<Result> computation,
+      Consumer<Result> callback) {
     ClusterImage image = metadata.getImage();
     long version = topicsVersion;
     background
         .worker()
         .<Optional<Result>>computeResult(
-            () -> resolution.runStep(image, version) ? Optional.of(computation.get()) : Optional.empty(),
+            () ->
+                resolution.runStep(image, version)
+                    ? Optional.of(computation.get())
+                    : Optional.empty(),
             result ->
-                result.ifPresentOrElse(callback, () -> submitStep(resolution, computation, callback)));
+                result.ifPresentOrElse(
+                    callback, () -> submitStep(resolution, computation, callback)));
   }
 
   private static Result computeResult(

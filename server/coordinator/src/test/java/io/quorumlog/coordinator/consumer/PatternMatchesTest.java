@@ -50,7 +50,8 @@ class PatternMatchesTest {
     assertThat(resolution.runStep(image, image.getEndOffset())).isFalse();
     assertThat(matches.getMatchCount()).isBetween(1L, 40L);
 
-    IntStream.range(0, 100).forEach(index -> applyRecord(new MetadataRecord.DeleteTopic(new UUID(1, index))));
+    IntStream.range(0, 100)
+        .forEach(index -> applyRecord(new MetadataRecord.DeleteTopic(new UUID(1, index))));
     IntStream.range(0, 50).forEach(index -> createTopic(200 + index, "topic-" + index));
     assertThat(findTopicNames("topic-7")).containsExactly("topic-7");
     completeResolution(resolution);
