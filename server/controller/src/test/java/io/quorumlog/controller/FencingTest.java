@@ -68,9 +68,13 @@ class FencingTest {
 
     cluster.getBroker(1).machine.resume();
     cluster.waitForState(1, State.ACTIVE, 200);
+    // The pause was a delay of over 250 ms, which suspends the failback for 5 to 10 s.
+    cluster.runForMillis(4500);
+    assertThat(cluster.getPartition(partitionId).isInSync(1)).isTrue();
+    assertThat(cluster.getPartition(partitionId).leaderId()).isIn(2, 3);
     cluster.waitUntil(
         "the preferred replica leads",
-        2000,
+        5500,
         () -> cluster.getPartition(partitionId).leaderId() == 1);
   }
 

@@ -48,6 +48,7 @@ final class TrainCommand implements Callable<Integer> {
   private static final String TOPIC = "training";
   private static final String SHORT_LIVED_TOPIC = "short-lived";
   private static final Duration PHASE_DURATION = Duration.ofMillis(500);
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(45);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   /** Small sizes make checkpoints and disk reads happen in a short run. */
@@ -93,7 +94,7 @@ final class TrainCommand implements Callable<Integer> {
         runAction(host, node.role().toString(), node);
       }
       for (NodeEntry broker : manifest.listNodes(NodeRole.BROKER)) {
-        waitUntilAnswering(broker);
+        waitUntilAnswering(host, broker);
       }
       runWorkload(manifest, host);
     } finally {
@@ -119,7 +120,7 @@ final class TrainCommand implements Callable<Integer> {
         runAction(host, "crash", broker);
         runPhase(stream);
         runAction(host, "broker", broker);
-        waitUntilAnswering(broker);
+        waitUntilAnswering(host, broker);
         waitUntilLeading(admin, broker);
       }
       runPhase(stream);
@@ -178,9 +179,20 @@ final class TrainCommand implements Callable<Integer> {
     }
   }
 
-  /** The calling script limits the time of the whole run. */
-  private static void waitUntilAnswering(NodeEntry broker) throws InterruptedException {
+  private static void waitUntilAnswering(Process host, NodeEntry broker)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     while (!NodeProbe.isAnswering(broker)) {
+      if (!host.isAlive()) {
+        throw new StartupException(
+            "the nodes' process has exited with status %d before broker %d answered"
+                .formatted(host.exitValue(), broker.id()));
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new StartupException(
+            "broker %d has not answered on %s after %d s"
+                .formatted(broker.id(), broker.getEndpoint(), START_TIMEOUT.toSeconds()));
+      }
       Thread.sleep(POLL_INTERVAL);
     }
   }
