@@ -39,12 +39,12 @@ class VerifyCommandTest {
                 "--controllers=3",
                 "--brokers=4",
                 "--failover-bound-ms=10000",
-                "--faults=4",
+                "--faults=5",
                 "--kinds=KILL_ACTIVE_CONTROLLER,KILL_BROKER",
                 "--operations")
             .getSuccessfulOutput();
 
-    assertThat(report).contains("4 operations of 4 kinds").doesNotContain("VIOLATED");
+    assertThat(report).contains("5 operations of 5 kinds").doesNotContain("VIOLATED");
   }
 
   @Test

@@ -100,14 +100,22 @@ public final class ReplicaPlacer {
     }
     List<Integer> leaderIds = chooseLeaders(topic, partitionCount);
     List<int[]> assignments = new ArrayList<>(partitionCount);
-    for (int rank = 0; rank < leaderIds.size(); rank++) {
-      List<LedCopyset> candidates = copysets.listCopysets(leaderIds.get(rank), replicationFactor);
-      int rangeSize = Math.ceilDiv(partitionCount - assignments.size(), leaderIds.size() - rank);
+    // Groups with similar names hash to adjacent partitions, which must not share a coordinator.
+    boolean isInterleaved = topic.topicName().equals(TopicImage.OFFSETS_TOPIC_NAME);
+    int rank = 0;
+    while (assignments.size() < partitionCount) {
+      List<LedCopyset> candidates =
+          copysets.listCopysets(leaderIds.get(rank % leaderIds.size()), replicationFactor);
+      int rangeSize =
+          isInterleaved
+              ? 1
+              : Math.ceilDiv(partitionCount - assignments.size(), leaderIds.size() - rank);
       for (int count = 0; count < rangeSize; count++) {
         int[] replicas = chooseCopyset(candidates).placePartition();
         load.countPartition(replicas, 1);
         assignments.add(replicas);
       }
+      rank++;
     }
     return assignments;
   }

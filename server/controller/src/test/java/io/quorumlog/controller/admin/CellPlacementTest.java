@@ -128,6 +128,16 @@ class CellPlacementTest {
   }
 
   @Test
+  void givesAdjacentOffsetsPartitionsDifferentCoordinators() {
+    addBrokers(3, 3, 3);
+    cluster.createInternalTopics();
+
+    TopicImage topic = cluster.image.getTopic(TopicImage.OFFSETS_TOPIC_NAME);
+    assertThat(IntStream.range(1, topic.getPartitionCount()))
+        .allMatch(index -> topic.getLeaderId(index) != topic.getLeaderId(index - 1));
+  }
+
+  @Test
   void followsThePrincipalAndTheGroupAndSpreadsUnrelatedTopics() {
     addBrokers(48, 48, 3);
     for (int index = 0; index < 8; index++) {
