@@ -82,8 +82,13 @@ Each of these changes has a simulated test that counts work or bytes, and that f
 - **Produce** (109,000 partitions took 130 ms). The batches were already appended in slices. Now the refusals, hints and encoding of the response are sliced too.
 - **Patterns.** An expression is matched in steps of bounded cost, and each step joins the end of the worker's queue. A second worker for patterns was not built: one slow expression would still delay all other patterns.
 
+One run after these changes had 3 brokers with 1 GiB and 50,000 replicas each, at a load average of about 70. No node exited or was fenced. Its requests were smaller than those above, so the times do not
+compare: a Fetch of 20,930 partitions logged no task, and a Produce of 48,287 one with 57 ms of CPU time. While 16,433 topics were deleted, one broker still had a full collection of 377 ms, from 255 to
+164 MiB. Its heap filled during a concurrent marking cycle of 1 s. That supports the suspected cause of the fencing, and shows that smaller pools alone do not prevent the collection.
+
 ## What remains
 
+- A broker with 50,000 replicas and 1 GiB can have a full collection during a mass deletion, so docs/sizing.md still asks for 2 GiB.
 - These are still one task each: reading and encoding a wide Fetch response, applying a wide incremental Fetch, the first assignment of 200,000 partitions to one member (61 to 164 ms), a subscription of 146,000 names (146 ms),
   and the controller's planning of a failback batch (55 to 63 ms).
 - `producer-restarts` saturates one broker. In one run its peers then left ISRs and it was declared slow, and the producer waited 2,026 ms.
