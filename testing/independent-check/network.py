@@ -3,12 +3,12 @@
 import subprocess
 from collections import defaultdict
 
-CLIENT_ADDRESS = "10.77.0.254"
+CLIENT_ADDRESS = "10.213.0.254"
 NFT_ACTIONS = {"drop": "drop", "reject": "meta l4proto tcp reject with tcp reset"}
 
 
 def get_address(node_id):
-    return f"10.77.{node_id // 1000}.{node_id % 1000}"
+    return f"10.213.{node_id // 1000}.{node_id % 1000}"
 
 
 def run_shell(script):
