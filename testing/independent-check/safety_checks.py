@@ -119,11 +119,16 @@ def check_start_offsets_are_current(history):
 
 
 def check_committed_offsets_are_current(history):
+    """After a coordinator change, librdkafka resends an older commit behind a newer one. The later acknowledgement then counts."""
     commits = group_by(history["commit"], "group")
     for group, queries in group_by(history["committed_offset"], "group").items():
         get_floor = build_floor_function((commit.end, commit.offset) for commit in commits[group])
+        ordered_commits = sorted(commits[group], key=lambda commit: commit.end)
         for query in queries:
-            yield None if query.offset >= get_floor(query.start) else f"offset={get_floor(query.start)} was committed before {query}"
+            last_index = bisect.bisect_left(ordered_commits, query.start, key=lambda commit: commit.end) - 1
+            is_current = query.offset >= get_floor(query.start) or any(
+                commit.offset == query.offset for commit in ordered_commits[last_index:])
+            yield None if is_current else f"{ordered_commits[last_index]} was acknowledged before {query}"
 
 
 def check_topic_changes_are_durable_and_ordered(history):
