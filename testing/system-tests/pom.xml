@@ -71,6 +71,15 @@
             <phase>integration-test</phase>
           </execution>
         </executions>
+        <!-- Any dependency gives the plugin its own class loader, and so fork numbers from 1. In a parallel build,
+             they would otherwise continue those of the other modules and put the ports in the ephemeral range. -->
+        <dependencies>
+          <dependency>
+            <groupId>org.jspecify</groupId>
+            <artifactId>jspecify</artifactId>
+            <version>1.0.1</version>
+          </dependency>
+        </dependencies>
       </plugin>
       <!-- The client matrix puts one of these on a driver's class path, in place of the current client. -->
       <plugin>
