@@ -65,6 +65,28 @@ class ReplicationTest {
     assertThat(leader.state.hash).isEqualTo(quorum.waitForLeader().state.hash);
   }
 
+  /** A takeover waits for this catch-up if the lagging voter is needed for a majority. */
+  @Test
+  void syncsSeveralEntriesAtOnceWhenEachExceedsMessageSize() {
+    var quorum = startQuorum(3, 3, 3, Map.of("controller.quorum.message.max.bytes", "32"));
+    SimulatedNode leader = quorum.waitForLeader();
+    SimulatedNode follower = quorum.getFollowers(leader).getFirst();
+    follower.machine.crash();
+    int entryCount = 96;
+    IntStream.range(0, entryCount).forEach(_ -> leader.appendEntry(quorum.createPayload(300)));
+    quorum.runForMillis(500);
+    assertThat(quorum.checker.getCommittedEndOffset()).isGreaterThan(entryCount);
+    SimulatedDisk disk = follower.machine.getDisk();
+    disk.setSyncLatency(Duration.ofMillis(10), Duration.ofMillis(20));
+    long initialSyncCount = disk.getSyncCount();
+
+    follower.startProcess();
+    quorum.waitForConvergence();
+
+    assertThat(quorum.getEventCount("snapshot_installed")).isZero();
+    assertThat(disk.getSyncCount() - initialSyncCount).isLessThan(entryCount / 2);
+  }
+
   @Test
   void commitsLargestEntry() {
     var quorum = startQuorum(3, 3, 1);

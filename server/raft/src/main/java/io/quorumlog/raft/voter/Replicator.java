@@ -30,7 +30,7 @@ final class Replicator {
 
   private long nextOffset;
 
-  /** Flow control counts the bytes from this offset to {@link #nextOffset}. */
+  /** Flow control counts the entries and bytes from this offset to {@link #nextOffset}. */
   private long windowStartOffset;
 
   /** The follower has synced the leader's entries below this offset. */
@@ -173,8 +173,13 @@ final class Replicator {
     return nextOffset < entries.getStartOffset();
   }
 
+  /**
+   * The follower syncs at most one window at a time. An entry above the maximum message size counts
+   * as one message, so that it does not fill the window alone.
+   */
   private boolean isWindowOpen() {
-    return entries.getSizeBytes(windowStartOffset, nextOffset)
+    return nextOffset - windowStartOffset < MAX_UNACKNOWLEDGED_MESSAGES
+        || entries.getSizeBytes(windowStartOffset, nextOffset)
         < (long) MAX_UNACKNOWLEDGED_MESSAGES * context.maxMessageBytes();
   }
 
