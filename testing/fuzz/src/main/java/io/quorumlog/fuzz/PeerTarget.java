@@ -110,6 +110,8 @@ final class PeerTarget implements Target {
         return frame;
       }
       mutationCount++;
+      // A node can act on the frame in this event, before checkOutcome knows if it was rejected.
+      cluster.getHistory().deferChecking();
       return input.mutateBytes(frame, Integer.BYTES);
     }
 
@@ -118,6 +120,7 @@ final class PeerTarget implements Target {
         accepted = true;
         cluster.stopCheckingHistory();
       }
+      cluster.getHistory().resumeChecking();
     }
 
     private boolean hasUnrejectedFrame() {

@@ -129,6 +129,17 @@ class HistoryTest {
   }
 
   @Test
+  void rejectsDeferredObservationWhenCheckingResumes() {
+    History history = new History();
+    history.recordObservation(new MetadataApplied(1, 5, 42));
+    history.deferChecking();
+    history.recordObservation(new MetadataApplied(2, 5, 43));
+
+    assertThatThrownBy(history::resumeChecking)
+        .hasMessageStartingWith(MetadataAgreementChecker.class.getSimpleName());
+  }
+
+  @Test
   void rejectsTwoQuorumLeadersInOneEpoch() {
     expectViolation(
         QuorumLeaderChecker.class,
