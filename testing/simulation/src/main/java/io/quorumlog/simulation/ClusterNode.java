@@ -35,6 +35,7 @@ public final class ClusterNode {
   private final History history;
   private Settings settings;
   private @Nullable Node node;
+  private ClusterImage previousImage = ClusterImages.createEmpty();
   private OptionalInt activeEpoch = OptionalInt.empty();
 
   ClusterNode(
@@ -78,6 +79,7 @@ public final class ClusterNode {
 
   /** Starts a process over whatever the disk holds. */
   public void start() {
+    previousImage = getImage();
     node = null;
     node =
         machine.start(
@@ -93,9 +95,9 @@ public final class ClusterNode {
     Objects.requireNonNull(node).shutDown(machine::crash);
   }
 
-  /** Returns the metadata of the running process, or of the last one. */
+  /** Returns the metadata of the running process, or of the last one that started. */
   public ClusterImage getImage() {
-    return node == null ? ClusterImages.createEmpty() : getMetadataView().getImage();
+    return node == null ? previousImage : getMetadataView().getImage();
   }
 
   /** Parses what the node has synced of its metadata log. */

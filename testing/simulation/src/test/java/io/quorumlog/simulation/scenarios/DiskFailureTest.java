@@ -2,6 +2,7 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.InvariantViolationException;
@@ -55,6 +56,19 @@ class DiskFailureTest {
     scenario.assertReplicasHold(values);
   }
 
+  /** Workloads read the cluster's image while no controller can start. */
+  @Test
+  void keepsClusterImageWhileEveryControllerFailsToStart() {
+    var scenario = new Scenario();
+    for (var controller : scenario.cluster.getControllers()) {
+      controller.getMachine().crash();
+      controller.getMachine().getDisk().failNext(SimulatedDisk.Operation.READ, 1);
+      assertThatThrownBy(controller::start).isInstanceOf(StartupException.class);
+    }
+
+    assertThat(scenario.getState().leaderId()).isEqualTo(1);
+  }
+
   /** A failed start must leave nothing that makes the next one skip recovery (KAFKA-13773). */
   @Test
   void recoversFullyAfterFailedStartOnFullDisk() {
@@ -63,6 +77,12 @@ class DiskFailureTest {
     List<String> values = Scenario.createValues("acknowledged", 20);
     scenario.produceValues(values);
     scenario.getMachine(1).losePower();
+    // Only the recovery of broker 1 can supply the records. Brokers 2 and 3 stop before they can
+    // form an ISR without it, after which its election would need an operator.
+    for (int brokerId : List.of(2, 3)) {
+      scenario.getMachine(brokerId).crash();
+      scenario.getDisk(brokerId).wipe();
+    }
     scenario.getDisk(1).setFull(true);
     try {
       scenario.startBrokers(1);
@@ -74,11 +94,6 @@ class DiskFailureTest {
     }
 
     scenario.getDisk(1).setFull(false);
-    // With the other copies gone, only this recovery can supply the records.
-    for (int brokerId : List.of(2, 3)) {
-      scenario.getMachine(brokerId).crash();
-      scenario.getDisk(brokerId).wipe();
-    }
     scenario.startStoppedNodes();
 
     scenario.assertReplicasHold(values);
