@@ -138,3 +138,13 @@ All are fixed unless the last section lists them.
 | A librdkafka 2.14 consumer hung in a synchronous commit while brokers failed. | Probably a [deadlock in the client](dependency-contracts.md#a-librdkafka-consumer-that-hangs-in-a-commit), which scripted brokers reproduce. |
 | An isolated broker can answer a Metadata request just after its first refused write, because its last peer times out after the followers of that partition. | It failed `ClientRecoveryTest.stopsNamingItselfAsLeaderWhileIsolated` under one schedule. Refusing Metadata as soon as one leader is isolated would disconnect the clients of healthy partitions during a controller outage. |
 | With 12 brokers per core, overload or noise still causes an occasional election or false fencing. | See [docs/performance.md](../docs/performance.md#400-brokers-on-one-machine). |
+| A leader that is the only ISR member and reaches no follower keeps its partition, although an ELR member and a newly added replica reach each other. | Simulated: seeds 3002579, 3003731 and 3004199 at ed4417fe. In the first, of replicas 4, 1 and 2, broker 4 crashed and broker 2 was cut off from the other brokers. Broker 1 handed over to broker 2, and the repair then added broker 3, which can copy only from the leader. Nothing is lost, but writes fail until the link returns. A handover to the ELR would end that, but would repeat for ever between two replicas that cannot reach each other. `AvailabilityRule` no longer counts such an added replica. |
+
+## Found by seeded runs of ed4417fe
+
+| Seed | Cause | Change |
+|---|---|---|
+| 4000030, large | No active controller for 1 s. The only other intact voter was 100 entries behind. Each entry nearly filled the flow control window of eight 32-byte messages, so it synced two at a time. | The window always admits eight entries. A takeover still waits for the catch-up of a voter that its majority needs. |
+| 3003187 | The simulator forgot all topics once every controller had failed to start, and a workload threw. | `ClusterNode` keeps the image of its last process. |
+| `peers` fuzz input 22 | A broker applied a changed entry in the event that delivered it, before the target had ended the history checks. | The checks of that event are deferred until the frame is known to be rejected. |
+| `recoversFullyAfterFailedStartOnFullDisk` | The broker now registers before its first failed write. It had left the ELR when the test wiped the other two, so its election needed an operator. | The test wipes them before the failed start. |

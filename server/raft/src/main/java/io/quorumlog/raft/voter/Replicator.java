@@ -180,7 +180,7 @@ final class Replicator {
   private boolean isWindowOpen() {
     return nextOffset - windowStartOffset < MAX_UNACKNOWLEDGED_MESSAGES
         || entries.getSizeBytes(windowStartOffset, nextOffset)
-        < (long) MAX_UNACKNOWLEDGED_MESSAGES * context.maxMessageBytes();
+            < (long) MAX_UNACKNOWLEDGED_MESSAGES * context.maxMessageBytes();
   }
 
   private void sendEntries(List<LogEntry> batch) {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.simulation.SimulatedCluster;
+import io.quorumlog.simulation.client.AdminRequests;
 import java.time.Duration;
 import java.util.List;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 class AvailabilityMonitorTest {
@@ -23,6 +25,35 @@ class AvailabilityMonitorTest {
   @Test
   void requiresNothingOfPartitionWithOneReplicaLeft() {
     assertThat(checkAfterPowerLoss(350, 1, 2)).isZero();
+  }
+
+  /** Broker 1 hands over to broker 2, which the replacement for broker 3 cannot copy from. */
+  @Test
+  void requiresNothingOfAddedReplicaThatCannotReachLeader() {
+    SimulatedCluster cluster = SimulatedCluster.builder().brokerCount(4).build();
+    TopicPartition partition = cluster.createPartition("orders", List.of(1, 2, 3));
+    cluster.getBroker(3).getMachine().crash();
+    cluster.waitUntil("broker 3 is fenced", () -> cluster.isFenced(3));
+    cluster
+        .getSimulator()
+        .getNetwork()
+        .partition(
+            List.of(cluster.getBroker(2).getMachine()),
+            List.of(cluster.getBroker(1).getMachine(), cluster.getBroker(4).getMachine()));
+    cluster.waitUntil("broker 2 leads", () -> cluster.getLeaderId(partition) == 2);
+    new AdminRequests(cluster.createClient(Duration.ofSeconds(3)), 1)
+        .reassignPartition(partition, List.of(1, 2, 4), _ -> {});
+    cluster.waitUntil(
+        "broker 4 has a replica", () -> cluster.getState(partition).getReplicaBit(4) != 0);
+    assertThat(new AvailabilityRule(cluster).mustBeWritable(cluster.getState(partition))).isFalse();
+
+    cluster.getSimulator().getNetwork().heal();
+    cluster
+        .getSimulator()
+        .getNetwork()
+        .partition(
+            List.of(cluster.getBroker(2).getMachine()), List.of(cluster.getBroker(1).getMachine()));
+    assertThat(new AvailabilityRule(cluster).mustBeWritable(cluster.getState(partition))).isTrue();
   }
 
   /** Returns how often the monitor has confirmed that the partition is writable. */
