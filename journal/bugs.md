@@ -138,7 +138,7 @@ All are fixed unless the last section lists them.
 | A librdkafka 2.14 consumer hung in a synchronous commit while brokers failed. | Probably a [deadlock in the client](dependency-contracts.md#a-librdkafka-consumer-that-hangs-in-a-commit), which scripted brokers reproduce. |
 | An isolated broker can answer a Metadata request just after its first refused write, because its last peer times out after the followers of that partition. | It failed `ClientRecoveryTest.stopsNamingItselfAsLeaderWhileIsolated` under one schedule. Refusing Metadata as soon as one leader is isolated would disconnect the clients of healthy partitions during a controller outage. |
 | With 12 brokers per core, overload or noise still causes an occasional election or false fencing. | See [docs/performance.md](../docs/performance.md#400-brokers-on-one-machine). |
-| A leader that is the only ISR member and reaches no follower keeps its partition, although an ELR member and a newly added replica reach each other. | Simulated: seeds 3002579, 3003731 and 3004199 at ed4417fe. In the first, of replicas 4, 1 and 2, broker 4 crashed and broker 2 was cut off from the other brokers. Broker 1 handed over to broker 2, and the repair then added broker 3, which can copy only from the leader. Nothing is lost, but writes fail until the link returns. A handover to the ELR would end that, but would repeat for ever between two replicas that cannot reach each other. `AvailabilityRule` no longer counts such an added replica. |
+| A leader that is the only ISR member and reaches no follower keeps its partition, although an ELR member and a newly added replica reach each other. | Simulated: seeds 3002579, 3003731, 3004199 and 3005555 at ed4417fe. In the first, of replicas 4, 1 and 2, broker 4 crashed and broker 2 was cut off from the other brokers. Broker 1 handed over to broker 2, and the repair then added broker 3, which can copy only from the leader. Nothing is lost, but writes fail until the link returns. A handover to the ELR would end that, but would repeat for ever between two replicas that cannot reach each other. `AvailabilityRule` no longer counts such an added replica. |
 
 ## Found by seeded runs of ed4417fe
 
