@@ -34,6 +34,13 @@ def write_record(history, connection, partition):
         history, "write", connection, lambda: connection.write_record(partition, value, acks), partition=partition, value=value)
 
 
+def read_records(history, connection, partition, offset):
+    start = time.monotonic()
+    records = connection.read_records(partition, offset)
+    history.record_event("read", start=start, client="direct", broker_id=connection.broker_id, partition=partition, records=records)
+    return records
+
+
 def create_topic(history, connection):
     """Returns the name of the new topic, or None if its creation was not acknowledged."""
     topic = f"change-{next(_unique_numbers)}"
@@ -58,10 +65,7 @@ def run_reader(history, stop_event, broker_id, partition):
                 history.record_event(kind, start=start, offset=offset, **fields)
                 next_offset = max(next_offset, offset - 50 if kind == "end_offset" else offset)
         with suppress(RequestError):
-            start = time.monotonic()
-            records = connection.read_records(partition, next_offset)
-            history.record_event("read", start=start, client="direct", records=records, **fields)
-            next_offset += len(records)
+            next_offset += len(read_records(history, connection, partition, next_offset))
 
 
 def run_metadata_reader(history, stop_event, broker_id):

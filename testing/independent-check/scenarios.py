@@ -3,6 +3,7 @@
 import time
 
 import direct_clients
+from broker_connection import EARLIEST_TIMESTAMP
 from cluster import BROKER_IDS, CONTROLLER_IDS, NODE_IDS, RACKS, exclude_ids
 from direct_clients import DIRECT_ASSIGNMENTS, DIRECT_TOPIC
 from driver import find_health_problem, try_brokers, wait_until
@@ -140,6 +141,21 @@ def isolate_leader(driver):
     driver.reassign_partition(partition, DIRECT_ASSIGNMENTS[partition], connected_ids)
 
 
+def read_old_records_from_isolated_leader(driver):
+    """After a restart the first records are on disk only. A fetch of them must not get an empty response."""
+    driver.cluster.kill_nodes(BROKER_IDS)
+    if not driver.recover_cluster():
+        return
+    time.sleep(5)
+    partition, replica_ids = driver.choose_partition()
+    offset = try_brokers(replica_ids, lambda connection: [connection.query_offset(partition, EARLIEST_TIMESTAMP)])[0]
+    driver.cluster.cut_links(replica_ids[:2], exclude_ids(NODE_IDS, replica_ids[:2]))
+    time.sleep(REFUSAL_DELAY_SECONDS)
+    start = time.monotonic()
+    try_brokers(replica_ids[:1], lambda connection: direct_clients.read_records(driver.history, connection, partition, offset), 3)
+    driver.expect("refusal", start, broker_id=replica_ids[0], partition=partition)
+
+
 def reconnect_deposed_leader_to_brokers(driver):
     partition, (leader_id, *_) = driver.choose_partition()
     driver.cluster.cut_links([leader_id], NODE_IDS)
@@ -230,5 +246,6 @@ SCENARIOS = {
         fail_active_controller, fail_broker_or_rack, fail_controller_majority, roll_back_two_replicas, replace_disks_of_rack,
         restart_controller_without_rack, restart_cluster_without_rack, isolate_leader, reconnect_deposed_leader_to_brokers,
         kill_follower_under_partial_cut, stop_replicas_in_turn, crash_controllers_after_fencing, inject_random_faults,
+        read_old_records_from_isolated_leader,
     )
 }
