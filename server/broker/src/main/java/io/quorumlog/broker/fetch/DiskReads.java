@@ -111,7 +111,7 @@ final class DiskReads {
     ReadableLog log = target.leader().getLog();
     long fetchOffset = target.partition().fetchOffset;
     // The replica may have changed while the request waited for memory.
-    if (!target.leader().isLeader()
+    if (!(target.leader().isLeader() || target.leader().isUnconfirmedLeader())
         || fetchOffset < log.getStartOffset()
         || fetchOffset >= log.getHighWatermark()) {
       return;

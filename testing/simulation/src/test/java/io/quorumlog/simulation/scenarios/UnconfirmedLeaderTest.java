@@ -78,6 +78,21 @@ class UnconfirmedLeaderTest {
   }
 
   @Test
+  void servesCommittedRecordsFromDisk() {
+    scenario.produceValues("first");
+    // Several times log.cache.bytes, which evicts the first record.
+    for (int index = 0; index < 50; index++) {
+      scenario.produceValues(index + "x".repeat(8_000));
+    }
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    scenario.getMachine(3).pause();
+    scenario.runForMillis(3_000);
+    assertThat(fetchRecords(51).error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+
+    assertThat(fetchRecords(0).getResult()).isNotEmpty();
+  }
+
+  @Test
   void staysConfirmedWithoutControllersWhileAFormerIsrMemberIsDown() {
     scenario.produceValues("first");
     scenario.crashAndFence(3);
