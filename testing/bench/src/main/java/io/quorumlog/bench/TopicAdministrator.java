@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -121,16 +122,17 @@ final class TopicAdministrator implements AutoCloseable {
 
   private void checkEndOffsets(Traffic traffic, int startIndex, int endIndex)
       throws InterruptedException {
-    Map<TopicPartition, OffsetSpec> request =
+    Map<TopicPartition, LongConsumer> checks =
         IntStream.range(startIndex, endIndex)
-            .mapToObj(traffic.topics::getTopicPartition)
-            .collect(Collectors.toMap(name -> name, _ -> OffsetSpec.latest()));
+            .boxed()
+            .collect(
+                Collectors.toMap(
+                    traffic.topics::getTopicPartition, traffic.checker::createEndOffsetCheck));
+    Map<TopicPartition, OffsetSpec> request =
+        checks.keySet().stream().collect(Collectors.toMap(name -> name, _ -> OffsetSpec.latest()));
     awaitResult("list end offsets", admin.listOffsets(request).all())
         .forEach(
-            (name, result) ->
-                traffic.checker.checkEndOffset(
-                    traffic.topics.getPartitionIndex(name.topic(), name.partition()),
-                    result.offset()));
+            (name, result) -> Objects.requireNonNull(checks.get(name)).accept(result.offset()));
   }
 
   /** Waits until every group has committed exactly the offsets up to which it has read. */

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -132,10 +133,22 @@ public final class RecordChecker {
   }
 
   /**
-   * Checks that the log still holds what the groups have read, and, if there is no group, as many
-   * records as were acknowledged.
+   * Returns a check that an end offset covers what the groups have read so far, and as many records
+   * as were acknowledged. Call it before requesting the offset: the groups go on reading what other
+   * processes write after the broker has answered.
    */
-  public void checkEndOffset(int partitionIndex, long endOffset) {
+  public LongConsumer createEndOffsetCheck(int partitionIndex) {
+    long expectedMinimum = getMinimumEndOffset(partitionIndex);
+    return endOffset -> {
+      if (endOffset < expectedMinimum) {
+        violations.addViolation(
+            "truncated log: %s, endOffset=%d, expected at least %d"
+                .formatted(partitionsByIndex.apply(partitionIndex), endOffset, expectedMinimum));
+      }
+    };
+  }
+
+  private long getMinimumEndOffset(int partitionIndex) {
     long expectedMinimum = 0;
     for (int streamIndex = partitionIndex;
         streamIndex < sentCounts.length();
@@ -145,11 +158,7 @@ public final class RecordChecker {
     for (GroupProgress group : groups) {
       expectedMinimum = Math.max(expectedMinimum, group.nextOffsets.get(partitionIndex));
     }
-    if (endOffset < expectedMinimum) {
-      violations.addViolation(
-          "truncated log: %s, endOffset=%d, expected at least %d"
-              .formatted(partitionsByIndex.apply(partitionIndex), endOffset, expectedMinimum));
-    }
+    return expectedMinimum;
   }
 
   /** Returns the offset that a group should commit once it has stopped receiving records. */

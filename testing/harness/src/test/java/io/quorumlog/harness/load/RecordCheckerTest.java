@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
 import java.util.SplittableRandom;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,7 +34,7 @@ class RecordCheckerTest {
     deliverSequences(0, 0, 1, 2);
     deliverSequences(1, 0, 1, 2);
     assertThat(checker.checkDelivery(1, 0, 3, null)).isFalse();
-    checker.checkEndOffset(0, 4);
+    checker.createEndOffsetCheck(0).accept(4);
     assertThat(violations.getDescriptions()).isEmpty();
     assertThat(checker.capturePendingRecords().findIncompleteRecord()).isEmpty();
   }
@@ -72,7 +73,20 @@ class RecordCheckerTest {
 
   @Test
   void rejectsLogThatEndsBelowAcknowledgedRecords() {
-    checker.checkEndOffset(0, 2);
+    checker.createEndOffsetCheck(0).accept(2);
+    assertViolation("truncated log");
+  }
+
+  @Test
+  void comparesEndOffsetOnlyWithRecordsReadBeforeItsRequest() {
+    deliverSequences(0, 0, 1, 2);
+    LongConsumer earlierCheck = checker.createEndOffsetCheck(0);
+    checker.checkDelivery(0, 0, 3, null);
+
+    earlierCheck.accept(3);
+    assertThat(violations.getDescriptions()).isEmpty();
+
+    checker.createEndOffsetCheck(0).accept(3);
     assertViolation("truncated log");
   }
 
