@@ -137,8 +137,14 @@ All are fixed unless the last section lists them.
 | The first acknowledgement after a controller failover can take over 1 s if the nodes share a saturated scheduler group with other processes. | 4 of 60 trials. None with the scheduling of `cluster start` or of the systemd unit: see [saturated machines](saturated-machines.md#where-the-second-goes). |
 | A librdkafka 2.14 consumer hung in a synchronous commit while brokers failed. | Probably a [deadlock in the client](dependency-contracts.md#a-librdkafka-consumer-that-hangs-in-a-commit), which scripted brokers reproduce. |
 | An isolated broker can answer a Metadata request just after its first refused write, because its last peer times out after the followers of that partition. | It failed `ClientRecoveryTest.stopsNamingItselfAsLeaderWhileIsolated` under one schedule. Refusing Metadata as soon as one leader is isolated would disconnect the clients of healthy partitions during a controller outage. |
-| With 12 brokers per core, overload or noise still causes an occasional election or false fencing. | See [docs/performance.md](../docs/performance.md#400-brokers-on-one-machine). |
+| With 12 brokers per core, overload or noise still causes an occasional election or false fencing. | See [the measurements of 0.1](measurements-of-0.1.md#400-brokers-on-one-machine). |
 | A leader that is the only ISR member and reaches no follower keeps its partition, although an ELR member and a newly added replica reach each other. | Simulated: seeds 3002579, 3003731, 3004199 and 3005555 at ed4417fe. In the first, of replicas 4, 1 and 2, broker 4 crashed and broker 2 was cut off from the other brokers. Broker 1 handed over to broker 2, and the repair then added broker 3, which can copy only from the leader. Nothing is lost, but writes fail until the link returns. A handover to the ELR would end that, but would repeat for ever between two replicas that cannot reach each other. `AvailabilityRule` no longer counts such an added replica. |
+| A machine with 100 ms of delay, or a capped disk, kept its leaderships and ISR memberships. | One run each on separate machines at ed4417fe. The detector of slow brokers did not fire, although its simulated tests pass. Not diagnosed. |
+| After a power loss of all machines at full load, one generator's consumers fell further behind for 90 s. | The topic's other group had the missing record, so nothing was lost. Reads of a backlog probably cost more CPU than the slowest machine had left. Not profiled. |
+| With random topic names, records waited for over 90 s while the balancer was still gathering each application's topics. | One machine stayed saturated for four minutes. The benchmark offers the full rate to cold brokers at once. |
+| The mixed and scattered workloads overload the eighth layout. | Placement cannot narrow an application that needs 30 brokers, or one that writes everywhere. The scattered run also reported 4,930 truncated logs. Its check compared an end offset with records that other generators wrote after the answer. That race is fixed, but the run was not repeated. |
+| Leaders moved during controller crashes, and one metadata change took 2 s after one. | At full size a live broker was fenced: see [the keyed run](full-size.md#the-keyed-load-with-cells). On 48 brokers up to 80 partitions moved during the first two of 20 controller faults. The benchmark cannot tell a balancer's move or a failback from a violation. |
+| Four client loads and three largest requests delay an unrelated producer by over 100 ms. | `bench stress` at ed4417fe. The worst is slow consumers, at 502 ms. |
 
 ## Found by seeded runs of ed4417fe
 

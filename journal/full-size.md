@@ -3,7 +3,7 @@
 ## Problem
 
 Every earlier performance figure came from one machine. The design size is 400 brokers, 200,000 partitions, 2 million
-records/s and 8,000 groups. Machine time allowed 50 minutes. [docs/performance.md](../docs/performance.md#full-size)
+records/s and 8,000 groups. Machine time allowed 50 minutes. [The measurements of 0.1.0](measurements-of-0.1.md#full-size)
 has its results.
 
 ## Faults without a coordinator
@@ -67,13 +67,29 @@ of 9 s in the first rehearsal; that stall also had an overloaded broker in it, s
 
 The control plane did not break. Every fencing and election in the 29 minutes belonged to an injected fault.
 
+## The keyed load, with cells
+
+Release 0.1.0 carried a tenth of the keyed load, because every client talked to 50 to 400 brokers. With [cells](cells-and-balancer.md) and
+[fewer messages per record](messages-per-record.md), two runs carried all of it. A broker cost the same as among 48: 0.24 core and 0.27 requests per record.
+[docs/performance.md](../docs/performance.md#full-size) has the second run.
+
+| What broke | Cause | Outcome |
+|---|---|---|
+| p99 rose from about 150 to 1,100 ms in the first run (fd3f8ed3) | The balancer moved 150 topics at one instant, when every machine's speed estimate took effect. A leader change runs cold code at both ends, and the sources were the machines with no CPU to spare. | Each machine now gives or takes one topic per round. The second run's p99 was 281 ms, with the balancer still moving topics. |
+| A rack's return stalled producers for 11 s | Seven cold JVMs on each machine entered ISRs before they could keep up. | 6 s in the second run. Its ISRs took 50 s to fill. |
+| p99 is five times the median | The brokers use 38% of the cores, but the busiest machine is at 92%. Machines differ twofold, and a write waits for the slowest of three. | Open. The balancer moves leaderships and whole topics too slowly to follow CPU steal. |
+| A live broker was fenced 1.5 s after a controller crash | Its heartbeats to all controllers were 444 ms overdue. Its own log was not kept, so a stall of its machine is not excluded. | Open. |
+| The first metadata change after one controller crash took 2 s | Each election took under 250 ms. Crashes were 5 s apart, and a restarted controller replays for 4 to 5 s, but that link is not proven. | Open. |
+| After one machine's power loss, some partitions took writes only after 30 s | The time equals the clients' default request timeout. Not diagnosed. | Open. |
+
+The benchmark also reported leader changes during the loss of the controller majority. They followed its end: a broker that had registered just before was unfenced, and took its leaderships back.
+
 ## What would break first at 1,000 brokers
 
-These are extrapolations.
+These are extrapolations from the keyed runs.
 
-1. **Client fan-out.** A producer's records spread over 2.5 times as many brokers, so keyed batches cannot grow. Every Metadata response lists all brokers,
-   and every client that loses a connection asks for one at the same moment.
-2. **The loss and return of a rack.** Nearly every surviving broker confirms ISRs in commits that all brokers apply, so that work grows with the square of the size.
-   Failback returns 2,500 leaderships a second: 25 s for a rack of 125 brokers.
-3. **The slowest machine.** With 160 machines, one is nearly always short of CPU, and nothing moves load away from a slow but live broker.
-4. **The controllers' packets.** The heartbeat thread would use 0.5 core. On these machines the single-threaded tunnel, at 0.5 core for 400 brokers, would saturate first.
+1. **The slowest machine.** With 160 machines, one is nearly always short of CPU, and it sets the p99.
+2. **Applications wider than a cell.** Their requests still grow with the number of brokers that they touch.
+3. **The return of a rack.** 50 brokers need 50 s to fill their ISRs, and every broker applies each of those commits.
+4. **A controller's restart.** Its replay grows with the number of partitions, and would take over 10 s.
+5. **Metadata responses.** Every client that loses a connection asks at the same moment.

@@ -46,7 +46,8 @@ wake-up. Peers matter for another reason: a request covers many partitions, so i
 ## Changes
 
 Variants were switched within one run, in steps of 10 s, twice in the same order, with 1 leader and 2 peers. Each row includes the ones above it,
-except where it says otherwise. The first round still had 2 to 3 cores of compilation in it, and every switch caused more.
+except where it says otherwise. The first round still had 2 to 3 cores of compilation in it, and every switch caused more. The benchmark then also scraped every broker's
+metrics at each step, which ran cold code and delayed the samples of slow machines, so the cores are rough. It now scrapes only before and after the steps.
 
 | Variant | Cores of all nodes | Stock produce p50, ms | p99 | End-to-end p99 | Kept |
 |---|---|---|---|---|---|
@@ -58,7 +59,7 @@ except where it says otherwise. The first round still had 2 to 3 cores of compil
 | Checkpoints and compilers at nice 19 | 10.8, 9.9 | 25, 26 | 64, 58 | 86, 81 | no |
 | Loops ask the scheduler for slices of 0.3 ms | 13.0, 9.9 | 26, 26 | 64, 57 | 85, 80 | no |
 | That, with a throttle time of 20 ms in every Produce response | 11.4, 11.3 | 35, 31 | 84, 71 | 101, 95 | no |
-| The row before it, with the tick of 8 ms again | 13.4, 9.0 | 24, 22 | 65, 61 | 84, 79 | |
+| The row before it, with the tick of 8 ms again | 13.4, invalid | 24, 22 | 65, 61 | 84, 79 | |
 
 - **Reading once per tick.** After a small Produce request or Fetch response, the connection leaves the epoll set until just before the next tick. An earlier
   attempt slept through all input and was [dropped](cost-per-wake-up.md), because every hop of a failover then waited too. Per connection, nothing
@@ -68,6 +69,21 @@ except where it says otherwise. The first round still had 2 to 3 cores of compil
   throttling. **Pacing by delayed responses** is what the tick does: with five requests in flight, a slower broker gets larger ones.
 - **Real-time priority for the loops** doubled p50, from 36 to 64 ms, in an earlier run. The tunnel and the kernel's block workers are on the path of every
   write, and then waited for the loops.
+
+**Wrong guess: that 8 ms would also do for four peers.** The table was made with two, and the tick's doubling was removed on its strength. With the default of four,
+the busiest machine was then at 89% and p99 at 120 ms; with 16 ms again they were 82% and 100 ms, and syncs per record fell from 0.031 to 0.017 (one run each, on the same machines).
+
+Also tried, without a gain that exceeded the noise. Each ran on other machines than its control, except the first, and the same build's p99 ranged from 50 to 200 ms between machines:
+
+| Variant | Result |
+|---|---|
+| Each cell ticks in its own phase, so that the brokers of one machine take turns | p50 36, 36 ms against 39, 33 in one run, and 48, 49 against 61, 46 in another |
+| No uncommon traps (`PerMethodTrapLimit=0`), compilers at nice 19 and huge pages for direct memory, together | p50 41 to 61 ms against 33 to 48; the compilers were still busy after three minutes |
+| C1 only, so that a failover deoptimizes nothing | Event loops took 11.8 cores against 7.3 to 7.6, and a kill still stalled for 512 to 778 ms |
+| Two peers instead of four | With 16 ms: p99 82 against 100 ms, and a kill's stall 635 against 786. With 8 ms: 80 to 102 ms. Four stay the default, because two give each survivor half of a failed broker's leaderships |
+
+Self-clocked group commit is what a lightly loaded broker does: one sync at a time, and frames as they come. At 5,000 records/s in all it made 2.8 syncs per record and kept the
+machines half busy, so it was not tried at the full rate.
 
 ## Nodes before clients
 
@@ -83,3 +99,9 @@ The broker list is encoded once per change.
 Metadata requests still wait for the controller's barrier. The plan was to skip it unless a topic is unknown or a broker suspected. But the broker that a client
 asks after a crash is usually no peer of the crashed one and suspects nothing, and a stale answer costs the client 100 ms. With cells only the crashed broker's
 own 30 or so clients ask, instead of all 8,200, so the barrier's load no longer follows the cluster's size.
+
+## What it costs on one machine
+
+Against 0d59a36, records per CPU-second rose 15% on `quarter` and 23% on `standard`. But `quarter`'s end-to-end p99 rose from 28 to 46 ms, which is more than the
+fifth that a trade may cost. The interval of 32 ms between a connection's Fetch responses is the likely cause: it applies whether or not the broker is short of CPU.
+Scaling it with the loop's load was not tried. A restarted broker also takes 39% longer to fill its ISRs.

@@ -6,7 +6,7 @@ One broker with 1 kB records and two groups peaked at about 200 MB/s on one core
 profile, 37% of the loop was socket system calls, and a quarter went to zeroing new buffers and faulting them in.
 
 All runs were on 8-core VMs, with the broker pinned to one or four cores and the load generator to the other four.
-[docs/performance.md](../docs/performance.md#data-path) has the resulting peaks.
+[The measurements of 0.1.0](measurements-of-0.1.md#data-path) have the resulting peaks.
 
 ## One event loop or several
 
