@@ -1,13 +1,96 @@
 # Independent check
 
-A model-written check of the documented promises. The model wrote none of the code under test, and neither read nor reused the
+A model-written check of the documented promises, by a model that wrote none of the code under test. Its harness is `testing/independent-check`
+([how to run it](../docs/testing.md#the-independent-check)). [The check of 0.1.0](#the-check-of-010) follows below.
+
+## The check of the second release
+
+No acknowledged or read record, offset commit or topic change was lost, no record was stored twice, and no offset query was stale. Two bugs in a
+cut-off leader were found and fixed. One librdkafka consumer hung, for a reason that is not proven.
+
+### What is checked
+
+| Promise | Check on the recorded history |
+|---|---|
+| No acknowledged or read record is lost, with `acks=1` too | Each is at its offset in three final reads, with each replica in turn as the preferred leader. The logs have no gap and no unsent record. |
+| One leader per epoch; a deposed leader acknowledges nothing | Acknowledgements and Metadata name one broker per epoch. A write gets an offset above all that were acknowledged or read before it was sent. |
+| A cut-off leader stops within 2 s | It then answers no write, offset query or empty fetch, and does not name itself. Both consumers read from its successor. |
+| Metadata changes are durable and ordered | A broker that lists a topic shows every change that was acknowledged before that topic's creation. At the end all brokers show all changes. |
+| A new controller serves within 1 s, and no leader moves | The time to a new topic, also when a restarted controller completes a bare majority while a rack is down |
+| Without a majority, nothing changes and leaders serve | No topic change is acknowledged, and writes are. |
+| Leaderships move within seconds; a replica with a proof leads | Six probed partitions acknowledge a write within 8 s. |
+| Idempotent records are stored once and in order | Sequences rise in each log, at the offsets that the client was given. |
+| Start, end and committed offsets are never stale | Each answer is compared with what was acknowledged before the request. |
+| The cluster recovers | After each scenario every ISR refills and every node is ready. No node exits, no client fails, and both groups read every record. |
+
+`--self-test` shows that the 19 checks accept a valid history and reject 31 edited ones.
+
+### Runs
+
+The nodes shared a 32-vCPU machine with other work, at load averages of 27 to 109. A fault is one action, such as a kill, a cut or a disk replacement, on one or more nodes.
+
+| Commit | Seed | Acknowledged records | Faults | Violations |
+|---|---|---|---|---|
+| `076d13e2` | 4101 | 150,827 | 118 | 1 |
+| `eceb65c1` | 4103 | 280,798 | 235 | 1, 3 |
+| `eceb65c1` | 4104 | 188,613 | 260 | None |
+| `1b6744c8` | 5201 | 186,486 | 111 | 2 |
+| `1b6744c8` | 5202 | 153,166 | 92 | None |
+| `1b6744c8` | 5203 | 20,897 | 5 | 2, which it was written to reproduce |
+| `f2240c3e` | 5204 | 67,463 | 29 | None |
+
+As a control, the harness ran against 0.1.0 (`0d59a36`, seed 4102, 14 faults). It reported three known faults of that release: 39 acknowledged records were
+lost after the rollback of two replicas, and partitions stayed unwritable for 30 s both under a partial cut and after three clean shutdowns.
+
+| Fault, in the first five runs | Until | Trials | Longest, s |
+|---|---|---|---|
+| The active controller fails or is cut off | A new topic | 9 | 0.47 |
+| A controller starts while a rack is down | A new topic | 5 | 0.16 |
+| All nodes fail, and all but one rack start | A new topic | 13 | 1.01 |
+| A broker or a rack fails | A write to each partition | 8 | 1.51 |
+| A follower is killed while two brokers reach only some controllers | The same | 8 | 0.59 |
+| Three replicas stop in turn, and the first two start | The same | 3 | 1.61 |
+
+After a start the time counts from when the harness found `/health/live` answering, and after a cut from when the last rule was installed. Both can be late.
+
+### Violations
+
+1. **A deposed leader named itself in the first Metadata response of each connection. Fixed in `5892bc31`.** It was cut off together with a follower, and
+   did so for the whole cut. That follower still names it, which the guarantees now say.
+2. **A leader without confirmation answered Fetch with no records and no error, if the records were not in memory. Fixed in `f2240c3e`.** `DiskReads` skipped
+   the read because the replica was not serving. A lagging consumer would have stayed on the deposed leader. It showed because that broker had
+   just restarted. `read_old_records_from_isolated_leader` reproduced it in 2 of 2 trials. After the fix, the records were returned in 3 of 3.
+3. **A librdkafka consumer with `group.protocol=consumer` hung for the rest of a run. Open.** Three seconds after a power loss of all nodes it stopped committing and
+   following leader changes, and it never closed. The classic consumer continued. This matches [the client's deadlock](dependency-contracts.md#a-librdkafka-consumer-that-hangs-in-a-commit),
+   but no stacks were taken, and a run with many such restarts did not reproduce it.
+
+**An error of the harness.** The check of committed offsets first required the highest acknowledged offset, and failed 22 times in seeds 4103 and 4104. After a coordinator change
+librdkafka had resent an older commit behind a newer one, and OffsetFetch returned the last acknowledged one, as promised. The check now orders commits by acknowledgement, and
+both histories pass it. For the direct client, whose offsets only rise, it is unchanged.
+
+**Not exercised:** the loss of unsynced writes, damaged files, wrong clocks, the Java client, groups of several members, retention, compaction, voter changes, TLS, and the design size.
+
+### Review of changed tests
+
+The assertions and checkers that changed since `0d59a36` were compared with their predecessors. Most changes follow a changed promise that the changelog names.
+Five did not, and were corrected: the model runs with `partition.recovery.wait.ms`, an exact list in `ConfigApisTest`, a bound in `MovePlannerTest`, a restarted
+follower that stays slow, and a changelog entry for metadata that brokers no longer sync before an acknowledgement. These remain:
+
+- `AvailabilityRule` exempts an added replica that cannot reach the leader, after four seeds had failed. That outage is [still open](bugs.md).
+- `FencingTest` allows 10 s instead of 2 s for the failback after a pause. The product now waits on purpose.
+- `BalancerConvergenceTest` allows 1.35 instead of 1.25 times the ideal number of leaders, and has gained a bound on the request rate.
+- `TakeoverMonitor` takes an active controller as serving, and a controller with a cut link to a broker as faulty. No seeded run therefore bounds the takeover when only those links fail.
+
+## The check of 0.1.0
+
+This was another model-written check. The model wrote none of the code under test, and neither read nor reused the
 project's checkers or fault injection. Its harness is not in the repository.
 
 In 53 runs with 9 million acknowledged records, the last at `d0a5060`, no record, offset commit or metadata change was lost, and
 no idempotent record was stored twice. Two bugs were found and fixed. Three findings remain: **the controller's one second can be missed when
 the nodes share a session with busy processes** (3), a start offset can be stale (5), and a closed member can outlast its bound (8).
 
-## Promises
+### Promises
 
 The cases are those of the eight runs at `c6f0470`.
 
@@ -26,7 +109,7 @@ The cases are those of the eight runs at `c6f0470`.
 | Only retention, compaction and deletion remove records | A missing record is beyond the topic's limits, below a requested offset, or superseded. No deleted key returns. | 521,813 compacted offsets in the final reads; finding 5 |
 | The cluster recovers | Every ISR refills, every send completes, no client gets a fatal error, and no node exits. | 103 of 104 recoveries; see [the harness's errors](#errors-of-the-harness) |
 
-## Method
+### Method
 
 Five controllers, or in four runs three, and six brokers ran on an 8-vCPU virtual machine with the clients. Each node had its own network
 namespace and ext4 loop file system. Java 4.4 and librdkafka 2.14 producers sent about 1,000 recorded records/s of up to 600 KB, skewed over 508
@@ -46,7 +129,7 @@ All brokers lost power twice, all controllers twice, and all nodes three times. 
 
 Each of the 42 checks detected an edit to a recorded history. Rolling back all eleven nodes, which is outside the fault model, failed 16 of the first 39.
 
-## Runs
+### Runs
 
 Each had its own seed, and one to seven minutes of load.
 
@@ -67,7 +150,7 @@ Each had its own seed, and one to seven minutes of load.
 | `c6f0470` | 8 | 1,912,924 | 484 | 8 | 3, 5, 8 |
 | `d0a5060` | 1 | 119,249 | 63 | 0 | None |
 
-## Findings
+### Findings
 
 1. **A librdkafka consumer whose OffsetFetch met a coordinator change never read its partitions. Fixed in `44f5f05`.** The client does not retry
    `NOT_COORDINATOR` there (librdkafka issue 5586). It happened three times before the fix, and not after it.
@@ -95,14 +178,14 @@ Each had its own seed, and one to seven minutes of load.
 8. **A closed librdkafka client stayed in its classic group for 16.4 s, where the bound was 15 s. Open.** After a power loss of all brokers it joined under
    a second member id and closed. That member was removed one session timeout after the rebalance ended, so its wait for the JoinGroup response was not counted as silence.
 
-## Errors of the harness
+### Errors of the harness
 
 - Up to `3e7d3fd`, the change after a kill was sent only once the killed process had exited, which can be slow on busy CPUs. It is now sent right after the signal.
 - The comparison of the brokers' partitions failed in one run at `3e7d3fd`, because clients kept moving leaders between its samples. The moves now pause for it.
 - Two runs registered 60 and 20 brokers that stayed down, to lengthen the delay of metadata syncs. Since `364a674d` only unfenced brokers count, so this worked only at `3e7d3fd`. At `c6f0470`
   nine partitions that were created during faults got a replica on such a broker, so that run never became fully replicated and ended early. Its remaining phases ran under another seed.
 
-## The previous check
+### The previous check
 
 It ended at `5e072ef`, with another harness.
 
@@ -115,7 +198,7 @@ It ended at `5e072ef`, with another harness.
 | A librdkafka member reread records within one assignment | Not seen |
 | librdkafka reported deliveries without an offset | Remains, about three times in a run. Each record was stored once. Those examined were the client's implicit acknowledgements |
 
-## Not exercised
+### Not exercised
 
 - The design size and rate, the metadata sync delays of a large running fleet, and runs of more than seven minutes.
 - Mixed releases, full disks, torn sectors, and TLS or ACLs under faults.
