@@ -145,6 +145,7 @@ All are fixed unless the last section lists them.
 | The mixed and scattered workloads overload the eighth layout. | Placement cannot narrow an application that needs 30 brokers, or one that writes everywhere. The scattered run also reported 4,930 truncated logs. Its check compared an end offset with records that other generators wrote after the answer. That race is fixed, but the run was not repeated. |
 | Leaders moved during controller crashes, and one metadata change took 2 s after one. | At full size a live broker was fenced: see [the keyed run](full-size.md#the-keyed-load-with-cells). On 48 brokers up to 80 partitions moved during the first two of 20 controller faults. The benchmark cannot tell a balancer's move or a failback from a violation. |
 | Four client loads and three largest requests delay an unrelated producer by over 100 ms. | `bench stress` at ed4417fe. The worst is slow consumers, at 502 ms. |
+| A simulated workload throws if every controller has just restarted and none has applied its topic yet. | A defect of the simulator: seed 3006571 at ee2286aa. `SimulatedCluster.getImage` can go back to an earlier offset. |
 
 ## Found by seeded runs of ed4417fe
 
