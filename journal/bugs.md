@@ -146,6 +146,7 @@ All are fixed unless the last section lists them.
 | Leaders moved during controller crashes, and one metadata change took 2 s after one. | At full size a live broker was fenced: see [the keyed run](full-size.md#the-keyed-load-with-cells). On 48 brokers up to 80 partitions moved during the first two of 20 controller faults. The benchmark cannot tell a balancer's move or a failback from a violation. |
 | Four client loads and three largest requests delay an unrelated producer by over 100 ms. | `bench stress` at ed4417fe. The worst is slow consumers, at 502 ms. |
 | A simulated workload throws if every controller has just restarted and none has applied its topic yet. | A defect of the simulator: seed 3006571 at ee2286aa. `SimulatedCluster.getImage` can go back to an earlier offset. |
+| In an hour's soak of fd3f8ed3, one broker that was never restarted went from 47 to 60 files, so the run failed. | The other 27 series, its disk bytes among them, were flat. Not diagnosed. |
 
 ## Found by seeded runs of ed4417fe
 
