@@ -27,6 +27,7 @@ public enum NodeEvent {
   UNFENCING_DECIDED,
   CLIENT_PORTS_OPENED,
   ISR_EXPANSION_PROPOSED,
+  PARTITIONS_CHANGED,
   FAILBACK_APPENDED;
 
   private final String markerName = name().toLowerCase(Locale.ROOT);

@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.common.ChangeCause;
 import io.quorumlog.controller.balancer.BalancerService;
 import io.quorumlog.controller.balancer.QueuedMove;
 import io.quorumlog.metadata.ClusterImage;
@@ -37,7 +38,7 @@ record BalancerActions(ControllerContext context, DecisionPipeline pipeline)
                   pipeline.isClosed() ? List.of() : planner.apply(pipeline.getImage());
               if (!records.isEmpty()) {
                 context.runtime().countEvent(eventName);
-                pipeline.appendRecords(records);
+                pipeline.appendRecords(ChangeCause.BALANCER, records);
               }
             });
   }

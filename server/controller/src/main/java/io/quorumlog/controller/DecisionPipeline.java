@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.metadata.ClusterImage;
@@ -79,10 +80,17 @@ final class DecisionPipeline {
    */
   void submitDecision(
       Decision<ControllerResponse> decision, Consumer<ControllerResponse> responder) {
+    submitDecision(ChangeCause.OTHER, decision, responder);
+  }
+
+  void submitDecision(
+      ChangeCause cause,
+      Decision<ControllerResponse> decision,
+      Consumer<ControllerResponse> responder) {
     ControllerResponse response = decision.response();
     if (decision.records().isEmpty()) {
       runAfterConfirmation(() -> responder.accept(response));
-    } else if (tryAppendRecords(decision.records())) {
+    } else if (tryAppendRecords(cause, decision.records())) {
       runAfterCommit(() -> responder.accept(response));
     } else {
       responder.accept(
@@ -95,7 +103,7 @@ final class DecisionPipeline {
    * Appends {@code records}, if there are any, as one entry. Returns false, with no effect, if they
    * exceed the entry size limit.
    */
-  private boolean tryAppendRecords(List<MetadataRecord> records) {
+  private boolean tryAppendRecords(ChangeCause cause, List<MetadataRecord> records) {
     if (records.isEmpty()) {
       return true;
     }
@@ -109,12 +117,17 @@ final class DecisionPipeline {
     pendingBatches.add(new PendingBatch(payload, delta));
     pendingBytes += payload.length;
     voter.appendEntry(leaderEpoch, payload);
+    PartitionChangeLog.logChanges(cause, delta);
     return true;
   }
 
   /** Appends {@code records}, whose number the caller has bounded. */
   void appendRecords(List<MetadataRecord> records) {
-    if (!tryAppendRecords(records)) {
+    appendRecords(ChangeCause.OTHER, records);
+  }
+
+  void appendRecords(ChangeCause cause, List<MetadataRecord> records) {
+    if (!tryAppendRecords(cause, records)) {
       throw new InvariantViolationException(
           "a batch of %d records exceeds %d bytes"
               .formatted(records.size(), Voter.MAX_ENTRY_BYTES));

@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.controller.leadership.IsrChanges;
 import io.quorumlog.controller.leadership.PartitionTracker;
@@ -56,6 +57,7 @@ final class IsrProposalQueue {
     }
     isEntryInFlight = true;
     pipeline.submitDecision(
+        ChangeCause.ISR_PROPOSAL,
         new Decision<>(changes.buildRecords(), new ControllerResponse.Completed()),
         result -> {
           if (!(result instanceof ControllerResponse.Completed)) {

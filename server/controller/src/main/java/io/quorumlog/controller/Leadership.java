@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.controller.leadership.BrokerTransitions;
 import io.quorumlog.controller.leadership.PartitionTracker;
@@ -132,6 +133,7 @@ final class Leadership {
     switch (request) {
       case ControllerRequest.Register register ->
           pipeline.submitDecision(
+              ChangeCause.REGISTRATION,
               Registrations.decideRegistration(
                   image,
                   Objects.requireNonNull(context.committed().getClusterId()),
@@ -141,11 +143,12 @@ final class Leadership {
       case ControllerRequest.ChangeIsrs changeIsrs ->
           isrProposals.addRequest(changeIsrs, responder);
       case ControllerRequest.ProposeRemovals proposal -> {
-        pipeline.appendRecords(removals.recordProposal(image, proposal));
+        pipeline.appendRecords(ChangeCause.ISR_PROPOSAL, removals.recordProposal(image, proposal));
         responder.accept(new ControllerResponse.Completed());
       }
       case ControllerRequest.ShutDown shutDown ->
           pipeline.submitDecision(
+              ChangeCause.SHUTDOWN,
               new Decision<>(planShutdown(shutDown), new ControllerResponse.Completed()),
               responder.andThen(_ -> logCommit()));
       case ControllerRequest.ReadCommitOffset _ -> queries.readCommitOffset(responder);
@@ -211,7 +214,7 @@ final class Leadership {
       }
     }
     List<MetadataRecord> records = transitions.buildRecords();
-    pipeline.appendRecords(records);
+    pipeline.appendRecords(ChangeCause.FENCING, records);
     BatchSummary summary = BatchSummary.summarizeRecords(records);
     if (summary.changedCount() > 0) {
       LOG.info(

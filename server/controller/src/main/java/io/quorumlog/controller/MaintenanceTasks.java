@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.controller.leadership.Failback;
 import io.quorumlog.controller.leadership.PositionCheckpoint;
@@ -116,7 +117,7 @@ final class MaintenanceTasks {
           "Returning leadership to preferred replicas: {}",
           BatchSummary.summarizeRecords(records));
       context.runtime().countEvent("controller.failback");
-      pipeline.appendRecords(records);
+      pipeline.appendRecords(ChangeCause.FAILBACK, records);
       nextFailbackNanos = nowNanos + Failback.BATCH_INTERVAL_NANOS;
     }
   }
@@ -138,7 +139,7 @@ final class MaintenanceTasks {
           "Completing {} reassignments",
           records.stream().filter(MetadataRecord.ChangeReplicas.class::isInstance).count());
       context.runtime().countEvent("controller.reassignment_completed");
-      pipeline.appendRecords(records);
+      pipeline.appendRecords(ChangeCause.REASSIGNMENT, records);
     }
   }
 }

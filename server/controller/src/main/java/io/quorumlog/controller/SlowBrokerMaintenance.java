@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.common.ChangeCause;
 import io.quorumlog.controller.leadership.SlowLeaderMoves;
 import io.quorumlog.controller.liveness.BrokerContact;
 import io.quorumlog.controller.liveness.SlowBrokerDetector;
@@ -60,7 +61,7 @@ final class SlowBrokerMaintenance {
     }
     records.addAll(
         SlowLeaderMoves.planBatch(image, slowBrokerIds, context.tracker()::getLeaderCount));
-    pipeline.appendRecords(records);
+    pipeline.appendRecords(ChangeCause.SLOW_BROKER, records);
     pipeline.runAfterCommit(this::scheduleRound);
   }
 

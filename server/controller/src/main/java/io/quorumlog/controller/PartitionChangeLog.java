@@ -1,0 +1,72 @@
+package io.quorumlog.controller;
+
+import io.quorumlog.common.ChangeCause;
+import io.quorumlog.common.NodeEvent;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.metadata.PartitionState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Logs one line for each batch that fences a broker or changes a leader epoch or an ISR. A batch is
+ * logged when it is appended, because it may commit after its controller has crashed.
+ */
+final class PartitionChangeLog {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionChangeLog.class);
+
+  private PartitionChangeLog() {}
+
+  static void logChanges(ChangeCause cause, MetadataDelta delta) {
+    int leaderEpochCount = 0;
+    int leaderCount = 0;
+    int shrinkCount = 0;
+    int expansionCount = 0;
+    for (PartitionId partitionId : delta.changedPartitions()) {
+      PartitionState previous = delta.previousImage().getPartition(partitionId);
+      PartitionState current = delta.image().getPartition(partitionId);
+      if (previous != null && current != null) {
+        leaderEpochCount += current.leaderEpoch() != previous.leaderEpoch() ? 1 : 0;
+        leaderCount += current.leaderId() != previous.leaderId() ? 1 : 0;
+        shrinkCount += hasIsrMemberOutside(previous, current) ? 1 : 0;
+        expansionCount += hasIsrMemberOutside(current, previous) ? 1 : 0;
+      }
+    }
+    List<Integer> fencedIds = new ArrayList<>();
+    for (int brokerId : delta.changedBrokerIds()) {
+      if (isUnfenced(delta.previousImage().getBroker(brokerId))
+          && !isUnfenced(delta.image().getBroker(brokerId))) {
+        fencedIds.add(brokerId);
+      }
+    }
+    if (leaderEpochCount + shrinkCount + expansionCount > 0 || !fencedIds.isEmpty()) {
+      LOG.info(
+          NodeEvent.PARTITIONS_CHANGED.getMarker(),
+          "cause={} leader_epochs={} leaders={} isr_shrinks={} isr_expansions={} fenced={}",
+          cause,
+          leaderEpochCount,
+          leaderCount,
+          shrinkCount,
+          expansionCount,
+          fencedIds);
+    }
+  }
+
+  /** Returns whether the ISR of {@code state} has a member that the ISR of {@code other} lacks. */
+  private static boolean hasIsrMemberOutside(PartitionState state, PartitionState other) {
+    for (int brokerId : state.replicas()) {
+      if (state.isInSync(brokerId) && !other.isInSync(brokerId)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isUnfenced(@Nullable BrokerRegistration broker) {
+    return broker != null && broker.state() != BrokerRegistration.State.FENCED;
+  }
+}
