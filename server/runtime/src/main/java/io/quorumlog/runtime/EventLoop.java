@@ -17,6 +17,11 @@ public interface EventLoop extends Executor {
   @Override
   void execute(Runnable task);
 
+  /** Runs {@code task} in a later iteration, once the frames that this one sends have left. */
+  default void executeAfterFlush(Runnable task) {
+    execute(() -> execute(task));
+  }
+
   /** Runs {@code task} after at least {@code delayNanos}. */
   Timer schedule(long delayNanos, Runnable task);
 

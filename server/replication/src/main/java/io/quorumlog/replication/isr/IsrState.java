@@ -123,8 +123,10 @@ public final class IsrState {
       joiningMask |= follower.canJoinIsr() ? follower.getReplicaBit() : 0;
       confirmedByFollowers &= !follower.isElectable() || follower.confirmsLeader();
       Peer peer = follower.getPeer();
-      allSuspected &= peer.getSilenceNanos() > environment.config().stallTimeoutNanos() / 2;
-      allTimedOut &= peer.getSilenceNanos() > 2 * peer.getStallTimeoutNanos();
+      allSuspected &=
+          peer.getHealth().getSilenceNanos() > environment.config().stallTimeoutNanos() / 2;
+      allTimedOut &=
+          peer.getHealth().getSilenceNanos() > 2 * peer.getHealth().getStallTimeoutNanos();
     }
     boolean quorumReachable = environment.session().isQuorumReachable();
     leader.setConfirmed(quorumReachable || confirmedByFollowers);

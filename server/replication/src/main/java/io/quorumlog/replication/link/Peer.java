@@ -1,10 +1,7 @@
 package io.quorumlog.replication.link;
 
-import io.quorumlog.common.DelayHistory;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.controllerclient.ControllerSession;
-import io.quorumlog.controllerclient.message.Observation;
-import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.runtime.Connection;
@@ -13,37 +10,21 @@ import io.quorumlog.runtime.PauseAwareClock;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Another broker: keeps a link to it, and judges its health once for all shared partitions. */
+/** Another broker: keeps a link to it, and passes its events to the partitions that it follows. */
 public final class Peer {
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
-
-  /** The time that a peer gets to receive, check and sync one byte: 10 MB/s. */
-  private static final long TIMEOUT_NANOS_PER_BYTE = 100;
 
   /** About this many acknowledgements make up the mean latency. */
   private static final int ACK_SAMPLE_COUNT = 16;
 
-  private static final long SESSION_CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
-  private enum Health {
-    RESPONSIVE,
-    /** It does not sync what it is sent, or has no link. */
-    STALLED,
-    /** Not even keep-alive frames arrive. */
-    SILENT
-  }
-
   private final ReplicationEnvironment environment;
   private final Peers peers;
   private final int brokerId;
-
-  /** How long the peer has recently taken to make progress on the frames that it was sent. */
-  private final DelayHistory delays = new DelayHistory();
+  private final PeerHealth health;
 
   /** The peer's replicas of the partitions that this broker leads. */
   private final Set<PeerReplica> followers = new LinkedHashSet<>();
@@ -59,12 +40,6 @@ public final class Peer {
 
   private @Nullable Connection dialedConnection;
   private long dialNanos = PauseAwareClock.NEVER;
-  private long lastReceiveNanos;
-  private long lastRequestNanos;
-  private long lastFrameLoopNanos;
-  private Health health = Health.RESPONSIVE;
-  private long lastProgressNanos;
-  private boolean lost;
   private boolean shuttingDown;
   private long lastRequestNumber;
   private long confirmedRequestNumber;
@@ -76,20 +51,11 @@ public final class Peer {
 
   private long meanAckLatencyNanos;
 
-  /**
-   * When the peer last reported that it reaches a controller quorum, unless it has denied it since.
-   */
-  private long quorumReportNanos = PauseAwareClock.NEVER;
-
   Peer(ReplicationEnvironment environment, Peers peers, int brokerId) {
     this.environment = environment;
     this.peers = peers;
     this.brokerId = brokerId;
-    // The peer may not know yet that it shares a partition with this broker.
-    this.lastReceiveNanos =
-        environment.clock().getNanos() + environment.config().getSetupTimeoutNanos();
-    this.lastFrameLoopNanos = environment.loop().getNanos();
-    this.lastProgressNanos = environment.clock().getNanos();
+    this.health = new PeerHealth(environment, peers, this);
   }
 
   public int getBrokerId() {
@@ -100,65 +66,17 @@ public final class Peer {
     return link;
   }
 
-  public boolean isResponsive() {
-    return health == Health.RESPONSIVE;
-  }
-
-  /** Returns whether the peer has made no progress at all for the maximum lag time. */
-  public boolean isLost() {
-    return lost;
+  public PeerHealth getHealth() {
+    return health;
   }
 
   /** Returns whether this broker proposes that the peer leaves all their ISRs if it is fenced. */
   public boolean isRemovable() {
     return (link == null && hasLostLink)
-        || getSilenceNanos()
+        || health.getSilenceNanos()
             > environment.config().getKeepAliveIntervalNanos()
                 + environment.config().getMonitorIntervalNanos()
         || (shuttingDown && !peers.isStopping());
-  }
-
-  /**
-   * Returns how long the peer may make no progress. So that load is not taken for a failure, it
-   * grows with the peer's own recent delays, with the delay that most peers share, and with the
-   * bytes in flight. None of them explains a closed link.
-   */
-  public long getStallTimeoutNanos() {
-    long minNanos = environment.config().stallTimeoutNanos();
-    if (link == null) {
-      return minNanos;
-    }
-    long delayNanos =
-        Math.max(
-            delays.getMaxDelayNanos(environment.clock().getNanos()), peers.getMedianDelayNanos());
-    long timeoutNanos =
-        Math.max(minNanos, DelayHistory.TIMEOUT_PER_DELAY * delayNanos)
-            + link.getUnackedBytes() * TIMEOUT_NANOS_PER_BYTE;
-    return Math.min(timeoutNanos, Math.max(minNanos, peers.getMaxLagNanos()));
-  }
-
-  /** Returns the longest recent or current delay of a peer that is alive, and 0 for any other. */
-  long getDelayNanos() {
-    return link == null || !isReachable()
-        ? 0
-        : Math.max(
-            delays.getMaxDelayNanos(environment.clock().getNanos()),
-            link.getPushStream().getNanosWithoutProgress());
-  }
-
-  /** Returns the setup timeout, extended by as much as the stall timeout is. */
-  public long getSetupTimeoutNanos() {
-    return environment.config().getSetupTimeoutNanos()
-        - environment.config().stallTimeoutNanos()
-        + getStallTimeoutNanos();
-  }
-
-  /** An outage is not load, so {@code delayNanos} counts only up to the current timeout. */
-  void recordDelay(long delayNanos) {
-    long nowNanos = environment.clock().getNanos();
-    if (delayNanos > environment.config().stallTimeoutNanos() / DelayHistory.TIMEOUT_PER_DELAY) {
-      delays.recordDelay(nowNanos, Math.min(delayNanos, getStallTimeoutNanos()));
-    }
   }
 
   /** Returns whether the peer has announced its shutdown on the current link. */
@@ -178,19 +96,6 @@ public final class Peer {
     }
   }
 
-  public boolean isSilent() {
-    return health == Health.SILENT;
-  }
-
-  void setReachesQuorum(boolean isQuorumReachable) {
-    quorumReportNanos = isQuorumReachable ? environment.clock().getNanos() : PauseAwareClock.NEVER;
-  }
-
-  /** Returns whether the peer is alive, and has reported a reachable quorum after {@code nanos}. */
-  public boolean reachesQuorumAfter(long nanos) {
-    return quorumReportNanos > nanos && isReachable();
-  }
-
   /** Returns whether the peer has restarted, and has yet to show that it keeps up with writes. */
   public boolean isWarmingUp() {
     return warmup != null;
@@ -207,29 +112,7 @@ public final class Peer {
 
   /** Returns 0 unless the peer is alive and has warmed up. */
   long getMeanAckLatencyNanos() {
-    return warmup == null && isReachable() ? meanAckLatencyNanos : 0;
-  }
-
-  public boolean isReachable() {
-    return link != null && getSilenceNanos() <= environment.config().stallTimeoutNanos();
-  }
-
-  /** Returns what the controllers' failure detector learns of the peer from this broker. */
-  PeerObservation getObservation() {
-    Observation.Status status =
-        link == null
-            ? Observation.Status.DISCONNECTED
-            : isUnreachable() ? Observation.Status.SILENT : Observation.Status.ALIVE;
-    return new PeerObservation(
-        brokerId, new Observation(status, environment.loop().getNanos() - lastFrameLoopNanos));
-  }
-
-  boolean isUnreachable() {
-    return getSilenceNanos() > environment.config().stallTimeoutNanos();
-  }
-
-  public long getSilenceNanos() {
-    return environment.clock().getNanos() - lastReceiveNanos;
+    return warmup == null && health.isReachable() ? meanAckLatencyNanos : 0;
   }
 
   /**
@@ -262,47 +145,8 @@ public final class Peer {
     return lastRequestNumber;
   }
 
-  /** Returns how long the peer may stay behind while it makes progress. */
-  long getMaxLagNanos() {
-    return peers.getMaxLagNanos();
-  }
-
   void recordConfirmation(long requestNumber) {
     confirmedRequestNumber = requestNumber;
-  }
-
-  void recordFrame() {
-    recordDelay(getSilenceNanos() - environment.config().getKeepAliveIntervalNanos());
-    // On an idle link, silence starts when the peer's next, slower keep-alive is due. This end
-    // expects that well before the peer slows down.
-    long creditNanos =
-        environment.clock().hasElapsed(lastRequestNanos, environment.config().stallTimeoutNanos())
-            ? environment.config().getIdleKeepAliveIntervalNanos()
-                - environment.config().getKeepAliveIntervalNanos()
-            : 0;
-    lastFrameLoopNanos = environment.loop().getNanos();
-    lastReceiveNanos = environment.clock().getNanos() + creditNanos;
-  }
-
-  /** Records that either end has asked for an acknowledgement, from when on silence counts. */
-  void recordRequest() {
-    lastRequestNanos = environment.clock().getNanos();
-    if (lastReceiveNanos > lastRequestNanos) {
-      recordFrame();
-    }
-  }
-
-  /** Returns whether the link has recently carried a request, so that its delay is known. */
-  boolean hasRecentRequest() {
-    return !environment
-        .clock()
-        .hasElapsed(lastRequestNanos, environment.config().getSetupTimeoutNanos());
-  }
-
-  public long getKeepAliveIntervalNanos() {
-    return hasRecentRequest()
-        ? environment.config().getKeepAliveIntervalNanos()
-        : environment.config().getIdleKeepAliveIntervalNanos();
   }
 
   void changeSharedReplicaCount(int change) {
@@ -338,8 +182,8 @@ public final class Peer {
       warmup = new PeerWarmup(environment.config(), environment.clock().getNanos());
     }
     linkedBrokerEpoch = peerBrokerEpoch;
-    recordRequest();
-    recordFrame();
+    health.recordRequest();
+    health.recordFrame();
     updateHealth();
     newLink.sendClock();
     followers.forEach(PeerReplica::openSession);
@@ -362,7 +206,7 @@ public final class Peer {
     environment.session().reportPeerLoss();
     // The fencing waits for those two messages, which leave at the end of this iteration of the
     // loop. Ending the sessions costs time for each partition, so it follows in a later one.
-    environment.loop().schedule(SESSION_CLOSE_DELAY_NANOS, this::finishConnectionLoss);
+    environment.loop().executeAfterFlush(this::finishConnectionLoss);
   }
 
   private void finishConnectionLoss() {
@@ -403,10 +247,10 @@ public final class Peer {
   }
 
   void checkHealth() {
-    long setupTimeoutNanos = getSetupTimeoutNanos();
+    long setupTimeoutNanos = health.getSetupTimeoutNanos();
     // After a network cut, a new connection is faster than TCP's retransmission backoff.
     if (link != null
-        ? getSilenceNanos() > setupTimeoutNanos
+        ? health.getSilenceNanos() > setupTimeoutNanos
         : dialedConnection != null
             && environment.clock().hasElapsed(dialNanos, setupTimeoutNanos)) {
       disconnect();
@@ -414,7 +258,9 @@ public final class Peer {
     BrokerRegistration registration = getRegistration();
     boolean fenced =
         registration != null && registration.state() == BrokerRegistration.State.FENCED;
-    if (!fenced || !isSilent() || environment.clock().hasElapsed(dialNanos, setupTimeoutNanos)) {
+    if (!fenced
+        || !health.isSilent()
+        || environment.clock().hasElapsed(dialNanos, setupTimeoutNanos)) {
       dialIfDisconnected();
     }
     if (link != null) {
@@ -432,7 +278,7 @@ public final class Peer {
     }
     updateHealth();
     for (PeerReplica follower : List.copyOf(watchedFollowers)) {
-      if ((link == null && isSilent()) || follower.checkProgress()) {
+      if ((link == null && health.isSilent()) || follower.checkProgress()) {
         watchedFollowers.remove(follower);
       }
     }
@@ -492,36 +338,7 @@ public final class Peer {
   }
 
   private void updateHealth() {
-    Health previous = health;
-    long timeoutNanos = getStallTimeoutNanos();
-    if (getSilenceNanos() > timeoutNanos + environment.config().getKeepAliveIntervalNanos()) {
-      health = Health.SILENT;
-    } else if (link == null
-        ? isUnreachable()
-        : link.getPushStream().isStalled(getSetupTimeoutNanos())) {
-      // Frames still arrive, so the peer runs. One long sync of a busy disk is no failure.
-      health = Health.STALLED;
-    } else {
-      health = Health.RESPONSIVE;
-    }
-    if (health != previous) {
-      LOG.info(
-          "Broker {} changed from {} to {}: last frame {} ms ago, connected={}",
-          brokerId,
-          previous,
-          health,
-          TimeUnit.NANOSECONDS.toMillis(Math.max(0, getSilenceNanos())),
-          link != null);
-    }
-    if (!isUnreachable()
-        && (link == null
-            || link.getPushStream().getNanosWithoutProgress()
-                <= environment.config().stallTimeoutNanos())) {
-      lastProgressNanos = environment.clock().getNanos();
-    }
-    boolean wasLost = lost;
-    lost = environment.clock().hasElapsed(lastProgressNanos, environment.config().maxLagNanos());
-    if (health != previous || lost != wasLost) {
+    if (health.updateState()) {
       reviewLeaders();
     }
   }

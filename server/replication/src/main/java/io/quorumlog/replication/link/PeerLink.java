@@ -199,7 +199,7 @@ public final class PeerLink {
       receiveStream.handleEntry(frame);
     }
     if ((flags & ACK_REQUESTED) != 0) {
-      peer.recordRequest();
+      peer.getHealth().recordRequest();
       boolean needsSync = (flags & SYNC_REQUESTED) != 0;
       acks.addFrame(needsSync);
       if (needsSync) {
@@ -212,15 +212,15 @@ public final class PeerLink {
     if ((flags & PROGRESS_REPORTED) != 0) {
       pushStream.recordProgress();
     }
-    peer.setReachesQuorum((flags & QUORUM_REACHABLE) != 0);
-    peer.recordFrame();
+    peer.getHealth().recordQuorumReport((flags & QUORUM_REACHABLE) != 0);
+    peer.getHealth().recordFrame();
     listener.handleFrame(peer);
   }
 
   /** A large frame is arriving, which holds back the peer's acknowledgements and keep-alives. */
   void handleIncompleteFrame() {
     hasUnreportedProgress = true;
-    peer.recordFrame();
+    peer.getHealth().recordFrame();
   }
 
   /**
@@ -230,7 +230,8 @@ public final class PeerLink {
   public void checkTimeouts() {
     // The interval is rounded to the nearest run of the monitor.
     long keepAliveNanos =
-        peer.getKeepAliveIntervalNanos() - environment.config().getMonitorIntervalNanos() / 2;
+        peer.getHealth().getKeepAliveIntervalNanos()
+            - environment.config().getMonitorIntervalNanos() / 2;
     flushNeeded |=
         pushStream.hasSendableEntries()
             || environment.clock().hasElapsed(lastSendNanos, keepAliveNanos);
@@ -289,7 +290,7 @@ public final class PeerLink {
     int flags = pushStream.writeEntries(output);
     output.setByte(flagsIndex, output.getByte(flagsIndex) | flags);
     if ((flags & ACK_REQUESTED) != 0) {
-      peer.recordRequest();
+      peer.getHealth().recordRequest();
     }
   }
 

@@ -162,8 +162,8 @@ public final class Peers {
     int count = 0;
     delays[count++] = localSyncDelays.getMaxDelayNanos(nowNanos);
     for (Peer peer : peersById.values()) {
-      if (peer.hasRecentRequest()) {
-        delays[count++] = peer.getDelayNanos();
+      if (peer.getHealth().hasRecentRequest()) {
+        delays[count++] = peer.getHealth().getDelayNanos();
       }
     }
     Arrays.sort(delays, 0, count);
@@ -181,7 +181,7 @@ public final class Peers {
   /** See {@link Replicas#leaveFollowedIsrs}. */
   public void leaveFollowedIsrs(Runnable onComplete) {
     stopping = true;
-    if (selectIds(Peer::isReachable).length == 0) {
+    if (selectIds(peer -> peer.getHealth().isReachable()).length == 0) {
       onComplete.run();
       return;
     }
@@ -201,11 +201,12 @@ public final class Peers {
 
   /** Returns false if there are no peers. */
   public boolean areAllSilent() {
-    return !peersById.isEmpty() && peersById.values().stream().allMatch(Peer::isSilent);
+    return !peersById.isEmpty()
+        && peersById.values().stream().allMatch(peer -> peer.getHealth().isSilent());
   }
 
   public List<PeerObservation> listObservations() {
-    return peersById.values().stream().map(Peer::getObservation).toList();
+    return peersById.values().stream().map(peer -> peer.getHealth().getObservation()).toList();
   }
 
   public int[] selectIds(Predicate<Peer> condition) {

@@ -122,7 +122,7 @@ public final class PushStream {
    * the maximum lag time.
    */
   boolean isStalled(long timeoutNanos) {
-    long maxLagNanos = link.getPeer().getMaxLagNanos();
+    long maxLagNanos = link.getPeer().getHealth().getMaxLagNanos();
     SentFrame oldest = unackedFrames.peek();
     return getNanosWithoutProgress() > timeoutNanos
         || (oldest != null && environment.clock().hasElapsed(oldest.sendNanos, maxLagNanos))
@@ -136,7 +136,7 @@ public final class PushStream {
 
   /** Records that the peer has acknowledged a frame, or reports that it is working on one. */
   void recordProgress() {
-    link.getPeer().recordDelay(getNanosWithoutProgress());
+    link.getPeer().getHealth().recordDelay(getNanosWithoutProgress());
     lastProgressNanos = environment.clock().getNanos();
   }
 

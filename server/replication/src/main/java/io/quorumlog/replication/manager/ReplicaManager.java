@@ -150,7 +150,7 @@ public final class ReplicaManager implements Replicas {
     // Brokers notice the loss of the quorum at different times, so only a later report counts.
     long reportNanos = lastQuorumNanos + environment.config().stallTimeoutNanos();
     return hasNoLivePeer
-        || peers.selectIds(peer -> peer.reachesQuorumAfter(reportNanos)).length > 0;
+        || peers.selectIds(peer -> peer.getHealth().reachesQuorumAfter(reportNanos)).length > 0;
   }
 
   @Override

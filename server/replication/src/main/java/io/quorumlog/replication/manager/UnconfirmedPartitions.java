@@ -4,7 +4,6 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.PartitionState;
-import io.quorumlog.replication.link.Peer;
 import io.quorumlog.replication.link.Peers;
 import io.quorumlog.replication.partition.PartitionReplica;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -51,7 +50,7 @@ final class UnconfirmedPartitions {
       }
     }
     ClusterImage image = metadata.getImage();
-    for (int peerId : peers.selectIds(Peer::isSilent)) {
+    for (int peerId : peers.selectIds(peer -> peer.getHealth().isSilent())) {
       for (PartitionId partitionId : image.listPartitionsOfBroker(peerId)) {
         PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
         if (((state.isrMask() | state.elrMask()) & state.getReplicaBit(peerId)) != 0) {

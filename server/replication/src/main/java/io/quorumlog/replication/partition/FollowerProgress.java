@@ -123,20 +123,22 @@ final class FollowerProgress implements Follower, PeerReplica {
   /** Returns whether the follower follows this epoch, apart from a brief change of session. */
   @Override
   public boolean confirmsLeader() {
-    return !peer.isSilent()
+    return !peer.getHealth().isSilent()
         && (isFollowing()
-            || !environment.clock().hasElapsed(lastFollowingNanos, peer.getStallTimeoutNanos()));
+            || !environment
+                .clock()
+                .hasElapsed(lastFollowingNanos, peer.getHealth().getStallTimeoutNanos()));
   }
 
   /** Returns whether the follower may be merely slow, so that writes may as well wait for it. */
   @Override
   public boolean canStayInIsr() {
-    return !faulty && !peer.isLost();
+    return !faulty && !peer.getHealth().isLost();
   }
 
   @Override
   public boolean isLagging() {
-    return faulty || stalled || !peer.isResponsive();
+    return faulty || stalled || !peer.getHealth().isResponsive();
   }
 
   /**
@@ -148,10 +150,10 @@ final class FollowerProgress implements Follower, PeerReplica {
   public boolean shouldLeaveIsr() {
     return faulty
         || stalled
-        || peer.isLost()
+        || peer.getHealth().isLost()
         || isSlowAndSpare()
         || (peer.isShuttingDown() && !services.peers().isStopping())
-        || (!peer.isResponsive() && leader.hasUncommittedWork());
+        || (!peer.getHealth().isResponsive() && leader.hasUncommittedWork());
   }
 
   /**
@@ -182,7 +184,7 @@ final class FollowerProgress implements Follower, PeerReplica {
     if (session != null) {
       session.expediteOpen();
     }
-    if (!peer.isResponsive() && isInMaximalIsr()) {
+    if (!peer.getHealth().isResponsive() && isInMaximalIsr()) {
       requestIsrReview();
     }
   }
@@ -241,7 +243,7 @@ final class FollowerProgress implements Follower, PeerReplica {
   /** Returns whether the follower is expected to answer a controller's election query. */
   @Override
   public boolean canAnswerElection() {
-    return peer.isReachable() && peer.isEligibleForIsr();
+    return peer.getHealth().isReachable() && peer.isEligibleForIsr();
   }
 
   @Override
@@ -348,7 +350,9 @@ final class FollowerProgress implements Follower, PeerReplica {
     long maxLagNanos = environment.config().maxLagNanos();
     if (environment.clock().hasElapsed(progressNanos, maxLagNanos)) {
       markFaulty();
-    } else if (environment.clock().hasElapsed(progressNanos, peer.getSetupTimeoutNanos())
+    } else if (environment
+            .clock()
+            .hasElapsed(progressNanos, peer.getHealth().getSetupTimeoutNanos())
         || environment.clock().hasElapsed(blockedSinceNanos, maxLagNanos)) {
       stalled = true;
       requestIsrReview();

@@ -1,0 +1,220 @@
+package io.quorumlog.replication.link;
+
+import io.quorumlog.common.DelayHistory;
+import io.quorumlog.controllerclient.message.Observation;
+import io.quorumlog.controllerclient.message.PeerObservation;
+import io.quorumlog.replication.ReplicationConfig;
+import io.quorumlog.replication.ReplicationEnvironment;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.PauseAwareClock;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The state of a {@link Peer} according to the frames that it sends, and the timeouts that apply to
+ * it. It is computed once for all shared partitions, and is kept across links.
+ */
+public final class PeerHealth {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerHealth.class);
+
+  /** The time that a peer gets to receive, check and sync one byte: 10 MB/s. */
+  private static final long TIMEOUT_NANOS_PER_BYTE = 100;
+
+  private enum State {
+    RESPONSIVE,
+    /** The peer does not sync what it is sent, or has no link. */
+    STALLED,
+    /** Not even keep-alive frames arrive. */
+    SILENT
+  }
+
+  private final EventLoop loop;
+  private final PauseAwareClock clock;
+  private final ReplicationConfig config;
+  private final Peers peers;
+  private final Peer peer;
+
+  /** How long the peer has recently taken to make progress on the frames that it was sent. */
+  private final DelayHistory delays = new DelayHistory();
+
+  /** When the peer's silence began. It is in the future while no frame is due. */
+  private long silenceStartNanos;
+
+  private long lastRequestNanos;
+  private long lastFrameLoopNanos;
+  private long lastProgressNanos;
+  private State state = State.RESPONSIVE;
+  private boolean isLost;
+
+  /** When the peer last reported a reachable controller quorum, unless it has denied it since. */
+  private long quorumReportNanos = PauseAwareClock.NEVER;
+
+  PeerHealth(ReplicationEnvironment environment, Peers peers, Peer peer) {
+    this.loop = environment.loop();
+    this.clock = environment.clock();
+    this.config = environment.config();
+    this.peers = peers;
+    this.peer = peer;
+    // The peer may not know yet that it shares a partition with this broker.
+    this.silenceStartNanos = clock.getNanos() + config.getSetupTimeoutNanos();
+    this.lastFrameLoopNanos = loop.getNanos();
+    this.lastProgressNanos = clock.getNanos();
+  }
+
+  public boolean isResponsive() {
+    return state == State.RESPONSIVE;
+  }
+
+  public boolean isSilent() {
+    return state == State.SILENT;
+  }
+
+  /** Returns whether the peer has made no progress at all for the maximum lag time. */
+  public boolean isLost() {
+    return isLost;
+  }
+
+  /** Returns whether the peer has a link, on which no frame is overdue. */
+  public boolean isReachable() {
+    return peer.getLink() != null && !isFrameOverdue();
+  }
+
+  /** Returns whether the peer is reachable, and has reported a quorum after {@code nanos}. */
+  public boolean reachesQuorumAfter(long nanos) {
+    return quorumReportNanos > nanos && isReachable();
+  }
+
+  public long getSilenceNanos() {
+    return clock.getNanos() - silenceStartNanos;
+  }
+
+  /**
+   * Returns how long the peer may make no progress. So that load is not taken for a failure, the
+   * timeout grows with the peer's own recent delays, with the delay that most peers share, and with
+   * the bytes in flight. None of them explains a closed link.
+   */
+  public long getStallTimeoutNanos() {
+    long minNanos = config.stallTimeoutNanos();
+    PeerLink link = peer.getLink();
+    if (link == null) {
+      return minNanos;
+    }
+    long delayNanos =
+        Math.max(delays.getMaxDelayNanos(clock.getNanos()), peers.getMedianDelayNanos());
+    long timeoutNanos =
+        Math.max(minNanos, DelayHistory.TIMEOUT_PER_DELAY * delayNanos)
+            + link.getUnackedBytes() * TIMEOUT_NANOS_PER_BYTE;
+    return Math.min(timeoutNanos, Math.max(minNanos, peers.getMaxLagNanos()));
+  }
+
+  /** Returns the setup timeout, extended by as much as the stall timeout is. */
+  public long getSetupTimeoutNanos() {
+    return config.getSetupTimeoutNanos() - config.stallTimeoutNanos() + getStallTimeoutNanos();
+  }
+
+  /** Returns how long the peer may stay behind while it makes progress. */
+  long getMaxLagNanos() {
+    return peers.getMaxLagNanos();
+  }
+
+  long getKeepAliveIntervalNanos() {
+    return hasRecentRequest()
+        ? config.getKeepAliveIntervalNanos()
+        : config.getIdleKeepAliveIntervalNanos();
+  }
+
+  /** Returns whether the link has recently carried a request, so that its delay is known. */
+  boolean hasRecentRequest() {
+    return !clock.hasElapsed(lastRequestNanos, config.getSetupTimeoutNanos());
+  }
+
+  /** Returns the longest recent or current delay of a reachable peer, and 0 for any other. */
+  long getDelayNanos() {
+    return isReachable()
+        ? Math.max(delays.getMaxDelayNanos(clock.getNanos()), getNanosWithoutProgress())
+        : 0;
+  }
+
+  /** Returns what the controllers' failure detector learns of the peer from this broker. */
+  PeerObservation getObservation() {
+    Observation.Status status =
+        peer.getLink() == null
+            ? Observation.Status.DISCONNECTED
+            : isFrameOverdue() ? Observation.Status.SILENT : Observation.Status.ALIVE;
+    return new PeerObservation(
+        peer.getBrokerId(), new Observation(status, loop.getNanos() - lastFrameLoopNanos));
+  }
+
+  /** An outage is not load, so {@code delayNanos} counts only up to the current timeout. */
+  void recordDelay(long delayNanos) {
+    if (delayNanos > config.stallTimeoutNanos() / DelayHistory.TIMEOUT_PER_DELAY) {
+      delays.recordDelay(clock.getNanos(), Math.min(delayNanos, getStallTimeoutNanos()));
+    }
+  }
+
+  void recordFrame() {
+    recordDelay(getSilenceNanos() - config.getKeepAliveIntervalNanos());
+    // On an idle link, silence starts when the peer's next, slower keep-alive is due. This end
+    // expects that well before the peer slows down.
+    long creditNanos =
+        clock.hasElapsed(lastRequestNanos, config.stallTimeoutNanos())
+            ? config.getIdleKeepAliveIntervalNanos() - config.getKeepAliveIntervalNanos()
+            : 0;
+    lastFrameLoopNanos = loop.getNanos();
+    silenceStartNanos = clock.getNanos() + creditNanos;
+  }
+
+  /** Records that either end has asked for an acknowledgement, from when on silence counts. */
+  void recordRequest() {
+    lastRequestNanos = clock.getNanos();
+    if (silenceStartNanos > lastRequestNanos) {
+      recordFrame();
+    }
+  }
+
+  void recordQuorumReport(boolean isQuorumReachable) {
+    quorumReportNanos = isQuorumReachable ? clock.getNanos() : PauseAwareClock.NEVER;
+  }
+
+  /** Applies the timeouts, and returns whether the state or {@link #isLost} has changed. */
+  boolean updateState() {
+    State previousState = state;
+    boolean wasLost = isLost;
+    state = computeState();
+    if (state != previousState) {
+      LOG.info(
+          "Broker {} changed from {} to {}: last frame {} ms ago, connected={}",
+          peer.getBrokerId(),
+          previousState,
+          state,
+          TimeUnit.NANOSECONDS.toMillis(Math.max(0, getSilenceNanos())),
+          peer.getLink() != null);
+    }
+    if (!isFrameOverdue() && getNanosWithoutProgress() <= config.stallTimeoutNanos()) {
+      lastProgressNanos = clock.getNanos();
+    }
+    isLost = clock.hasElapsed(lastProgressNanos, config.maxLagNanos());
+    return state != previousState || isLost != wasLost;
+  }
+
+  private State computeState() {
+    if (getSilenceNanos() > getStallTimeoutNanos() + config.getKeepAliveIntervalNanos()) {
+      return State.SILENT;
+    }
+    PeerLink link = peer.getLink();
+    // While frames arrive the peer runs, and one long sync of a busy disk is no failure.
+    boolean isStalled =
+        link == null ? isFrameOverdue() : link.getPushStream().isStalled(getSetupTimeoutNanos());
+    return isStalled ? State.STALLED : State.RESPONSIVE;
+  }
+
+  private boolean isFrameOverdue() {
+    return getSilenceNanos() > config.stallTimeoutNanos();
+  }
+
+  private long getNanosWithoutProgress() {
+    PeerLink link = peer.getLink();
+    return link == null ? 0 : link.getPushStream().getNanosWithoutProgress();
+  }
+}
