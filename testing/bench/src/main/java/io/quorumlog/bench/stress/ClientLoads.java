@@ -25,65 +25,12 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 final class ClientLoads {
   static final List<StressLoad> ALL =
       List.of(
-          new StressLoad("producer-restarts", ClientLoads::restartProducers),
+          new StressLoad("producer-restarts", ProducerRestarts::applyLoad),
           new StressLoad("slow-consumers", ClientLoads::readSlowly),
           new StressLoad("metadata-requests", ClientLoads::requestAllMetadata),
           new StressLoad("new-connections", ClientLoads::openConnections));
 
-  private static final int CONCURRENT_PRODUCER_COUNT = 2;
-
   private ClientLoads() {}
-
-  /** Each idempotent producer writes once to every partition, as after a day of restarts. */
-  private static String restartProducers(StressTarget target) throws Exception {
-    String topic = "restarts";
-    int partitionCount = target.scaleCount(1500);
-    int producerCount = target.scaleCount(3000);
-    target.createTopicOnMainBroker(topic, partitionCount, Map.of());
-    AtomicInteger startedCount = new AtomicInteger();
-    StressTarget.runClients(
-        CONCURRENT_PRODUCER_COUNT,
-        _ -> {
-          try (BrokerConnection connection = target.connect(target.getMainBrokerId())) {
-            while (startedCount.incrementAndGet() <= producerCount) {
-              writeAsNewProducer(connection, topic, partitionCount);
-            }
-          }
-        });
-    return "%d producers on %d partitions".formatted(producerCount, partitionCount);
-  }
-
-  private static void writeAsNewProducer(
-      BrokerConnection connection, String topic, int partitionCount) throws Exception {
-    InitProducerIdResponseData producer =
-        connection.sendRequest(
-            new InitProducerIdRequestData().setTransactionalId(null),
-            4,
-            InitProducerIdResponseData.class);
-    Errors.forCode(producer.errorCode()).maybeThrow();
-    MemoryRecords batch =
-        MemoryRecords.withIdempotentRecords(
-            Compression.NONE,
-            producer.producerId(),
-            producer.producerEpoch(),
-            0,
-            new SimpleRecord(System.currentTimeMillis(), new byte[10]));
-    ProduceRequestData request = ProduceRequests.createRequest();
-    for (int index = 0; index < partitionCount; index++) {
-      ProduceRequests.addBatch(request, topic, index, batch);
-    }
-    StressTarget.retryUntilSuccess(
-        () ->
-            connection
-                .sendRequest(request, ProduceRequests.VERSION, ProduceResponseData.class)
-                .responses()
-                .stream()
-                .flatMap(response -> response.partitionResponses().stream())
-                .map(ProduceResponseData.PartitionProduceResponse::errorCode)
-                .filter(code -> code != Errors.NONE.code())
-                .findAny()
-                .orElse(Errors.NONE.code()));
-  }
 
   /** A broker that is short of memory may disconnect these consumers, which then return. */
   private static String readSlowly(StressTarget target) throws Exception {

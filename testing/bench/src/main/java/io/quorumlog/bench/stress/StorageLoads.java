@@ -25,28 +25,46 @@ final class StorageLoads {
 
   private static final Map<String, String> COMPACTED = Map.of("cleanup.policy", "compact");
 
+  /** A smaller log may still wait for the checkpoint that precedes its compaction. */
+  private static final long MAX_UNCOMPACTED_BYTES = 512 << 20;
+
+  /** The writes to a compacted partition, and its size just after the last one. */
+  private record Outcome(int recordCount, long elapsedNanos, long sizeBytes) {
+    String describe() {
+      return "%d records at %d per second, %d MB left"
+          .formatted(
+              recordCount, recordCount * 1_000_000_000L / elapsedNanos, sizeBytes / 1_000_000);
+    }
+  }
+
   private StorageLoads() {}
 
   /** Writes 1.3 GB at 40 MB/s, of which a tenth replaces earlier records. */
   private static String fillCompactedPartition(StressTarget target) throws Exception {
     int recordCount = target.scaleCount(1_300_000);
     return writeCompacted(
-        target, "table", recordCount, 40_000, 1000, index -> index % (recordCount * 9L / 10 + 1));
+        target, "table", recordCount, 40_000, 1000, index -> index % (recordCount * 9L / 10 + 1)).describe();
   }
 
+  /**
+   * Writes ten times the size of the latest values, at 220,000 updates per second. Compaction has
+   * kept up if less than half of that is left.
+   */
   private static String updateKeys(StressTarget target) throws Exception {
     var random = new SplittableRandom(1);
     int keyCount = target.scaleCount(2_000_000);
-    return writeCompacted(
-        target,
-        "changelog",
-        target.scaleCount(3_500_000),
-        50_000,
-        100,
-        _ -> random.nextLong(keyCount));
+    int recordCount = 10 * keyCount;
+    int valueBytes = 100;
+    Outcome outcome =
+        writeCompacted(
+            target, "changelog", recordCount, 220_000, valueBytes, _ -> random.nextLong(keyCount));
+    if (outcome.sizeBytes() > Math.max(MAX_UNCOMPACTED_BYTES, (long) recordCount * valueBytes / 2)) {
+      throw new IllegalStateException("compaction fell behind: " + outcome.describe());
+    }
+    return outcome.describe();
   }
 
-  private static String writeCompacted(
+  private static Outcome writeCompacted(
       StressTarget target,
       String topic,
       int recordCount,
@@ -69,9 +87,10 @@ final class StorageLoads {
               ByteBuffer.allocate(Long.BYTES).putLong(keys.applyAsLong(index)).array(),
               value);
         });
+    long elapsedNanos = System.nanoTime() - startNanos;
     long sizeBytes = readSizeBytes(target, new TopicPartition(topic, 0));
     target.deleteTopics(List.of(topic));
-    return "%d records, %d MB left".formatted(recordCount, sizeBytes / 1_000_000);
+    return new Outcome(recordCount, elapsedNanos, sizeBytes);
   }
 
   private static long readSizeBytes(StressTarget target, TopicPartition partition)
