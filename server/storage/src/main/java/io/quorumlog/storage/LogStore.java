@@ -1,5 +1,6 @@
 package io.quorumlog.storage;
 
+import org.jspecify.annotations.Nullable;
 import io.quorumlog.common.PartitionId;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,6 +16,12 @@ public interface LogStore {
 
   /** Returns the partitions that have stored state. */
   List<PartitionId> listPartitions();
+
+  /**
+   * Returns the lowest id of a log above {@code previous}, or of any log if that is null. Returns
+   * null if there is none.
+   */
+  @Nullable PartitionId findNextPartition(@Nullable PartitionId previous);
 
   /** Deletes a log. A later {@link #openLog} returns an empty one. */
   void deleteLog(PartitionId partitionId);
@@ -36,7 +43,7 @@ public interface LogStore {
 
   /**
    * Calls {@code listener} each time that the synced position advances or {@link
-   * #isAcceptingAppends} or {@link #isAcceptingCatchUp} becomes true.
+   * #isAcceptingAppends}, {@link #isAcceptingCatchUp} or {@link #isAcceptingNewProducers} becomes true.
    */
   void addSyncListener(Runnable listener);
 
@@ -51,6 +58,12 @@ public interface LogStore {
    * write.
    */
   boolean isAcceptingCatchUp();
+
+  /**
+   * Turns false well before the growth of producer state stops all appends here or on a follower.
+   * Only the first batch of a producer in a partition has to wait for it.
+   */
+  boolean isAcceptingNewProducers();
 
   /** Returns whether free space is below the reserve, so that producers must be refused. */
   boolean isDiskNearlyFull();

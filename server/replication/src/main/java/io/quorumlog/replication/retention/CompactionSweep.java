@@ -23,15 +23,13 @@ import org.jspecify.annotations.Nullable;
  * or the retention check interval has passed.
  */
 public final class CompactionSweep {
-  private static final int PARTITIONS_PER_TASK = 256;
   private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ReplicationEnvironment environment;
   private final Peers peers;
-  private final Map<PartitionId, PartitionReplica> replicas;
+  private final ReplicaTraversal traversal;
   private final RetentionClock retentionClock;
   private final long maxIntervalNanos;
-  private final ArrayDeque<PartitionId> remainingPartitions = new ArrayDeque<>();
   private long earliestStartNanos;
   private long nextStartNanos = Long.MAX_VALUE;
   private boolean isRunning;
@@ -45,7 +43,7 @@ public final class CompactionSweep {
       RetentionClock retentionClock) {
     this.environment = environment;
     this.peers = peers;
-    this.replicas = replicas;
+    this.traversal = new ReplicaTraversal(environment, replicas, this::createVisitor, this::finishSweep);
     this.retentionClock = retentionClock;
     this.maxIntervalNanos = settings.get(ReplicationSettings.RETENTION_CHECK_INTERVAL).toNanos();
   }
@@ -90,32 +88,25 @@ public final class CompactionSweep {
     earliestStartNanos =
         environment.loop().getNanos() + Math.min(MIN_INTERVAL_NANOS, maxIntervalNanos);
     nextStartNanos = environment.loop().getNanos() + maxIntervalNanos;
-    remainingPartitions.addAll(replicas.keySet());
-    continueSweep();
+    traversal.startTraversal();
   }
 
-  private void continueSweep() {
+  private void finishSweep() {
+    isRunning = false;
+    scheduleSweep();
+  }
+
+  private ReplicaTraversal.Visitor createVisitor() {
     ClockRange now = retentionClock.getRange(peers.selectIds(_ -> true));
-    for (int count = 0; count < PARTITIONS_PER_TASK; count++) {
-      if (remainingPartitions.isEmpty()) {
-        isRunning = false;
-        scheduleSweep();
-        return;
+    return (replica, config) -> {
+      replica.getLog().requestCompaction(createPolicy(config, replica.getState(), now));
+      if (config.compactionEnabled()) {
+        requestSweep(
+            Math.min(
+                maxIntervalNanos, TimeUnit.MILLISECONDS.toNanos(config.maxCompactionLagMillis())));
       }
-      PartitionId partitionId = remainingPartitions.remove();
-      PartitionReplica replica = replicas.get(partitionId);
-      TopicConfig config = RetentionSweep.findConfig(environment, partitionId);
-      if (replica != null && config != null) {
-        replica.getLog().requestCompaction(createPolicy(config, replica.getState(), now));
-        if (config.compactionEnabled()) {
-          requestSweep(
-              Math.min(
-                  maxIntervalNanos,
-                  TimeUnit.MILLISECONDS.toNanos(config.maxCompactionLagMillis())));
-        }
-      }
-    }
-    environment.loop().execute(this::continueSweep);
+      return true;
+    };
   }
 
   /**

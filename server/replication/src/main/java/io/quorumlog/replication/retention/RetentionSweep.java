@@ -18,14 +18,11 @@ import org.jspecify.annotations.Nullable;
  * one partition at a time. A partition in which nothing has expired costs no I/O.
  */
 public final class RetentionSweep {
-  private static final int PARTITIONS_PER_TASK = 64;
-
   private final ReplicationEnvironment environment;
   private final Peers peers;
-  private final Map<PartitionId, PartitionReplica> replicas;
+  private final ReplicaTraversal traversal;
   private final RetentionClock retentionClock;
   private final long intervalNanos;
-  private final ArrayDeque<PartitionId> remainingPartitions = new ArrayDeque<>();
   private long nowMillis;
 
   public RetentionSweep(
@@ -36,7 +33,7 @@ public final class RetentionSweep {
       RetentionClock retentionClock) {
     this.environment = environment;
     this.peers = peers;
-    this.replicas = replicas;
+    this.traversal = new ReplicaTraversal(environment, replicas, () -> this::applyRetention, this::scheduleSweep);
     this.retentionClock = retentionClock;
     this.intervalNanos = settings.get(ReplicationSettings.RETENTION_CHECK_INTERVAL).toNanos();
   }
@@ -54,52 +51,31 @@ public final class RetentionSweep {
       }
     }
     nowMillis = retentionClock.getConfirmedMillis(peerIds);
-    remainingPartitions.addAll(replicas.keySet());
-    continueSweep();
+    traversal.startTraversal();
   }
 
-  private void continueSweep() {
-    for (int count = 0; count < PARTITIONS_PER_TASK; count++) {
-      if (remainingPartitions.isEmpty()) {
-        scheduleSweep();
-        return;
-      }
-      PartitionId partitionId = remainingPartitions.remove();
-      PartitionReplica replica = replicas.get(partitionId);
-      TopicConfig config = findConfig(environment, partitionId);
-      if (replica != null && config != null && replica.isLeader() && config.deletionEnabled()) {
-        if (config.retentionBytes() >= 0) {
-          replica.expireRecordsBefore(
-              replica.getLog().findOffsetRetainingBytes(config.retentionBytes()));
-        }
-        if (config.retentionMillis() >= 0 && nowMillis > config.retentionMillis()) {
-          expireByTime(replica, config);
-          return;
-        }
-      }
+  /** Returns false if the traversal has to wait for a search by time. */
+  private boolean applyRetention(PartitionReplica replica, TopicConfig config) {
+    if (!replica.isLeader() || !config.deletionEnabled()) {
+      return true;
     }
-    environment.loop().execute(this::continueSweep);
-  }
-
-  private void expireByTime(PartitionReplica replica, TopicConfig config) {
+    if (config.retentionBytes() >= 0) {
+      replica.expireRecordsBefore(
+          replica.getLog().findOffsetRetainingBytes(config.retentionBytes()));
+    }
+    if (config.retentionMillis() < 0 || nowMillis <= config.retentionMillis()) {
+      return true;
+    }
     replica
         .getLog()
         .findExpiredOffset(
             nowMillis - config.retentionMillis(),
             offset -> {
-              if (config.equals(findConfig(environment, replica.getPartitionId()))) {
+              if (config.equals(traversal.findConfig(replica.getPartitionId()))) {
                 replica.expireRecordsBefore(offset);
               }
-              environment.loop().execute(this::continueSweep);
+              traversal.resumeTraversal();
             });
-  }
-
-  /** Returns null for a deleted topic and for the offsets topic, which its coordinator trims. */
-  static @Nullable TopicConfig findConfig(
-      ReplicationEnvironment environment, PartitionId partitionId) {
-    TopicImage topic = environment.metadata().getImage().getTopic(partitionId.topicId());
-    return topic == null || topic.getName().equals(TopicImage.OFFSETS_TOPIC_NAME)
-        ? null
-        : topic.getConfig();
+    return false;
   }
 }

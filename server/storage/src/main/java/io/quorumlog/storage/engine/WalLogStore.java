@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import org.jspecify.annotations.Nullable;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.StartupException;
@@ -185,6 +186,11 @@ public final class WalLogStore implements LogStore {
   }
 
   @Override
+  public @Nullable PartitionId findNextPartition(@Nullable PartitionId previous) {
+    return previous != null ? logs.higherKey(previous) : logs.isEmpty() ? null : logs.firstKey();
+  }
+
+  @Override
   public void deleteLog(PartitionId partitionId) {
     WalPartitionLog log = logs.remove(partitionId);
     if (log != null) {
@@ -226,6 +232,11 @@ public final class WalLogStore implements LogStore {
   @Override
   public boolean isAcceptingCatchUp() {
     return isAcceptingAppends() && !checkpointer.isLagging();
+  }
+
+  @Override
+  public boolean isAcceptingNewProducers() {
+    return isAcceptingAppends() && !producerMemory.getGrowth().isLagging();
   }
 
   @Override
