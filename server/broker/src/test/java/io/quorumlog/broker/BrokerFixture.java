@@ -61,6 +61,7 @@ final class BrokerFixture {
   long brokerEpoch = 1;
 
   private boolean acceptingAppends = true;
+  private boolean acceptingNewProducers = true;
   private final List<Runnable> syncListeners = new ArrayList<>();
   private final MetadataLoader metadata;
   private final Map<PartitionId, StubReplica> replicas = new HashMap<>();
@@ -110,6 +111,8 @@ final class BrokerFixture {
                     _ -> diskNearlyFull,
                     "isAcceptingAppends",
                     _ -> acceptingAppends,
+                    "isAcceptingNewProducers",
+                    _ -> acceptingAppends && acceptingNewProducers,
                     "addSyncListener",
                     arguments -> syncListeners.add((Runnable) arguments[0]))),
             loadMeter);
@@ -188,6 +191,11 @@ final class BrokerFixture {
           acceptingAppends = accepting;
           syncListeners.forEach(Runnable::run);
         });
+  }
+
+  void setAcceptingNewProducers(boolean accepting) {
+    acceptingNewProducers = accepting;
+    setAcceptingAppends(acceptingAppends);
   }
 
   void runForMillis(long durationMillis) {

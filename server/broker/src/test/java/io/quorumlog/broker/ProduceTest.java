@@ -1,5 +1,6 @@
 package io.quorumlog.broker;
 
+import java.util.function.IntFunction;
 import static io.quorumlog.broker.BrokerFixture.TOPIC;
 import static io.quorumlog.broker.BrokerFixture.createElectionRecords;
 import static io.quorumlog.broker.BrokerFixture.createTopicRecords;
@@ -410,6 +411,24 @@ class ProduceTest {
     limited.setAcceptingAppends(true);
     limited.runForMillis(1000);
     assertThat(readValues(readLog(limited.getReplica(0)))).isEqualTo(values);
+  }
+
+  @Test
+  void delaysOnlyNewProducersWhileProducerStateGrowsTooFast() {
+    IntFunction<MemoryRecords> batches =
+        sequence ->
+            MemoryRecords.withIdempotentRecords(
+                Compression.NONE, 7, (short) 0, sequence, new SimpleRecord(1, new byte[1]));
+    assertThat(produceBatch(TOPIC, batches.apply(0))).isEqualTo(Errors.NONE);
+    broker.setAcceptingNewProducers(false);
+
+    assertThat(produceBatch(TOPIC, batches.apply(1))).isEqualTo(Errors.NONE);
+    var first = sendProduce(broker.client, createProduce(TOPIC, MemoryRecords.withIdempotentRecords(Compression.NONE, 8, (short) 0, 0, new SimpleRecord(1, new byte[1])), 0));
+    broker.runForMillis(100);
+    assertThat(broker.getReplica(0).getEndOffset()).isEqualTo(2);
+
+    broker.setAcceptingNewProducers(true);
+    assertThat(waitForFirstResult(first).baseOffset()).isEqualTo(2);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.produce;
 
+import io.quorumlog.runtime.SliceScheduler;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.broker.request.RequestSettings;
@@ -40,6 +41,9 @@ final class DeferredBatches {
    */
   private static final int OVERHEAD_BYTES = 256;
 
+  /** Appending this many charged bytes is at most one unit of {@link SliceScheduler}. */
+  private static final int BYTES_PER_UNIT = 64;
+
   private record QueueKey(String topicName, int partitionIndex) {
     QueueKey(PartitionAppend append) {
       this(append.topicName, append.partitionIndex);
@@ -71,16 +75,20 @@ final class DeferredBatches {
   private final NodeRuntime runtime;
   private final LeaderLookup leaders;
   private final LogStore store;
+  private final SliceScheduler slices;
   private final Sink sink;
   private final int maxQueuedBytes;
   private final ValidatorPool validators;
   private final Map<QueueKey, ArrayDeque<Entry>> queues = new LinkedHashMap<>();
   private long queuedBytes;
+  private boolean isDraining;
+  private boolean isDrainRequested;
 
   DeferredBatches(BrokerServices services, LeaderLookup leaders, Sink sink) {
     runtime = services.runtime();
     this.leaders = leaders;
     store = services.store();
+    slices = new SliceScheduler(services.loop());
     this.sink = sink;
     maxQueuedBytes =
         services
@@ -91,12 +99,12 @@ final class DeferredBatches {
                 services.settings().get(RequestSettings.MAX_DEFERRED_BYTES));
     validators = new ValidatorPool(services);
     services.metadata().addListener(ListenerStage.DEFERRED_BATCHES, _ -> drainAllQueues());
-    store.addSyncListener(this::drainAllQueues);
+    store.addSyncListener(this::drainQueuesInSlices);
   }
 
   /** Returns whether the log store has room, and no earlier batch of the partition is waiting. */
   boolean canAppendNow(PartitionAppend append) {
-    return store.isAcceptingAppends()
+    return isStoreAccepting(append)
         && (queues.isEmpty() || !queues.containsKey(new QueueKey(append)));
   }
 
@@ -206,6 +214,29 @@ final class DeferredBatches {
     }
   }
 
+  /** An overloaded store leaves tens of thousands of batches waiting. */
+  private void drainQueuesInSlices() {
+    isDrainRequested = true;
+    if (isDraining || queues.isEmpty()) {
+      return;
+    }
+    isDraining = true;
+    isDrainRequested = false;
+    slices.<QueueKey>processItems(
+        List.copyOf(queues.keySet()),
+        key -> {
+          long previousBytes = queuedBytes;
+          drainQueue(key);
+          return (int) ((previousBytes - queuedBytes) / BYTES_PER_UNIT);
+        },
+        () -> {
+          isDraining = false;
+          if (isDrainRequested) {
+            drainQueuesInSlices();
+          }
+        });
+  }
+
   private void drainQueue(QueueKey key) {
     ArrayDeque<Entry> queue = queues.get(key);
     if (queue == null) {
@@ -217,7 +248,7 @@ final class DeferredBatches {
       boolean timedOut = oldest.append.request.isFinished();
       if (validation == null
           || (!timedOut
-              && (isLeader(key) ? !store.isAcceptingAppends() : oldest.waitingForMetadata))) {
+              && (isLeader(key) ? !isStoreAccepting(oldest.append) : oldest.waitingForMetadata))) {
         return;
       }
       if (!timedOut && needsConversion(key, oldest)) {
@@ -234,6 +265,12 @@ final class DeferredBatches {
       }
     }
     queues.remove(key);
+  }
+
+  private boolean isStoreAccepting(PartitionAppend append) {
+    return append.producerId >= 0 && append.baseSequence == 0
+        ? store.isAcceptingNewProducers()
+        : store.isAcceptingAppends();
   }
 
   private boolean isLeader(QueueKey key) {

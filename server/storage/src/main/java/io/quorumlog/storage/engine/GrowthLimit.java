@@ -14,6 +14,7 @@ final class GrowthLimit {
   /** The growth that the running checkpoint covers. */
   private long coveredAmount;
 
+  /** {@code maxAmount} must exceed twice {@code checkpointAmount}. */
   GrowthLimit(long checkpointAmount, long maxAmount) {
     this.checkpointAmount = checkpointAmount;
     this.maxAmount = maxAmount;
@@ -29,7 +30,7 @@ final class GrowthLimit {
 
   /** Turns true before {@link #isOverloaded} does, and only when a checkpoint is due or running. */
   boolean isLagging() {
-    return 2 * (coveredAmount + recentAmount) >= checkpointAmount + maxAmount;
+    return coveredAmount + recentAmount >= 2 * checkpointAmount;
   }
 
   boolean isOverloaded() {

@@ -6,11 +6,11 @@ import io.quorumlog.storage.StorageSettings;
 
 /**
  * Divides the heap for producer state. The event loop holds at most {@code cacheBytes} plus {@code
- * maxGrowthBytes}, which is half of the pool, and the checkpoint worker only copies of those.
+ * maxGrowthBytes}, and the checkpoint worker at most {@code spillBytes} plus {@code maxGrowthBytes}.
  *
  * @param cacheBytes above it, the event loop evicts producers that have been spilled
- * @param checkpointGrowthBytes the growth at which a checkpoint starts
- * @param maxGrowthBytes the growth at which appends wait for a checkpoint
+ * @param checkpointGrowthBytes the growth at which a checkpoint starts. New producers wait at twice that.
+ * @param maxGrowthBytes the growth at which all appends wait for a checkpoint. It leaves room for a follower whose checkpoints are slower than its leader's.
  * @param spillBytes the size at which a checkpoint spills the state that it holds
  */
 record ProducerLimits(
@@ -24,10 +24,10 @@ record ProducerLimits(
         Math.min(
             budget.getLimitBytes(MemoryBudget.Pool.PRODUCER_STATE),
             8L * settings.get(StorageSettings.CACHE_BYTES));
-    long maxGrowthBytes = Math.min(MAX_GROWTH_BYTES, poolBytes / 6);
+    long maxGrowthBytes = Math.min(MAX_GROWTH_BYTES, poolBytes / 4);
     return new ProducerLimits(
         poolBytes / 3,
-        maxGrowthBytes / 2,
+        maxGrowthBytes / 5,
         maxGrowthBytes,
         Math.min(poolBytes / 16, settings.get(StorageSettings.CHECKPOINT_BYTES) / 8));
   }
