@@ -1,6 +1,5 @@
 package io.quorumlog.broker;
 
-import java.util.function.IntFunction;
 import static io.quorumlog.broker.BrokerFixture.TOPIC;
 import static io.quorumlog.broker.BrokerFixture.createElectionRecords;
 import static io.quorumlog.broker.BrokerFixture.createTopicRecords;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -423,7 +423,14 @@ class ProduceTest {
     broker.setAcceptingNewProducers(false);
 
     assertThat(produceBatch(TOPIC, batches.apply(1))).isEqualTo(Errors.NONE);
-    var first = sendProduce(broker.client, createProduce(TOPIC, MemoryRecords.withIdempotentRecords(Compression.NONE, 8, (short) 0, 0, new SimpleRecord(1, new byte[1])), 0));
+    var first =
+        sendProduce(
+            broker.client,
+            createProduce(
+                TOPIC,
+                MemoryRecords.withIdempotentRecords(
+                    Compression.NONE, 8, (short) 0, 0, new SimpleRecord(1, new byte[1])),
+                0));
     broker.runForMillis(100);
     assertThat(broker.getReplica(0).getEndOffset()).isEqualTo(2);
 

@@ -59,16 +59,14 @@ final class ConsumerClient {
             .setSubscribedTopicNames(topicNames)
             .setSubscribedTopicRegex(version == 0 ? null : topicRegex)
             .setTopicPartitions(new ArrayList<>());
-    owned
-        .indexesByTopic()
-        .forEach(
-            (topicId, indexes) ->
-                request
-                    .topicPartitions()
-                    .add(
-                        new ConsumerGroupHeartbeatRequestData.TopicPartitions()
-                            .setTopicId(KafkaUuids.convertToKafka(topicId))
-                            .setPartitions(indexes)));
+    owned.forEachTopic(
+        (topicId, indexes) ->
+            request
+                .topicPartitions()
+                .add(
+                    new ConsumerGroupHeartbeatRequestData.TopicPartitions()
+                        .setTopicId(KafkaUuids.convertToKafka(topicId))
+                        .setPartitions(indexes)));
     return fixture.sendRequest(request, version, new ConsumerGroupHeartbeatResponseData());
   }
 

@@ -1,9 +1,9 @@
 package io.quorumlog.storage;
 
-import org.jspecify.annotations.Nullable;
 import io.quorumlog.common.PartitionId;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All partition logs of one broker. Each mutation is a WAL entry that takes effect in memory at
@@ -43,7 +43,8 @@ public interface LogStore {
 
   /**
    * Calls {@code listener} each time that the synced position advances or {@link
-   * #isAcceptingAppends}, {@link #isAcceptingCatchUp} or {@link #isAcceptingNewProducers} becomes true.
+   * #isAcceptingAppends}, {@link #isAcceptingCatchUp} or {@link #isAcceptingNewProducers} becomes
+   * true.
    */
   void addSyncListener(Runnable listener);
 

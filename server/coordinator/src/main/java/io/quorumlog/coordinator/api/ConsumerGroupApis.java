@@ -6,10 +6,10 @@ import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.group.GroupSummary;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
+import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.RequestContext;
 import java.util.List;
-import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
@@ -32,6 +32,10 @@ public final class ConsumerGroupApis {
   private final GroupRouter router;
   private final BatchRunner batches;
 
+  /** The results of the work on a heartbeat that does not depend on its group. */
+  private record PreparedHeartbeat(
+      @Nullable ConsumerGroupHeartbeatResponseData refusal, @Nullable PartitionSet owned) {}
+
   public ConsumerGroupApis(GroupRouter router, BatchRunner batches) {
     this.router = router;
     this.batches = batches;
@@ -44,10 +48,16 @@ public final class ConsumerGroupApis {
         .runSizedTask(
             context,
             ConsumerMessages.estimateWork(request),
-            () -> Optional.ofNullable(prepareRequest(request, access)),
-            refusal ->
-                refusal.ifPresentOrElse(
-                    context::sendResponse, () -> routeHeartbeat(request, context)));
+            () ->
+                new PreparedHeartbeat(
+                    prepareRequest(request, access), ConsumerMessages.readOwnedPartitions(request)),
+            prepared -> {
+              if (prepared.refusal() != null) {
+                context.sendResponse(prepared.refusal());
+              } else {
+                routeHeartbeat(request, prepared.owned(), context);
+              }
+            });
   }
 
   /** Returns the refusal of {@code request}, or else sorts its topics and returns null. */
@@ -65,7 +75,10 @@ public final class ConsumerGroupApis {
             "no ACL allows describing one of the subscribed topics");
   }
 
-  private void routeHeartbeat(ConsumerGroupHeartbeatRequestData request, RequestContext context) {
+  private void routeHeartbeat(
+      ConsumerGroupHeartbeatRequestData request,
+      @Nullable PartitionSet owned,
+      RequestContext context) {
     ConsumerGroup group;
     try {
       group = openGroup(request);
@@ -74,7 +87,15 @@ public final class ConsumerGroupApis {
           ConsumerMessages.createError(Errors.forException(e), String.valueOf(e.getMessage())));
       return;
     }
-    group.handleHeartbeat(request, context);
+    group.handleHeartbeat(
+        request,
+        owned,
+        context,
+        response ->
+            batches
+                .worker()
+                .sendSizedResponse(
+                    context, ConsumerMessages.countEntries(response), () -> response));
   }
 
   /** Throws the {@link ApiException} that refuses the request. */

@@ -1,6 +1,5 @@
 package io.quorumlog.coordinator.api;
 
-import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
@@ -14,12 +13,9 @@ import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseTables;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
@@ -87,8 +83,8 @@ public final class GroupDeletionApis {
     return request.topics().stream().mapToLong(topic -> 1 + topic.partitions().size()).sum();
   }
 
-  /** Returns the existing partitions that {@code request} names, by topic name. */
-  private static Map<String, List<PartitionId>> collectPartitions(
+  /** Returns the existing partitions that {@code request} names. */
+  private static PartitionSet collectPartitions(
       OffsetDeleteRequestData request, ClusterImage image) {
     var builder = new PartitionSet.Builder();
     for (OffsetDeleteRequestTopic requested : request.topics()) {
@@ -99,19 +95,14 @@ public final class GroupDeletionApis {
         }
       }
     }
-    return builder.build().stream()
-        .collect(
-            Collectors.groupingBy(
-                partition -> Objects.requireNonNull(image.getTopic(partition.topicId())).getName(),
-                TreeMap::new,
-                Collectors.toList()));
+    return builder.build();
   }
 
   private void writeDeletion(
       OffsetDeleteRequestData request,
       RequestContext context,
       ClusterImage image,
-      Map<String, List<PartitionId>> partitionsByTopic) {
+      PartitionSet requestedPartitions) {
     String groupId = request.groupId();
     Consumer<Errors> sendError =
         error -> context.sendResponse(new OffsetDeleteResponseData().setErrorCode(error.code()));
@@ -126,16 +117,17 @@ public final class GroupDeletionApis {
       return;
     }
     Access access = context.getAccess();
-    List<PartitionId> partitions = new ArrayList<>();
-    partitionsByTopic.forEach(
-        (name, topicPartitions) -> {
-          if (!subscribedTopics.contains(name)
-              && access.isAllowed(AclOperation.READ, ResourceType.TOPIC, name)) {
-            partitions.addAll(topicPartitions);
-          }
-        });
+    PartitionSet partitions =
+        requestedPartitions.selectIndexes(
+            (topicId, indexes) -> {
+              String name = Objects.requireNonNull(image.getTopic(topicId)).getName();
+              return !subscribedTopics.contains(name)
+                      && access.isAllowed(AclOperation.READ, ResourceType.TOPIC, name)
+                  ? indexes
+                  : new int[0];
+            });
     shard.writeRecord(
-        new GroupRecord.DeleteOffsets(groupId, partitions),
+        new GroupRecord.DeleteOffsetsV2(groupId, partitions),
         error -> {
           if (error == Errors.NONE) {
             batches

@@ -71,15 +71,13 @@ final class ClassicFormats {
   /** Every client reads version 0, and later versions add nothing to an assignment. */
   static byte[] encodeAssignment(PartitionSet partitions, ClusterImage image) {
     List<TopicPartition> named = new ArrayList<>();
-    partitions
-        .indexesByTopic()
-        .forEach(
-            (topicId, indexes) -> {
-              TopicImage topic = image.getTopic(topicId);
-              if (topic != null) {
-                indexes.forEach(index -> named.add(new TopicPartition(topic.getName(), index)));
-              }
-            });
+    partitions.forEachTopic(
+        (topicId, indexes) -> {
+          TopicImage topic = image.getTopic(topicId);
+          if (topic != null) {
+            indexes.forEach(index -> named.add(new TopicPartition(topic.getName(), index)));
+          }
+        });
     return Utils.toArray(
         ConsumerProtocol.serializeAssignment(
             new ConsumerPartitionAssignor.Assignment(named), (short) 0));

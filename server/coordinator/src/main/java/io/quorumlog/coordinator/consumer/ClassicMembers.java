@@ -181,7 +181,8 @@ record ClassicMembers(
   }
 
   private Progress advanceProgress(Member member, @Nullable PartitionSet owned) {
-    return Reconciliation.advanceProgress(member, target.getGroupEpoch(), owned, roster::isOwned);
+    return Reconciliation.advanceProgress(
+        member, target.getGroupEpoch(), owned, roster::selectUnowned);
   }
 
   private String getProtocolName(String memberId) {

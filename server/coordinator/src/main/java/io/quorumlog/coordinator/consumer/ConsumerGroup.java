@@ -13,6 +13,7 @@ import io.quorumlog.coordinator.state.ConsumerMembership.Member;
 import io.quorumlog.coordinator.state.ConsumerMembership.Progress;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.MixedMembership;
+import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.coordinator.state.TopicOffsets;
 import io.quorumlog.protocol.RequestContext;
 import java.util.ArrayList;
@@ -71,12 +72,15 @@ public final class ConsumerGroup extends Group {
   }
 
   /** Handles a request that {@link ConsumerMessages#validateRequest} has accepted. */
-  public void handleHeartbeat(ConsumerGroupHeartbeatRequestData request, RequestContext context) {
-    ConsumerGroupHeartbeatResponseData response = lifecycle.applyHeartbeat(request, context);
+  public void handleHeartbeat(
+      ConsumerGroupHeartbeatRequestData request,
+      @Nullable PartitionSet owned,
+      RequestContext context,
+      Consumer<ConsumerGroupHeartbeatResponseData> callback) {
+    ConsumerGroupHeartbeatResponseData response = lifecycle.applyHeartbeat(request, owned, context);
     commitChanges(
         error ->
-            context.sendResponse(
-                error == Errors.NONE ? response : createError(error, error.message())));
+            callback.accept(error == Errors.NONE ? response : createError(error, error.message())));
   }
 
   public ClassicProtocolHandler getClassicMembers() {

@@ -36,9 +36,14 @@ public final class ConsumerMessages {
         .setErrorMessage(message);
   }
 
-  /** Returns about how many microseconds validating and sorting the subscription takes. */
+  /** Returns about how many microseconds validating and sorting the request takes. */
   public static long estimateWork(ConsumerGroupHeartbeatRequestData request) {
     return (request.subscribedTopicNames() == null ? 0 : request.subscribedTopicNames().size())
+        + (request.topicPartitions() == null
+            ? 0
+            : request.topicPartitions().stream()
+                .mapToLong(topic -> 1 + topic.partitions().size())
+                .sum())
         + (request.subscribedTopicRegex() == null
             ? 0
             : TopicPatterns.estimateExpandedLength(request.subscribedTopicRegex()));
@@ -127,7 +132,18 @@ public final class ConsumerMessages {
         subscription);
   }
 
-  static @Nullable PartitionSet readOwnedPartitions(ConsumerGroupHeartbeatRequestData request) {
+  /** Returns the number of topics and partitions in {@code response}. */
+  public static long countEntries(ConsumerGroupHeartbeatResponseData response) {
+    return response.assignment() == null
+        ? 0
+        : response.assignment().topicPartitions().stream()
+            .mapToLong(topic -> 1 + topic.partitions().size())
+            .sum();
+  }
+
+  /** Returns null if they are as in the member's last report. */
+  public static @Nullable PartitionSet readOwnedPartitions(
+      ConsumerGroupHeartbeatRequestData request) {
     if (request.topicPartitions() == null) {
       return null;
     }
@@ -140,16 +156,14 @@ public final class ConsumerMessages {
 
   static ConsumerGroupHeartbeatResponseData.Assignment createAssignment(PartitionSet partitions) {
     var assignment = new ConsumerGroupHeartbeatResponseData.Assignment();
-    partitions
-        .indexesByTopic()
-        .forEach(
-            (topicId, indexes) ->
-                assignment
-                    .topicPartitions()
-                    .add(
-                        new ConsumerGroupHeartbeatResponseData.TopicPartitions()
-                            .setTopicId(KafkaUuids.convertToKafka(topicId))
-                            .setPartitions(indexes)));
+    partitions.forEachTopic(
+        (topicId, indexes) ->
+            assignment
+                .topicPartitions()
+                .add(
+                    new ConsumerGroupHeartbeatResponseData.TopicPartitions()
+                        .setTopicId(KafkaUuids.convertToKafka(topicId))
+                        .setPartitions(indexes)));
     return assignment;
   }
 
@@ -173,21 +187,19 @@ public final class ConsumerMessages {
   private static ConsumerGroupDescribeResponseData.Assignment describeAssignment(
       PartitionSet partitions, ClusterImage image) {
     var assignment = new ConsumerGroupDescribeResponseData.Assignment();
-    partitions
-        .indexesByTopic()
-        .forEach(
-            (topicId, indexes) -> {
-              TopicImage topic = image.getTopic(topicId);
-              if (topic != null) {
-                assignment
-                    .topicPartitions()
-                    .add(
-                        new ConsumerGroupDescribeResponseData.TopicPartitions()
-                            .setTopicId(KafkaUuids.convertToKafka(topicId))
-                            .setTopicName(topic.getName())
-                            .setPartitions(indexes));
-              }
-            });
+    partitions.forEachTopic(
+        (topicId, indexes) -> {
+          TopicImage topic = image.getTopic(topicId);
+          if (topic != null) {
+            assignment
+                .topicPartitions()
+                .add(
+                    new ConsumerGroupDescribeResponseData.TopicPartitions()
+                        .setTopicId(KafkaUuids.convertToKafka(topicId))
+                        .setTopicName(topic.getName())
+                        .setPartitions(indexes));
+          }
+        });
     return assignment;
   }
 }

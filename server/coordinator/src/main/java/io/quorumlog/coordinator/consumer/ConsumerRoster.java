@@ -14,7 +14,6 @@ import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.coordinator.state.TopicOffsets;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,8 +98,15 @@ final class ConsumerRoster implements Roster {
     return regexSubscriberCount > 0;
   }
 
-  boolean isOwned(UUID topicId, int partitionIndex) {
-    return findOwner(topicId, partitionIndex) != null;
+  /** Returns those of {@code partitions} that no member holds. */
+  PartitionSet selectUnowned(PartitionSet partitions) {
+    return partitions.selectIndexes(
+        (topicId, indexes) -> {
+          Int2ObjectMap<Owner> owners = ownersByTopic.get(topicId);
+          return owners == null
+              ? indexes
+              : IntStream.of(indexes).filter(index -> !owners.containsKey(index)).toArray();
+        });
   }
 
   /**
@@ -212,31 +219,38 @@ final class ConsumerRoster implements Roster {
             : previouslyHeld.intersect(held);
     removeOwners(previouslyHeld.subtract(kept));
     var owner = new Owner(member.memberId(), member.progress().memberEpoch());
-    PartitionSet gained = held.subtract(kept);
-    for (UUID topicId : gained.indexesByTopic().keySet()) {
-      IntList indexes = gained.getIndexes(topicId);
-      Int2ObjectMap<Owner> owners =
-          ownersByTopic.computeIfAbsent(topicId, _ -> new Int2ObjectOpenHashMap<>(indexes.size()));
-      for (int rowIndex = 0; rowIndex < indexes.size(); rowIndex++) {
-        Owner other = owners.put(indexes.getInt(rowIndex), owner);
-        if (other != null) {
-          throw new InvariantViolationException(
-              "partition=%s-%d is held by both memberId=%s and memberId=%s"
-                  .formatted(
-                      topicId, indexes.getInt(rowIndex), other.memberId(), member.memberId()));
-        }
+    held.subtract(kept)
+        .indexesByTopic()
+        .forEach((topicId, indexes) -> addOwner(topicId, indexes, owner));
+  }
+
+  private void addOwner(UUID topicId, int[] indexes, Owner owner) {
+    Int2ObjectMap<Owner> owners =
+        ownersByTopic.computeIfAbsent(topicId, _ -> new Int2ObjectOpenHashMap<>(indexes.length));
+    for (int index : indexes) {
+      Owner other = owners.put(index, owner);
+      if (other != null) {
+        throw new InvariantViolationException(
+            "partition=%s-%d is held by both memberId=%s and memberId=%s"
+                .formatted(topicId, index, other.memberId(), owner.memberId()));
       }
     }
   }
 
   private void removeOwners(PartitionSet partitions) {
-    for (UUID topicId : partitions.indexesByTopic().keySet()) {
-      Int2ObjectMap<Owner> owners = Objects.requireNonNull(ownersByTopic.get(topicId));
-      partitions.getIndexes(topicId).intStream().forEach(owners::remove);
-      if (owners.isEmpty()) {
-        ownersByTopic.remove(topicId);
-      }
-    }
+    partitions
+        .indexesByTopic()
+        .forEach(
+            (topicId, indexes) -> {
+              Int2ObjectMap<Owner> owners = Objects.requireNonNull(ownersByTopic.get(topicId));
+              if (owners.size() == indexes.length) {
+                ownersByTopic.remove(topicId);
+              } else {
+                for (int index : indexes) {
+                  owners.remove(index);
+                }
+              }
+            });
   }
 
   private static long computeSizeBytes(Member member) {

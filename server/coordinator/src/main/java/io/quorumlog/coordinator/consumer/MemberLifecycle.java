@@ -68,10 +68,12 @@ final class MemberLifecycle {
 
   /** Returns the response, which may be sent once the roster's changes are committed. */
   ConsumerGroupHeartbeatResponseData applyHeartbeat(
-      ConsumerGroupHeartbeatRequestData request, RequestContext context) {
+      ConsumerGroupHeartbeatRequestData request,
+      @Nullable PartitionSet owned,
+      RequestContext context) {
     return request.memberEpoch() == JOIN_EPOCH
         ? joinMember(request, context)
-        : continueMember(request, context);
+        : continueMember(request, owned, context);
   }
 
   /** Returns whether {@code member} has reached its session or its rebalance timeout. */
@@ -196,7 +198,9 @@ final class MemberLifecycle {
   }
 
   private ConsumerGroupHeartbeatResponseData continueMember(
-      ConsumerGroupHeartbeatRequestData request, RequestContext context) {
+      ConsumerGroupHeartbeatRequestData request,
+      @Nullable PartitionSet owned,
+      RequestContext context) {
     Errors error = roster.validateMember(request.memberId(), request.instanceId());
     if (error != Errors.NONE) {
       return createError(error, error.message());
@@ -208,7 +212,6 @@ final class MemberLifecycle {
     if (request.memberEpoch() < JOIN_EPOCH) {
       return leaveMember(member, request.memberEpoch());
     }
-    PartitionSet owned = ConsumerMessages.readOwnedPartitions(request);
     if (!Reconciliation.isEpochValid(member.progress(), request.memberEpoch(), owned)) {
       return createError(
           Errors.FENCED_MEMBER_EPOCH,
@@ -244,7 +247,7 @@ final class MemberLifecycle {
         isHeld
             ? previous.progress()
             : Reconciliation.advanceProgress(
-                previous, target.getGroupEpoch(), owned, roster::isOwned);
+                previous, target.getGroupEpoch(), owned, roster::selectUnowned);
     if (gainsPartitionWithoutOffset(previous.progress(), progress, request)) {
       holds.startHold(memberId, host.getLoop().getNanos());
     }

@@ -3,6 +3,7 @@ package io.quorumlog.coordinator.consumer;
 import io.quorumlog.coordinator.state.ConsumerMembership.Member;
 import io.quorumlog.coordinator.state.ConsumerMembership.Progress;
 import io.quorumlog.coordinator.state.PartitionSet;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,13 +48,13 @@ final class Reconciliation {
    * Returns the member's progress after a heartbeat.
    *
    * @param owned the partitions that the member reports, or null if they are as in its last report
-   * @param isOwned whether any member holds a partition
+   * @param unownedSelector returns those of its partitions that no member holds
    */
   static Progress advanceProgress(
       Member member,
       int groupEpoch,
       @Nullable PartitionSet owned,
-      PartitionSet.PartitionPredicate isOwned) {
+      UnaryOperator<PartitionSet> unownedSelector) {
     Progress progress = member.progress();
     boolean wasRevoking = !progress.revoking().isEmpty();
     if (isConverged(member, groupEpoch)
@@ -71,8 +72,8 @@ final class Reconciliation {
           progress.assigned().intersect(member.target()),
           revoking);
     }
-    PartitionSet heldByOthers =
-        member.target().subtract(progress.collectHeldPartitions()).selectPartitions(isOwned);
+    PartitionSet missing = member.target().subtract(progress.collectHeldPartitions());
+    PartitionSet heldByOthers = missing.subtract(unownedSelector.apply(missing));
     PartitionSet assigned = member.target().subtract(heldByOthers);
     return new Progress(
         groupEpoch,

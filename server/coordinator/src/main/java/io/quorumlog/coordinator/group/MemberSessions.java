@@ -17,8 +17,7 @@ import org.apache.kafka.common.protocol.Errors;
  * it.
  */
 public final class MemberSessions {
-  private static final long MAX_RECORD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int MIN_RECORDS_PER_TIMEOUT = 8;
+  private static final long RECORD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Group group;
   private final Map<String, Session> sessionsById = new LinkedHashMap<>();
@@ -35,10 +34,6 @@ public final class MemberSessions {
     long getDeadlineNanos() {
       return lastContactNanos + timeoutNanos;
     }
-
-    long getRecordIntervalNanos() {
-      return Math.min(MAX_RECORD_INTERVAL_NANOS, timeoutNanos / MIN_RECORDS_PER_TIMEOUT);
-    }
   }
 
   public MemberSessions(Group group) {
@@ -52,7 +47,7 @@ public final class MemberSessions {
     Session session = new Session();
     session.timeoutNanos = timeoutNanos;
     session.lastContactNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(silenceMillis);
-    session.nextRecordNanos = nowNanos + session.getRecordIntervalNanos();
+    session.nextRecordNanos = nowNanos + RECORD_INTERVAL_NANOS;
     session.recorded = silenceMillis > 0;
     sessionsById.put(memberId, session);
     group.scheduleDeadline(Math.min(session.nextRecordNanos, session.getDeadlineNanos()));
@@ -95,10 +90,9 @@ public final class MemberSessions {
     long nextDeadlineNanos = Group.NO_DEADLINE;
     for (Map.Entry<String, Session> entry : sessionsById.entrySet()) {
       Session session = entry.getValue();
-      long intervalNanos = session.getRecordIntervalNanos();
       // Including those that are almost due makes the members share their records.
-      if (session.nextRecordNanos <= nowNanos + intervalNanos / 2) {
-        session.nextRecordNanos = nowNanos + intervalNanos;
+      if (session.nextRecordNanos <= nowNanos + RECORD_INTERVAL_NANOS / 2) {
+        session.nextRecordNanos = nowNanos + RECORD_INTERVAL_NANOS;
         if (!writingSilence) {
           session.recorded = true;
           silencesMillis.put(

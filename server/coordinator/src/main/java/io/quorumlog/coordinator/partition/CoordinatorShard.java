@@ -279,10 +279,7 @@ public final class CoordinatorShard implements GroupHost {
   @Override
   public boolean hasCommittedOffsets(String groupId, PartitionSet partitions) {
     StoredGroup stored = store.getGroup(groupId);
-    return partitions
-        .selectPartitions(
-            (topicId, index) -> stored == null || stored.getOffset(topicId, index).offset() < 0)
-        .isEmpty();
+    return stored == null ? partitions.isEmpty() : stored.hasOffsets(partitions);
   }
 
   @Override

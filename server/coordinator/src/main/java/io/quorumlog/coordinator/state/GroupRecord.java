@@ -15,6 +15,10 @@ public sealed interface GroupRecord extends OffsetsLogRecord {
   record CommitOffsets(String groupId, List<TopicOffsets> topics) implements GroupRecord {}
 
   /** Removes the offsets of single partitions. */
+  @WireTag(13)
+  record DeleteOffsetsV2(String groupId, PartitionSet partitions) implements GroupRecord {}
+
+  /** Like {@link DeleteOffsetsV2}, with a topic id per partition. Only older logs contain it. */
   @WireTag(3)
   record DeleteOffsets(String groupId, List<PartitionId> partitions) implements GroupRecord {}
 

@@ -118,7 +118,9 @@ public final class GroupStore {
       case GroupRecord.ChangeMixedMembers mixed ->
           group.changeMembers(mixed.change(), mixed.classicProfiles());
       case GroupRecord.SetSilences change -> group.setSilences(change.millisByMemberId());
-      case GroupRecord.DeleteOffsets deletion -> group.removeOffsets(deletion.partitions());
+      case GroupRecord.DeleteOffsets deletion ->
+          group.removeOffsets(PartitionSet.collectPartitions(deletion.partitions().stream()));
+      case GroupRecord.DeleteOffsetsV2 deletion -> group.removeOffsets(deletion.partitions());
       case GroupRecord.DeleteTopics deletion -> deletion.topicIds().forEach(group::removeTopic);
       case GroupRecord.DeleteGroup _ -> groupsById.remove(record.groupId());
       case GroupRecord.AgeOffsets aging -> {

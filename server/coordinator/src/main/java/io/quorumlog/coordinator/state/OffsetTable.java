@@ -1,10 +1,8 @@
 package io.quorumlog.coordinator.state;
 
-import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +32,16 @@ final class OffsetTable {
     return columns.findOffset(partitionIndex);
   }
 
+  boolean hasOffsets(int[] partitionIndexes) {
+    for (int partitionIndex : partitionIndexes) {
+      int rowIndex = columns.findRow(partitionIndex);
+      if (rowIndex < 0 || columns.offsets()[rowIndex] < 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns columns that never change, in constant time. */
   TopicOffsets takeSnapshot() {
     shared = true;
@@ -55,12 +63,7 @@ final class OffsetTable {
 
   void putOffsets(TopicOffsets update) {
     if (countMissingRows(update) > 0) {
-      copyRows(
-          PartitionSet.sortDistinct(
-              IntStream.concat(
-                      IntStream.of(columns.partitionIndexes()),
-                      IntStream.of(update.partitionIndexes()))
-                  .toArray()));
+      copyRows(PartitionSet.mergeIndexes(columns.partitionIndexes(), update.partitionIndexes()));
     } else if (shared) {
       copyRows(columns.partitionIndexes());
     }
@@ -79,11 +82,12 @@ final class OffsetTable {
   /** {@code partitionIndexes} must be sorted. */
   void removeOffsets(int[] partitionIndexes) {
     copyRows(
-        IntStream.of(columns.partitionIndexes())
-            .filter(index -> Arrays.binarySearch(partitionIndexes, index) < 0)
-            .toArray());
-    for (int partitionIndex : partitionIndexes) {
-      putMetadata(partitionIndex, null);
+        PartitionSet.filterSorted(
+            columns.partitionIndexes(), partitionIndexes, /* keepsCommon= */ false));
+    if (!columns.metadata().isEmpty()) {
+      for (int partitionIndex : partitionIndexes) {
+        putMetadata(partitionIndex, null);
+      }
     }
   }
 

@@ -3,42 +3,35 @@ package io.quorumlog.coordinator.state;
 import io.quorumlog.common.PartitionId;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Function;
-import java.util.function.IntPredicate;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable set of partitions in its stored form. Topics and indexes are sorted, and no topic is
- * empty. The indexes are primitive arrays, because one member can hold 200,000 partitions.
+ * empty. One member can hold 200,000 partitions, so set operations visit single indexes only in
+ * topics where both sets have some and differ.
+ *
+ * @param indexesByTopic neither the map nor its arrays may be modified
  */
-public record PartitionSet(Map<UUID, List<Integer>> indexesByTopic) {
+public record PartitionSet(Map<UUID, int[]> indexesByTopic) {
   public static final PartitionSet EMPTY = new PartitionSet(Map.of());
+
+  private static final int[] NO_INDEXES = {};
 
   /** A condition on one partition. */
   @FunctionalInterface
   public interface PartitionPredicate {
     boolean test(UUID topicId, int partitionIndex);
-  }
-
-  public PartitionSet {
-    Map<UUID, List<Integer>> compactIndexes = new TreeMap<>();
-    indexesByTopic.forEach(
-        (topicId, indexes) -> {
-          if (!indexes.isEmpty()) {
-            compactIndexes.put(
-                topicId,
-                indexes instanceof IntImmutableList ? indexes : new IntImmutableList(indexes));
-          }
-        });
-    indexesByTopic = compactIndexes;
   }
 
   /** Collects partitions in any order, with repetitions. */
@@ -50,14 +43,16 @@ public record PartitionSet(Map<UUID, List<Integer>> indexesByTopic) {
     }
 
     public void addPartitions(UUID topicId, List<Integer> partitionIndexes) {
-      indexesByTopic.computeIfAbsent(topicId, _ -> new IntArrayList()).addAll(partitionIndexes);
+      if (!partitionIndexes.isEmpty()) {
+        indexesByTopic.computeIfAbsent(topicId, _ -> new IntArrayList()).addAll(partitionIndexes);
+      }
     }
 
     public PartitionSet build() {
-      Map<UUID, List<Integer>> sortedIndexes = new HashMap<>();
-      indexesByTopic.forEach(
-          (topicId, indexes) ->
-              sortedIndexes.put(topicId, new IntImmutableList(sortDistinct(indexes.toIntArray()))));
+      Map<UUID, int[]> sortedIndexes = new LinkedHashMap<>();
+      new TreeMap<>(indexesByTopic)
+          .forEach(
+              (topicId, indexes) -> sortedIndexes.put(topicId, sortDistinct(indexes.toIntArray())));
       return new PartitionSet(sortedIndexes);
     }
   }
@@ -70,7 +65,7 @@ public record PartitionSet(Map<UUID, List<Integer>> indexesByTopic) {
   }
 
   /** Sorts {@code indexes} in place, and returns each value once. */
-  static int[] sortDistinct(int[] indexes) {
+  private static int[] sortDistinct(int[] indexes) {
     Arrays.sort(indexes);
     int distinctCount = 0;
     for (int index : indexes) {
@@ -86,83 +81,125 @@ public record PartitionSet(Map<UUID, List<Integer>> indexesByTopic) {
   }
 
   public int countPartitions() {
-    return indexesByTopic.values().stream().mapToInt(List::size).sum();
-  }
-
-  public IntList getIndexes(UUID topicId) {
-    return (IntList) indexesByTopic.getOrDefault(topicId, IntList.of());
+    return indexesByTopic.values().stream().mapToInt(indexes -> indexes.length).sum();
   }
 
   public boolean contains(PartitionId partition) {
-    return Collections.binarySearch(getIndexes(partition.topicId()), partition.partitionIndex())
-        >= 0;
+    return Arrays.binarySearch(getIndexes(partition.topicId()), partition.partitionIndex()) >= 0;
+  }
+
+  /** Passes each topic and a view of its indexes to {@code action}. */
+  public void forEachTopic(BiConsumer<UUID, List<Integer>> action) {
+    indexesByTopic.forEach(
+        (topicId, indexes) -> action.accept(topicId, new IntImmutableList(indexes)));
   }
 
   public Stream<PartitionId> stream() {
     return indexesByTopic.entrySet().stream()
         .flatMap(
             topic ->
-                topic.getValue().stream().map(index -> new PartitionId(topic.getKey(), index)));
+                IntStream.of(topic.getValue())
+                    .mapToObj(index -> new PartitionId(topic.getKey(), index)));
   }
 
   public PartitionSet selectPartitions(PartitionPredicate condition) {
-    return filterIndexes(topicId -> index -> condition.test(topicId, index));
+    return selectIndexes(
+        (topicId, indexes) ->
+            IntStream.of(indexes).filter(index -> condition.test(topicId, index)).toArray());
+  }
+
+  /**
+   * Returns this object if every partition is selected, so that equal sets share their memory.
+   *
+   * @param selector returns some of a topic's indexes, in order
+   */
+  public PartitionSet selectIndexes(BiFunction<UUID, int[], int[]> selector) {
+    Map<UUID, int[]> selected = new LinkedHashMap<>();
+    boolean isUnchanged = true;
+    for (Map.Entry<UUID, int[]> topic : indexesByTopic.entrySet()) {
+      int[] indexes = topic.getValue();
+      int[] kept = selector.apply(topic.getKey(), indexes);
+      isUnchanged &= kept.length == indexes.length;
+      if (kept.length > 0) {
+        selected.put(topic.getKey(), kept.length == indexes.length ? indexes : kept);
+      }
+    }
+    return isUnchanged ? this : new PartitionSet(selected);
   }
 
   public PartitionSet intersect(PartitionSet other) {
-    return filterIndexes(other::createAscendingLookup);
+    return other.isEmpty()
+        ? EMPTY
+        : selectIndexes(
+            (topicId, indexes) ->
+                filterSorted(indexes, other.getIndexes(topicId), /* keepsCommon= */ true));
   }
 
   public PartitionSet subtract(PartitionSet other) {
     return other.isEmpty()
         ? this
-        : filterIndexes(topicId -> other.createAscendingLookup(topicId).negate());
+        : selectIndexes(
+            (topicId, indexes) ->
+                filterSorted(indexes, other.getIndexes(topicId), /* keepsCommon= */ false));
   }
 
   public PartitionSet union(PartitionSet other) {
     if (isEmpty() || other.isEmpty()) {
       return isEmpty() ? other : this;
     }
-    Builder builder = new Builder();
-    indexesByTopic.forEach(builder::addPartitions);
-    other.indexesByTopic.forEach(builder::addPartitions);
-    return builder.build();
+    Map<UUID, int[]> merged = new TreeMap<>(indexesByTopic);
+    other.indexesByTopic.forEach(
+        (topicId, indexes) -> merged.merge(topicId, indexes, PartitionSet::mergeIndexes));
+    return new PartitionSet(new LinkedHashMap<>(merged));
   }
 
-  /** Returns this object if every partition passes, so that equal sets share their memory. */
-  private PartitionSet filterIndexes(Function<UUID, IntPredicate> filterFactory) {
-    Map<UUID, List<Integer>> selected = new HashMap<>();
-    boolean isUnchanged = true;
-    for (UUID topicId : indexesByTopic.keySet()) {
-      IntList indexes = getIndexes(topicId);
-      IntPredicate filter = filterFactory.apply(topicId);
-      IntArrayList kept = new IntArrayList(indexes.size());
-      for (int rowIndex = 0; rowIndex < indexes.size(); rowIndex++) {
-        if (filter.test(indexes.getInt(rowIndex))) {
-          kept.add(indexes.getInt(rowIndex));
-        }
-      }
-      isUnchanged &= kept.size() == indexes.size();
-      selected.put(
-          topicId,
-          kept.size() == indexes.size() ? indexes : new IntImmutableList(kept.toIntArray()));
+  @Override
+  public boolean equals(@Nullable Object object) {
+    return this == object
+        || (object instanceof PartitionSet other
+            && indexesByTopic.size() == other.indexesByTopic.size()
+            && indexesByTopic.entrySet().stream()
+                .allMatch(
+                    topic -> Arrays.equals(topic.getValue(), other.getIndexes(topic.getKey()))));
+  }
+
+  @Override
+  public int hashCode() {
+    return indexesByTopic.keySet().hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return stream().toList().toString();
+  }
+
+  /** Returns the distinct values of both arrays, in order. */
+  static int[] mergeIndexes(int[] first, int[] second) {
+    int[] all = Arrays.copyOf(first, first.length + second.length);
+    System.arraycopy(second, 0, all, first.length, second.length);
+    return sortDistinct(all);
+  }
+
+  /** Returns those of {@code indexes} that are in {@code others}, or else those that are not. */
+  static int[] filterSorted(int[] indexes, int[] others, boolean keepsCommon) {
+    if (others.length == 0 || Arrays.equals(indexes, others)) {
+      return keepsCommon == (others.length > 0) ? indexes : NO_INDEXES;
     }
-    return isUnchanged ? this : new PartitionSet(selected);
+    int[] kept = new int[indexes.length];
+    int keptCount = 0;
+    int otherRowIndex = 0;
+    for (int index : indexes) {
+      while (otherRowIndex < others.length && others[otherRowIndex] < index) {
+        otherRowIndex++;
+      }
+      if (keepsCommon == (otherRowIndex < others.length && others[otherRowIndex] == index)) {
+        kept[keptCount++] = index;
+      }
+    }
+    return Arrays.copyOf(kept, keptCount);
   }
 
-  /** Returns a membership test for one topic, which must be called with ascending indexes. */
-  private IntPredicate createAscendingLookup(UUID topicId) {
-    IntList indexes = getIndexes(topicId);
-    return new IntPredicate() {
-      private int rowIndex;
-
-      @Override
-      public boolean test(int partitionIndex) {
-        while (rowIndex < indexes.size() && indexes.getInt(rowIndex) < partitionIndex) {
-          rowIndex++;
-        }
-        return rowIndex < indexes.size() && indexes.getInt(rowIndex) == partitionIndex;
-      }
-    };
+  private int[] getIndexes(UUID topicId) {
+    return indexesByTopic.getOrDefault(topicId, NO_INDEXES);
   }
 }

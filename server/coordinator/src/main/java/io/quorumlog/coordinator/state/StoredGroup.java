@@ -1,6 +1,5 @@
 package io.quorumlog.coordinator.state;
 
-import io.quorumlog.common.PartitionId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -104,6 +103,16 @@ public final class StoredGroup {
     return offsets == null ? CommittedOffset.NONE : offsets.getOffset(partitionIndex);
   }
 
+  /** Returns whether each of {@code partitions} has an offset to resume from. */
+  public boolean hasOffsets(PartitionSet partitions) {
+    return partitions.indexesByTopic().entrySet().stream()
+        .allMatch(
+            topic -> {
+              OffsetTable offsets = offsetsByTopic.get(topic.getKey());
+              return offsets != null && offsets.hasOffsets(topic.getValue());
+            });
+  }
+
   public int countOffsets() {
     return offsetsByTopic.values().stream().mapToInt(OffsetTable::getRowCount).sum();
   }
@@ -205,12 +214,15 @@ public final class StoredGroup {
     }
   }
 
-  void removeOffsets(List<PartitionId> partitions) {
-    PartitionSet removed = PartitionSet.collectPartitions(partitions.stream());
-    for (UUID topicId : removed.indexesByTopic().keySet()) {
-      changeOffsets(
-          topicId, offsets -> offsets.removeOffsets(removed.getIndexes(topicId).toIntArray()));
-    }
+  void removeOffsets(PartitionSet partitions) {
+    partitions
+        .indexesByTopic()
+        .forEach(
+            (topicId, indexes) -> {
+              if (offsetsByTopic.containsKey(topicId)) {
+                changeOffsets(topicId, offsets -> offsets.removeOffsets(indexes));
+              }
+            });
   }
 
   void removeTopic(UUID topicId) {

@@ -11,7 +11,6 @@ import io.quorumlog.replication.link.Peers;
 import io.quorumlog.replication.partition.PartitionReplica;
 import io.quorumlog.runtime.Timer;
 import io.quorumlog.storage.CompactionPolicy;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +42,8 @@ public final class CompactionSweep {
       RetentionClock retentionClock) {
     this.environment = environment;
     this.peers = peers;
-    this.traversal = new ReplicaTraversal(environment, replicas, this::createVisitor, this::finishSweep);
+    this.traversal =
+        new ReplicaTraversal(environment, replicas, this::createVisitor, this::finishSweep);
     this.retentionClock = retentionClock;
     this.maxIntervalNanos = settings.get(ReplicationSettings.RETENTION_CHECK_INTERVAL).toNanos();
   }

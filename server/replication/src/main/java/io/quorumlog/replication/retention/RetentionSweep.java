@@ -3,15 +3,12 @@ package io.quorumlog.replication.retention;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.metadata.TopicConfig;
-import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.ReplicationSettings;
 import io.quorumlog.replication.link.PeerLink;
 import io.quorumlog.replication.link.Peers;
 import io.quorumlog.replication.partition.PartitionReplica;
-import java.util.ArrayDeque;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies each topic's retention to the partitions that this broker leads, once per interval and
@@ -33,7 +30,9 @@ public final class RetentionSweep {
       RetentionClock retentionClock) {
     this.environment = environment;
     this.peers = peers;
-    this.traversal = new ReplicaTraversal(environment, replicas, () -> this::applyRetention, this::scheduleSweep);
+    this.traversal =
+        new ReplicaTraversal(
+            environment, replicas, () -> this::applyRetention, this::scheduleSweep);
     this.retentionClock = retentionClock;
     this.intervalNanos = settings.get(ReplicationSettings.RETENTION_CHECK_INTERVAL).toNanos();
   }

@@ -6,11 +6,14 @@ import io.quorumlog.storage.StorageSettings;
 
 /**
  * Divides the heap for producer state. The event loop holds at most {@code cacheBytes} plus {@code
- * maxGrowthBytes}, and the checkpoint worker at most {@code spillBytes} plus {@code maxGrowthBytes}.
+ * maxGrowthBytes}, and the checkpoint worker at most {@code spillBytes} plus {@code
+ * maxGrowthBytes}.
  *
  * @param cacheBytes above it, the event loop evicts producers that have been spilled
- * @param checkpointGrowthBytes the growth at which a checkpoint starts. New producers wait at twice that.
- * @param maxGrowthBytes the growth at which all appends wait for a checkpoint. It leaves room for a follower whose checkpoints are slower than its leader's.
+ * @param checkpointGrowthBytes the growth at which a checkpoint starts. New producers wait at twice
+ *     that.
+ * @param maxGrowthBytes the growth at which all appends wait for a checkpoint. It leaves room for a
+ *     follower whose checkpoints are slower than its leader's.
  * @param spillBytes the size at which a checkpoint spills the state that it holds
  */
 record ProducerLimits(

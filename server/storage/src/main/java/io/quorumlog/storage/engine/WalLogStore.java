@@ -1,6 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import org.jspecify.annotations.Nullable;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.StartupException;
@@ -27,6 +26,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,7 +1,5 @@
 package io.quorumlog.bench.stress;
 
-import io.quorumlog.bench.cluster.ProduceRequests;
-import io.quorumlog.launcher.BrokerConnection;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -10,16 +8,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.message.InitProducerIdRequestData;
-import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceResponseData;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /** Many or slow producers and consumers, all on one broker. */
 final class ClientLoads {

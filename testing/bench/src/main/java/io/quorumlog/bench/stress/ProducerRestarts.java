@@ -1,10 +1,10 @@
 package io.quorumlog.bench.stress;
 
-import java.util.Objects;
 import io.quorumlog.bench.cluster.ProduceRequests;
 import io.quorumlog.launcher.BrokerConnection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
@@ -14,13 +14,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
@@ -128,7 +128,9 @@ final class ProducerRestarts {
         });
     return new Write(
         request,
-        Objects.requireNonNull(results.get()).stream().map(PartitionProduceResponse::baseOffset).toList());
+        Objects.requireNonNull(results.get()).stream()
+            .map(PartitionProduceResponse::baseOffset)
+            .toList());
   }
 
   /** Each partition must have exactly one record of each producer. */

@@ -43,7 +43,13 @@ final class StorageLoads {
   private static String fillCompactedPartition(StressTarget target) throws Exception {
     int recordCount = target.scaleCount(1_300_000);
     return writeCompacted(
-        target, "table", recordCount, 40_000, 1000, index -> index % (recordCount * 9L / 10 + 1)).describe();
+            target,
+            "table",
+            recordCount,
+            40_000,
+            1000,
+            index -> index % (recordCount * 9L / 10 + 1))
+        .describe();
   }
 
   /**
@@ -58,7 +64,8 @@ final class StorageLoads {
     Outcome outcome =
         writeCompacted(
             target, "changelog", recordCount, 220_000, valueBytes, _ -> random.nextLong(keyCount));
-    if (outcome.sizeBytes() > Math.max(MAX_UNCOMPACTED_BYTES, (long) recordCount * valueBytes / 2)) {
+    if (outcome.sizeBytes()
+        > Math.max(MAX_UNCOMPACTED_BYTES, (long) recordCount * valueBytes / 2)) {
       throw new IllegalStateException("compaction fell behind: " + outcome.describe());
     }
     return outcome.describe();
