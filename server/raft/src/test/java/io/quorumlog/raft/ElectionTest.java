@@ -252,7 +252,40 @@ class ElectionTest {
   }
 
   @Test
-  void electsLeaderOnDisksSlowerThanElectionTimeout() {
+  void electsOtherVoterWhileFirstCandidateAppliesMissedEntries() {
+    var quorum = startQuorum(14, 5, 0);
+    SimulatedNode leader = quorum.waitForLeader();
+    SimulatedNode firstCandidate = quorum.voters.get(leader.nodeId % quorum.voters.size());
+    quorum.simulator.getNetwork().isolate(firstCandidate.machine);
+    firstCandidate.restartProcess();
+    quorum.commitEntries(20);
+    quorum.runForMillis(100);
+    firstCandidate.machine.stallEventLoop("application", Duration.ofSeconds(10));
+    quorum.simulator.getNetwork().heal();
+    quorum.simulator.waitUntil("the restarted voter is verified", () -> firstCandidate.isVerified);
+
+    leader.machine.crash();
+
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(100));
+  }
+
+  @Test
+  void activatesWinnerAfterBacklogOfSeveralSlices() {
+    var quorum = startQuorum(14, 3, 3);
+    SimulatedNode leader = quorum.waitForLeader();
+    quorum.getFollowers(leader).forEach(node -> node.machine.stallEventLoop("application", Duration.ofMillis(400)));
+    for (int index = 0; index < 20; index++) {
+      leader.appendEntry(quorum.createPayload(10_000));
+    }
+    quorum.commitEntries(1);
+    long committedEndOffset = leader.state.endOffset;
+
+    leader.machine.crash();
+
+    assertThat(quorum.waitForLeader().state.endOffset).isGreaterThan(committedEndOffset);
+  }
+
+  @Test void electsLeaderOnDisksSlowerThanElectionTimeout() {
     var quorum = startQuorum(9, 3, 0);
     quorum.voters.forEach(
         node ->

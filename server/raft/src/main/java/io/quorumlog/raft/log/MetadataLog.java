@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * group commit, with one write outstanding, so the event loop never waits for a sync.
  */
 public final class MetadataLog {
-  private static final long MARKER_SYNC_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** The changes of this period that nothing waits for share one write. */
+  private static final long LAZY_WRITE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -48,8 +49,9 @@ public final class MetadataLog {
   private boolean isSnapshotUnwritten;
   private boolean isLogFileOutdated;
   private long markedCommitOffset;
-  private boolean isMarkerSyncScheduled;
-  private boolean isMarkerSyncDue;
+  private boolean isLazyWriteScheduled;
+  private boolean isMarkerOutdated;
+ private boolean isMarkerSyncDue;
   private boolean isWriteRequested;
 
   /** When the outstanding write was submitted, or 0. */
@@ -226,20 +228,27 @@ public final class MetadataLog {
    * committed entry has replaced.
    */
   public void persistCommitOffsetLazily() {
-    if (commitOffset > markedCommitOffset && !isMarkerSyncScheduled) {
-      isMarkerSyncScheduled = true;
-      loop.schedule(
-          MARKER_SYNC_DELAY_NANOS,
-          () -> {
-            markedCommitOffset = commitOffset;
-            isMarkerSyncScheduled = false;
-            isMarkerSyncDue = true;
-            requestWrite();
-          });
+    if (commitOffset > markedCommitOffset) {
+      markedCommitOffset = commitOffset;
+      isMarkerOutdated = true;
+      requestLazyWrite();
     }
   }
 
-  /** Takes over another node's snapshot, unless this log already has the entries that it covers. */
+  /** Makes all changes so far durable soon, together with those that follow. */
+  public void requestLazyWrite() {
+    if (!isLazyWriteScheduled) {
+      isLazyWriteScheduled = true;
+      loop.schedule(LAZY_WRITE_DELAY_NANOS, () -> {
+        isLazyWriteScheduled = false;
+        isMarkerSyncDue |= isMarkerOutdated;
+        isMarkerOutdated = false;
+        requestWrite();
+      });
+    }
+  }
+
+/** Takes over another node's snapshot, unless this log already has the entries that it covers. */
   public void installSnapshot(Snapshot received) {
     if (!matchesPosition(received.position())) {
       if (received.history().contradictsPosition(entries.getPosition(commitOffset))) {

@@ -19,26 +19,25 @@ import org.jspecify.annotations.Nullable;
  * queued tasks refer only to entries that the log holds until a later snapshot.
  */
 public final class StateMachineDriver implements CommitListener {
-  /**
-   * An observer's task applies entries of about this size, and then its loop serves clients again.
-   */
-  public static final long OBSERVER_SLICE_BYTES = 16 * 1024;
+  /** One task applies entries of about this size, and then the loop serves its connections again. */
+  private static final long SLICE_BYTES = 16 * 1024;
 
-  /** A voter's activation relies on each delivery being applied before the loop's next task. */
-  public static final long VOTER_SLICE_BYTES = Long.MAX_VALUE;
+  /** A task that runs once the entries below {@code endOffset} are applied, and before the next. */
+  private record OrderedTask(long endOffset, Runnable task) {}
 
-  private final NodeRuntime runtime;
+private final NodeRuntime runtime;
   private final EventLoop loop;
   private final StateMachine stateMachine;
   private final SnapshotFiles snapshotFiles;
   private final Consumer<Snapshot> onSnapshotWritten;
   private final Worker worker;
   private final long intervalBytes;
-  private final long maxSliceBytes;
+  
   private final int intervalEntryCount;
 
   private final ArrayDeque<LogEntry> unappliedEntries = new ArrayDeque<>();
-  private boolean isSliceScheduled;
+  private final ArrayDeque<OrderedTask> orderedTasks = new ArrayDeque<>();
+ private boolean isSliceScheduled;
   private volatile LogPosition appliedPosition = LogPosition.EMPTY;
   private EpochHistory history = EpochHistory.EMPTY;
   private @Nullable VoterSet voters;
@@ -57,9 +56,9 @@ public final class StateMachineDriver implements CommitListener {
       EventLoop loop,
       StateMachine stateMachine,
       MetadataLog log,
-      long maxSliceBytes,
+      
       Consumer<Snapshot> onSnapshotWritten) {
-    this.maxSliceBytes = maxSliceBytes;
+    
     this.runtime = runtime;
     this.loop = loop;
     this.stateMachine = stateMachine;
@@ -83,14 +82,15 @@ public final class StateMachineDriver implements CommitListener {
   public void handleSnapshot(Snapshot snapshot) {
     loop.execute(
         () -> {
-          // The snapshot includes them.
-          unappliedEntries.clear();
-          appliedPosition = snapshot.position();
+          while (!orderedTasks.isEmpty()) { applyNextEntry(); }
+ // The snapshot includes the remaining entries.
+ unappliedEntries.clear();
           history = snapshot.history();
           voters = snapshot.voters();
           lastSnapshotSizeBytes = snapshot.bytes().length;
           startInterval();
           stateMachine.loadSnapshot(snapshot.getEndOffset(), snapshot.bytes());
+ appliedPosition = snapshot.position();
         });
   }
 
@@ -110,30 +110,51 @@ public final class StateMachineDriver implements CommitListener {
     return appliedPosition.endOffset();
   }
 
+  /**
+   * Runs {@code task} on the application's loop, after the entries that were delivered before this
+   * call and before all later ones. Called on the thread that delivers entries.
+   */
+  public void runAfterDeliveredEntries(Runnable task) {
+    loop.execute(() -> {
+      if (unappliedEntries.isEmpty()) {
+        task.run();
+      } else {
+        orderedTasks.add(new OrderedTask(getAppliedEndOffset() + unappliedEntries.size(), task));
+      }
+    });
+  }
+
   private void applySlice() {
     long sliceBytes = 0;
-    while (sliceBytes < maxSliceBytes && !unappliedEntries.isEmpty()) {
-      LogEntry entry = unappliedEntries.remove();
-      sliceBytes += entry.getSizeBytes();
-      if (entry.epoch() != appliedPosition.epoch()) {
-        history = history.extendTo(appliedPosition);
-      }
-      if (entry.voters() != null) {
-        voters = entry.voters();
-      }
-      stateMachine.applyEntry(appliedPosition.endOffset(), entry.payload());
-      appliedPosition = new LogPosition(entry.epoch(), appliedPosition.endOffset() + 1);
-      bytesUntilSnapshot -= entry.getSizeBytes();
-      entriesUntilSnapshot--;
+    while (sliceBytes < SLICE_BYTES && !unappliedEntries.isEmpty()) {
+      sliceBytes += unappliedEntries.getFirst().getSizeBytes();
+      applyNextEntry();
     }
-    startSnapshotIfDue();
-    isSliceScheduled = sliceBytes >= maxSliceBytes && !unappliedEntries.isEmpty();
+    isSliceScheduled = !unappliedEntries.isEmpty();
     if (isSliceScheduled) {
       loop.execute(this::applySlice);
     }
+    startSnapshotIfDue();
   }
 
-  /** Draws the next thresholds, so that nodes that apply the same log do not snapshot together. */
+  private void applyNextEntry() {
+    LogEntry entry = unappliedEntries.remove();
+    if (entry.epoch() != appliedPosition.epoch()) {
+      history = history.extendTo(appliedPosition);
+    }
+    if (entry.voters() != null) {
+      voters = entry.voters();
+    }
+    stateMachine.applyEntry(appliedPosition.endOffset(), entry.payload());
+    appliedPosition = new LogPosition(entry.epoch(), appliedPosition.endOffset() + 1);
+    bytesUntilSnapshot -= entry.getSizeBytes();
+    entriesUntilSnapshot--;
+    while (!orderedTasks.isEmpty() && orderedTasks.getFirst().endOffset() == getAppliedEndOffset()) {
+      orderedTasks.remove().task().run();
+    }
+  }
+
+/** Draws the next thresholds, so that nodes that apply the same log do not snapshot together. */
   private void startInterval() {
     double share = loop.getRandom().nextDouble(0.5, 1);
     bytesUntilSnapshot = (long) Math.ceil(share * Math.max(intervalBytes, lastSnapshotSizeBytes));

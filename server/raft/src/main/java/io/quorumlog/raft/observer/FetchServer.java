@@ -38,10 +38,9 @@ import org.jspecify.annotations.Nullable;
  * may be called from any thread.
  */
 public final class FetchServer implements CommitListener {
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long SESSION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final long TRANSFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int NO_OBSERVER_ID = -1;
+  
+
+private static final int NO_OBSERVER_ID = -1;
   private static final long NO_RETAINED_OFFSET = Long.MAX_VALUE;
 
   /**
@@ -102,7 +101,7 @@ public final class FetchServer implements CommitListener {
     maxTransferCount = settings.get(RaftSettings.MAX_SNAPSHOT_TRANSFERS);
     snapshotIntervalBytes = settings.get(RaftSettings.SNAPSHOT_INTERVAL_BYTES);
     loop = runtime.createEventLoop("metadata-fetch");
-    clock = new ActiveClock(loop, TICK_NANOS);
+    clock = new ActiveClock(loop, FetchProtocol.TICK_NANOS);
     clock.startTicks(this::expireSessions);
     loop.getNetwork().serve(Service.METADATA_FETCH, this::openSession);
   }
@@ -205,10 +204,10 @@ public final class FetchServer implements CommitListener {
   private void expireSessions() {
     long nowNanos = clock.getNanos();
     for (Session session : List.copyOf(sessions)) {
-      if (nowNanos - session.lastFrameNanos > SESSION_TIMEOUT_NANOS) {
+      if (nowNanos - session.lastFrameNanos > FetchProtocol.LINK.maxTimeoutNanos()) {
         session.connection.close();
         session.removeSession();
-      } else if (nowNanos - session.lastChunkNanos > TRANSFER_TIMEOUT_NANOS
+      } else if (nowNanos - session.lastChunkNanos > FetchProtocol.LINK.timeoutNanos()
           && transferCount == maxTransferCount) {
         session.endTransfer();
       }

@@ -40,13 +40,10 @@ final class MetadataFetcher {
    */
   private static final long MAX_BACKLOG_BYTES = 2 * 1024 * 1024;
 
-  /** The entries of this period share one sync. */
-  private static final long SYNC_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  
 
-  private static final long BACKLOG_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-  private final NodeRuntime runtime;
-  private final EventLoop loop;
+private final NodeRuntime runtime;
+  
   private final MetadataLog log;
   private final VoterLinks<FetchMessage> links;
   private final StateMachineDriver driver;
@@ -58,7 +55,7 @@ final class MetadataFetcher {
   private final Set<Integer> fetchingVoterIds = new TreeSet<>();
 
   private boolean isFetchRetryScheduled;
-  private boolean isSyncScheduled;
+  
 
   MetadataFetcher(
       NodeRuntime runtime,
@@ -70,7 +67,7 @@ final class MetadataFetcher {
       VoterLinks<FetchMessage> links,
       IntPredicate isUsableSource) {
     this.runtime = runtime;
-    this.loop = loop;
+    
     this.log = log;
     this.links = links;
     driver =
@@ -80,10 +77,10 @@ final class MetadataFetcher {
             loop,
             stateMachine,
             log,
-            StateMachineDriver.OBSERVER_SLICE_BYTES,
+            
             this::compactLog);
     feed = new CommitFeed(log, List.of(driver));
-    log.setAppendListener(this::scheduleSync);
+    log.setAppendListener(log::requestLazyWrite);
     selector =
         new SourceSelector(
             loop,
@@ -149,19 +146,9 @@ final class MetadataFetcher {
     }
   }
 
-  private void scheduleSync() {
-    if (!isSyncScheduled) {
-      isSyncScheduled = true;
-      loop.schedule(
-          SYNC_DELAY_NANOS,
-          () -> {
-            isSyncScheduled = false;
-            log.requestWrite();
-          });
-    }
-  }
+  
 
-  /** A source that has committed nothing in this log's last epoch has nothing to add to it. */
+/** A source that has committed nothing in this log's last epoch has nothing to add to it. */
   private int getMinSourceEpoch() {
     return log.getEntries().getEndPosition().epoch();
   }
@@ -201,8 +188,7 @@ final class MetadataFetcher {
   private void scheduleFetchRetry() {
     if (!isFetchRetryScheduled) {
       isFetchRetryScheduled = true;
-      loop.schedule(
-          BACKLOG_CHECK_INTERVAL_NANOS,
+      driver.runAfterDeliveredEntries(
           () -> {
             isFetchRetryScheduled = false;
             sendFetch();

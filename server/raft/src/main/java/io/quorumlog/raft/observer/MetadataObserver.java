@@ -33,21 +33,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class MetadataObserver implements Observer, VoterLink.Listener<FetchMessage> {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataObserver.class);
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  
 
-  /** While a majority of controllers answers, the others are dialed less often than each tick. */
-  private static final long IDLE_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-
-  private static final VoterLink.Protocol<FetchMessage> PROTOCOL =
-      new VoterLink.Protocol<>(
-          Service.METADATA_FETCH,
-          FetchMessage.CODEC,
-          /* keepaliveIntervalNanos= */ TimeUnit.MILLISECONDS.toNanos(500),
-          /* timeoutNanos= */ TimeUnit.MILLISECONDS.toNanos(1500),
-          /* maxTimeoutNanos= */ TimeUnit.SECONDS.toNanos(12),
-          /* reconnectBackoffNanos= */ TICK_NANOS / 2);
-
-  private final NodeRuntime runtime;
+private final NodeRuntime runtime;
   private final int observerId;
   private final MetadataLog log;
   private final ControllerDirectory directory;
@@ -69,7 +57,7 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
       StateMachine stateMachine) {
     this.runtime = runtime;
     this.observerId = observerId;
-    ActiveClock clock = new ActiveClock(loop, TICK_NANOS);
+    ActiveClock clock = new ActiveClock(loop, FetchProtocol.TICK_NANOS);
     log = MetadataLog.openLog(runtime, loop, clock, _ -> true);
     UUID pinnedId = ClusterIdPin.recoverClusterId(runtime.getDisk(), log.getState().clusterId());
     directory =
@@ -79,7 +67,7 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
             settings.get(NodeSettings.VOTERS),
             () -> log.getState().clusterId(),
             log::findLatestVoters);
-    links = new VoterLinks<>(loop.getNetwork(), clock, PROTOCOL, this);
+    links = new VoterLinks<>(loop.getNetwork(), clock, FetchProtocol.LINK, this);
     divergence = new DivergenceDetector(log, directory);
     fetcher =
         new MetadataFetcher(
@@ -161,10 +149,10 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
     }
   }
 
-  @Override
-  public long getReconnectDelayNanos() {
+  /** While a majority of controllers answers, the others are dialed at the rate of keep-alives. */
+@Override public long getReconnectDelayNanos() {
     long usableCount = links.getIds().stream().filter(this::isUsableSource).count();
-    return 2 * usableCount > links.getIds().size() ? IDLE_RECONNECT_DELAY_NANOS : 0;
+    return 2 * usableCount > links.getIds().size() ? FetchProtocol.LINK.keepaliveIntervalNanos() : 0;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.quorumlog.raft.voter;
 
+import java.util.function.BooleanSupplier;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.raft.Voter;
 import io.quorumlog.raft.cluster.ControllerDirectory;
@@ -46,13 +47,14 @@ final class ElectionDriver {
   private final MetadataLog log;
   private final FetchServer fetchServer;
   private final GenesisGuard genesisGuard;
-  private final Runnable onLeaderChange;
+  private final BooleanSupplier isApplicationLoading;
+private final Runnable onLeaderChange;
 
   private ElectionState state;
   private LogPosition observedPosition = LogPosition.EMPTY;
   private long lastLeaderMessageNanos;
   private long nextWarningNanos;
-  private boolean isStateMachineLoaded;
+  
 
   /**
    * Whether a write has succeeded since the start. A voter whose disk refuses writes halts on its
@@ -65,7 +67,8 @@ final class ElectionDriver {
       VoterContext context,
       FetchServer fetchServer,
       GenesisGuard genesisGuard,
-      Runnable onLeaderChange) {
+      BooleanSupplier isApplicationLoading, Runnable onLeaderChange) {
+this.isApplicationLoading = isApplicationLoading;
     this.context = context;
     this.log = context.log();
     this.fetchServer = fetchServer;
@@ -87,12 +90,9 @@ final class ElectionDriver {
     };
   }
 
-  /** Permits candidacies, since the application could now take over at once. */
-  void handleStateMachineLoaded() {
-    isStateMachineLoaded = true;
-  }
+  
 
-  /** See {@link NodeView#observedPosition}. */
+/** See {@link NodeView#observedPosition}. */
   void setObservedPosition(LogPosition position) {
     observedPosition = position;
   }
@@ -259,7 +259,7 @@ final class ElectionDriver {
     // A voter with entries but no cluster id has lost its state file.
     boolean mayCreateCluster =
         log.getEntries().getEndOffset() == 0 && genesisGuard.mayProposeGenesis();
-    return isStateMachineLoaded
+    return !isApplicationLoading.getAsBoolean()
         && context.getVoters().containsVoter(context.nodeId())
         && !mayHaveForgottenOtherVoters()
         && log.getState().epoch() == log.getSyncedState().epoch()

@@ -43,6 +43,9 @@ final class LogPublisher {
   private @Nullable VoterReport announcedVoters;
   private SortedMap<Integer, Endpoint> publishedEndpoints = new TreeMap<>();
 
+  /** The end of the entries and snapshots with which this voter has had to catch up. */
+  private long catchUpEndOffset;
+
   /** {@code retainedOffsets} gives the next entry that each follower needs. */
   LogPublisher(
       VoterContext context,
@@ -62,7 +65,7 @@ final class LogPublisher {
             applicationLoop,
             stateMachine,
             log,
-            StateMachineDriver.VOTER_SLICE_BYTES,
+            
             snapshot -> context.loop().execute(() -> compactLog(snapshot)));
     feed = new CommitFeed(log, List.of(fetchServer, driver));
     snapshotIntervalBytes = settings.get(RaftSettings.SNAPSHOT_INTERVAL_BYTES);
@@ -82,6 +85,22 @@ final class LogPublisher {
   void publishChanges() {
     publishVoters();
     feed.deliverUpTo(log.getCommitOffset());
+    if (!context.verification().isVerified() || getAppliedEndOffset() < log.getSnapshot().getEndOffset()) {
+      catchUpEndOffset = feed.getDeliveredEndOffset();
+    }
+  }
+
+  /**
+   * Returns whether the application is still applying what this voter has found on its disk or has
+   * missed. Another voter could then take over sooner.
+   */
+  boolean isApplicationLoading() {
+    return getAppliedEndOffset() < catchUpEndOffset;
+  }
+
+  /** See {@link StateMachineDriver#runAfterDeliveredEntries}. */
+  void notifyApplication(Runnable notification) {
+    driver.runAfterDeliveredEntries(notification);
   }
 
   /**

@@ -51,7 +51,7 @@ public final class QuorumMember {
   private final ElectionDriver election;
   private final FetchServer fetchServer;
   private final LogPublisher publisher;
-  private final EventLoop applicationLoop;
+  
   private final Voter.LeaderListener leaderListener;
 
   private @Nullable Leadership leadership;
@@ -80,7 +80,7 @@ public final class QuorumMember {
     log = context.log();
     genesisGuard = new GenesisGuard(context);
     fetchServer = new FetchServer(runtime, settings, loop, new ObserverListener());
-    election = new ElectionDriver(context, fetchServer, genesisGuard, this::handleLeaderChange);
+    
     publisher =
         new LogPublisher(
             context,
@@ -89,8 +89,9 @@ public final class QuorumMember {
             stateMachine,
             fetchServer,
             () -> leadership == null ? LongStream.empty() : leadership.streamRetainedOffsets());
-    this.applicationLoop = applicationLoop;
-    leaderListener = listener;
+    
+    election = new ElectionDriver(context, fetchServer, genesisGuard, publisher::isApplicationLoading, this::handleLeaderChange);
+leaderListener = listener;
     log.setSyncListener(this::handleSync);
     loop.execute(this::startVoter);
   }
@@ -197,7 +198,7 @@ public final class QuorumMember {
         log.getCommitOffset(),
         log.getState());
     publishChanges();
-    applicationLoop.execute(() -> context.loop().execute(election::handleStateMachineLoaded));
+    
     context.transport().updateLinks();
     context.clock().startTicks(this::handleTick);
   }
@@ -235,7 +236,7 @@ public final class QuorumMember {
     if (election.getLeaderId() == context.nodeId()) {
       int epoch = context.getEpoch();
       hasReportedLeader = true;
-      applicationLoop.execute(() -> leaderListener.handleElectionWon(epoch));
+      publisher.notifyApplication(() -> leaderListener.handleElectionWon(epoch));
       leadership =
           new Leadership(
               context,
@@ -268,9 +269,9 @@ public final class QuorumMember {
       if (leadership != null && leaderId == context.nodeId()) {
         LeaderHealth announced = leadership.getHealth();
         announced.startActivation(publisher.getAppliedEndOffset());
-        applicationLoop.execute(() -> context.loop().execute(announced::completeActivation));
+        publisher.notifyApplication(() -> context.loop().execute(announced::completeActivation));
       }
-      applicationLoop.execute(() -> leaderListener.handleLeaderChange(epoch, leaderId));
+      publisher.notifyApplication(() -> leaderListener.handleLeaderChange(epoch, leaderId));
       if (hasLeader) {
         completeShutdown();
       }

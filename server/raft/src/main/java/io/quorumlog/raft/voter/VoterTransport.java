@@ -41,13 +41,9 @@ import org.slf4j.LoggerFactory;
 final class VoterTransport implements VoterLink.Listener<Envelope> {
   private static final Logger LOG = LoggerFactory.getLogger(VoterTransport.class);
   private static final int REFUSED_PINGS_BEFORE_WARNING = 10;
-  private static final int TICKS_PER_LINK_UPDATE = 10;
-  private static final int RECONNECT_TICK_COUNT = 5;
+  
 
-  /** An announcement outlasts this many connection timeouts of its sender. */
-  private static final int ANNOUNCEMENT_TIMEOUT_FACTOR = 5;
-
-  private static final int MAX_ANNOUNCEMENT_COUNT = 2 * VoterSet.MAX_SIZE;
+private static final int MAX_ANNOUNCEMENT_COUNT = 2 * VoterSet.MAX_SIZE;
 
   private record Announcement(Endpoint endpoint, long pingNanos) {}
 
@@ -83,11 +79,11 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
   private final ControllerDirectory directory;
   private final ActiveClock clock;
   private final Endpoint ownEndpoint;
-  private final long announcementTimeoutNanos;
+  private final VoterLink.Protocol<Envelope> protocol;
   private final VoterLinks<Envelope> links;
 
   /**
-   * The controllers that have pinged this one recently. A leader or candidate may not be in this
+   * The controllers that have pinged this one within the timeout of a link. A leader or candidate may not be in this
    * node's log yet, and a non-voter is in none.
    */
   private final Map<Integer, Announcement> announcements = new TreeMap<>();
@@ -100,7 +96,7 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
 
   private final Map<Integer, String> racks = new TreeMap<>();
 
-  private long tickCount;
+  private long lastLinkUpdateNanos;
 
   VoterTransport(
       NodeRuntime runtime,
@@ -124,15 +120,15 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
     directoryIds.put(identity.nodeId(), identity.directoryId());
     supportedLevels.put(identity.nodeId(), ownLevels);
     racks.put(identity.nodeId(), ownRack);
-    var protocol =
+    protocol =
         new VoterLink.Protocol<>(
             Service.RAFT,
             Envelope.CODEC,
             timing.getResponseTimeoutNanos(),
             timing.getConnectionTimeoutNanos(),
             timing.getConnectionTimeoutNanos(),
-            RECONNECT_TICK_COUNT * timing.getTickNanos());
-    announcementTimeoutNanos = ANNOUNCEMENT_TIMEOUT_FACTOR * timing.getConnectionTimeoutNanos();
+            timing.getHeartbeatIntervalNanos());
+    
     links = new VoterLinks<>(network, clock, protocol, this);
     VoterMessage.linkFailoverCodecs();
     network.serve(Service.RAFT, InboundHandler::new);
@@ -184,10 +180,11 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
   }
 
   void updateLinks() {
+lastLinkUpdateNanos = clock.getNanos();
     announcements
         .values()
         .removeIf(
-            announcement -> clock.getNanos() - announcement.pingNanos() > announcementTimeoutNanos);
+            announcement -> clock.getNanos() - announcement.pingNanos() > protocol.timeoutNanos());
     SortedMap<Integer, Endpoint> endpoints = directory.collectEndpoints();
     announcements.forEach(
         (peerId, announcement) -> endpoints.putIfAbsent(peerId, announcement.endpoint()));
@@ -200,7 +197,8 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
   }
 
   void handleTick() {
-    if (++tickCount % TICKS_PER_LINK_UPDATE == 0) {
+    // Pings and pongs carry the addresses, so those change at most once per keep-alive.
+if (clock.getNanos() - lastLinkUpdateNanos >= protocol.keepaliveIntervalNanos()) {
       updateLinks();
     }
     links.handleTick();

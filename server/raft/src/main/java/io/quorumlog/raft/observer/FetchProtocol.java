@@ -1,0 +1,23 @@
+package io.quorumlog.raft.observer;
+
+import io.quorumlog.raft.cluster.VoterLink;
+import io.quorumlog.raft.message.FetchMessage;
+import io.quorumlog.runtime.Service;
+import java.util.concurrent.TimeUnit;
+
+/** The timing of the connections between observers and controllers, which both ends follow. */
+final class FetchProtocol {
+  /** How often each end checks its timeouts. */
+  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  static final VoterLink.Protocol<FetchMessage> LINK =
+      new VoterLink.Protocol<>(
+          Service.METADATA_FETCH,
+          FetchMessage.CODEC,
+          /* keepaliveIntervalNanos= */ TimeUnit.MILLISECONDS.toNanos(500),
+          /* timeoutNanos= */ TimeUnit.MILLISECONDS.toNanos(1500),
+          /* maxTimeoutNanos= */ TimeUnit.SECONDS.toNanos(12),
+          /* reconnectBackoffNanos= */ TICK_NANOS / 2);
+
+  private FetchProtocol() {}
+}
