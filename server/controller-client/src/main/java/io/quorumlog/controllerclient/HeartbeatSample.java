@@ -17,6 +17,7 @@ record HeartbeatSample(
     int brokerId,
     UUID incarnationId,
     long appliedOffset,
+    long lossAppliedNanos,
     long walPosition,
     boolean requestsUnfencing,
     long registeredNanos,

@@ -182,6 +182,7 @@ final class HeartbeatSender {
         isStalled,
         new LivenessMessage.Timing(
             nowNanos,
+            latestSample.lossAppliedNanos(),
             isSparse ? STANDBY_INTERVAL_COUNT * intervalNanos : intervalNanos,
             latestSample.registeredNanos(),
             nowNanos - latestSample.sampleNanos(),

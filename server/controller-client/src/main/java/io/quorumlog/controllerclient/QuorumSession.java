@@ -48,6 +48,7 @@ public final class QuorumSession implements ControllerSession {
   private final long shutdownTimeoutNanos;
   private BrokerRegistration.@Nullable State reportedState;
   private long registrationNanos;
+  private long lossAppliedNanos;
   private Runnable heartbeatTrigger = () -> {};
   private boolean quorumReachable;
   private List<Long> clockOriginsMillis = List.of();
@@ -92,6 +93,9 @@ public final class QuorumSession implements ControllerSession {
     metadata.addListener(
         ListenerStage.CONTROLLER_SESSION,
         delta -> {
+          if (delta.deactivatesBroker()) {
+            lossAppliedNanos = loop.getNanos();
+          }
           logFencings(delta);
           if (recordStateChange()) {
             heartbeatTrigger.run();
@@ -323,6 +327,7 @@ public final class QuorumSession implements ControllerSession {
         brokerId,
         registrar.getIncarnationId(),
         metadata.getImage().getEndOffset(),
+        lossAppliedNanos,
         localReplicas.getSyncedWalPosition(),
         reportedState == BrokerRegistration.State.FENCED && !stopping,
         reportedState == null ? 0 : nowNanos - registrationNanos,

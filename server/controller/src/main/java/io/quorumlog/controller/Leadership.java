@@ -52,6 +52,7 @@ final class Leadership {
   private final OriginFilter originFilter;
   private final RemovalProposals removals = new RemovalProposals();
   private final WitnessMaintenance witnesses;
+  private final LossSpreadMeter spreadMeter = new LossSpreadMeter();
   private int openRequestCount;
 
   Leadership(ControllerContext context, int leaderEpoch) {
@@ -73,7 +74,7 @@ final class Leadership {
         FeatureUpgrades.planInitialLevel(pipeline.getImage(), context.config().supportedLevels()));
     new LeaderlessReport(context, pipeline, recovery).scheduleReport();
     this.witnesses = new WitnessMaintenance(context, pipeline);
-    new MaintenanceTasks(context, pipeline, witnesses).scheduleRound();
+    new MaintenanceTasks(context, pipeline, witnesses, spreadMeter).scheduleRound();
     new SlowBrokerMaintenance(context, pipeline).scheduleRound();
   }
 
@@ -97,6 +98,7 @@ final class Leadership {
     recovery.handleDelta(delta);
     commitBounds.handleDelta(delta);
     witnesses.handleDelta(delta);
+    spreadMeter.handleDelta(delta, context.loop().getNanos());
   }
 
   /** See {@link DecisionPipeline#findPendingDelta}. */

@@ -28,13 +28,18 @@ final class MaintenanceTasks {
   private final EventLoop loop;
   private final DecisionPipeline pipeline;
   private final WitnessMaintenance witnesses;
+  private final LossSpreadMeter spreadMeter;
   private final Failback failback;
   private final long checkpointIntervalNanos;
   private long nextCheckpointNanos;
   private long nextFailbackNanos = Long.MIN_VALUE;
 
   MaintenanceTasks(
-      ControllerContext context, DecisionPipeline pipeline, WitnessMaintenance witnesses) {
+      ControllerContext context,
+      DecisionPipeline pipeline,
+      WitnessMaintenance witnesses,
+      LossSpreadMeter spreadMeter) {
+    this.spreadMeter = spreadMeter;
     this.witnesses = witnesses;
     this.context = context;
     this.loop = context.loop();
@@ -59,6 +64,7 @@ final class MaintenanceTasks {
           witnesses.updateWitnesses();
           startRepairs();
           if (loop.getNanos() >= nextCheckpointNanos
+              || spreadMeter.isMeasuring()
               || ReassignmentCompletion.isDue(context.tracker())
               || isFailbackDue()) {
             context.liveness().collectContacts(this::runLivenessDependentTasks);
@@ -80,6 +86,7 @@ final class MaintenanceTasks {
           }
         });
     long nowNanos = loop.getNanos();
+    spreadMeter.completeMeasurement(contacts, nowNanos);
     completeReassignments(healthyHeartbeats);
     if (isFailbackDue()) {
       returnLeaderships(healthyHeartbeats, nowNanos);

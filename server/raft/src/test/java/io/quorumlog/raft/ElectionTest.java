@@ -273,7 +273,9 @@ class ElectionTest {
   void activatesWinnerAfterBacklogOfSeveralSlices() {
     var quorum = startQuorum(14, 3, 3);
     SimulatedNode leader = quorum.waitForLeader();
-    quorum.getFollowers(leader).forEach(node -> node.machine.stallEventLoop("application", Duration.ofMillis(400)));
+    quorum
+        .getFollowers(leader)
+        .forEach(node -> node.machine.stallEventLoop("application", Duration.ofMillis(400)));
     for (int index = 0; index < 20; index++) {
       leader.appendEntry(quorum.createPayload(10_000));
     }
@@ -285,7 +287,8 @@ class ElectionTest {
     assertThat(quorum.waitForLeader().state.endOffset).isGreaterThan(committedEndOffset);
   }
 
-  @Test void electsLeaderOnDisksSlowerThanElectionTimeout() {
+  @Test
+  void electsLeaderOnDisksSlowerThanElectionTimeout() {
     var quorum = startQuorum(9, 3, 0);
     quorum.voters.forEach(
         node ->

@@ -34,6 +34,8 @@ public sealed interface LivenessMessage {
    * The durations in a {@link Heartbeat}.
    *
    * @param sendNanos the time of sending, on the broker's clock
+   * @param lossAppliedNanos when, on that clock, it applied the latest entry that deactivates a
+   *     broker, or 0
    * @param intervalNanos the next heartbeat to the same controller is due after this long
    * @param registeredNanos how long ago the process applied its registration, or 0
    * @param sampleAgeNanos how long ago the main event loop made the peer observations
@@ -43,6 +45,7 @@ public sealed interface LivenessMessage {
    */
   record Timing(
       long sendNanos,
+      long lossAppliedNanos,
       long intervalNanos,
       long registeredNanos,
       long sampleAgeNanos,

@@ -269,7 +269,7 @@ final class PartitionModel {
                             broker.getDisk().walPosition(),
                             false,
                             false,
-                            new LivenessMessage.Timing(0, 0, 0, 0, 0, 0),
+                            new LivenessMessage.Timing(0, 0, 0, 0, 0, 0, 0),
                             List.of())));
     applyRecords(PositionCheckpoint.planBatch(image, tracker, heartbeats, 0));
   }

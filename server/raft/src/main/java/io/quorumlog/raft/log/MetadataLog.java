@@ -51,7 +51,7 @@ public final class MetadataLog {
   private long markedCommitOffset;
   private boolean isLazyWriteScheduled;
   private boolean isMarkerOutdated;
- private boolean isMarkerSyncDue;
+  private boolean isMarkerSyncDue;
   private boolean isWriteRequested;
 
   /** When the outstanding write was submitted, or 0. */
@@ -239,16 +239,18 @@ public final class MetadataLog {
   public void requestLazyWrite() {
     if (!isLazyWriteScheduled) {
       isLazyWriteScheduled = true;
-      loop.schedule(LAZY_WRITE_DELAY_NANOS, () -> {
-        isLazyWriteScheduled = false;
-        isMarkerSyncDue |= isMarkerOutdated;
-        isMarkerOutdated = false;
-        requestWrite();
-      });
+      loop.schedule(
+          LAZY_WRITE_DELAY_NANOS,
+          () -> {
+            isLazyWriteScheduled = false;
+            isMarkerSyncDue |= isMarkerOutdated;
+            isMarkerOutdated = false;
+            requestWrite();
+          });
     }
   }
 
-/** Takes over another node's snapshot, unless this log already has the entries that it covers. */
+  /** Takes over another node's snapshot, unless this log already has the entries that it covers. */
   public void installSnapshot(Snapshot received) {
     if (!matchesPosition(received.position())) {
       if (received.history().contradictsPosition(entries.getPosition(commitOffset))) {

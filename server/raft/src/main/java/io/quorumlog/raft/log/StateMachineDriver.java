@@ -19,25 +19,27 @@ import org.jspecify.annotations.Nullable;
  * queued tasks refer only to entries that the log holds until a later snapshot.
  */
 public final class StateMachineDriver implements CommitListener {
-  /** One task applies entries of about this size, and then the loop serves its connections again. */
+  /**
+   * One task applies entries of about this size, and then the loop serves its connections again.
+   */
   private static final long SLICE_BYTES = 16 * 1024;
 
   /** A task that runs once the entries below {@code endOffset} are applied, and before the next. */
   private record OrderedTask(long endOffset, Runnable task) {}
 
-private final NodeRuntime runtime;
+  private final NodeRuntime runtime;
   private final EventLoop loop;
   private final StateMachine stateMachine;
   private final SnapshotFiles snapshotFiles;
   private final Consumer<Snapshot> onSnapshotWritten;
   private final Worker worker;
   private final long intervalBytes;
-  
+
   private final int intervalEntryCount;
 
   private final ArrayDeque<LogEntry> unappliedEntries = new ArrayDeque<>();
   private final ArrayDeque<OrderedTask> orderedTasks = new ArrayDeque<>();
- private boolean isSliceScheduled;
+  private boolean isSliceScheduled;
   private volatile LogPosition appliedPosition = LogPosition.EMPTY;
   private EpochHistory history = EpochHistory.EMPTY;
   private @Nullable VoterSet voters;
@@ -56,9 +58,8 @@ private final NodeRuntime runtime;
       EventLoop loop,
       StateMachine stateMachine,
       MetadataLog log,
-      
       Consumer<Snapshot> onSnapshotWritten) {
-    
+
     this.runtime = runtime;
     this.loop = loop;
     this.stateMachine = stateMachine;
@@ -82,15 +83,17 @@ private final NodeRuntime runtime;
   public void handleSnapshot(Snapshot snapshot) {
     loop.execute(
         () -> {
-          while (!orderedTasks.isEmpty()) { applyNextEntry(); }
- // The snapshot includes the remaining entries.
- unappliedEntries.clear();
+          while (!orderedTasks.isEmpty()) {
+            applyNextEntry();
+          }
+          // The snapshot includes the remaining entries.
+          unappliedEntries.clear();
           history = snapshot.history();
           voters = snapshot.voters();
           lastSnapshotSizeBytes = snapshot.bytes().length;
           startInterval();
           stateMachine.loadSnapshot(snapshot.getEndOffset(), snapshot.bytes());
- appliedPosition = snapshot.position();
+          appliedPosition = snapshot.position();
         });
   }
 
@@ -115,13 +118,15 @@ private final NodeRuntime runtime;
    * call and before all later ones. Called on the thread that delivers entries.
    */
   public void runAfterDeliveredEntries(Runnable task) {
-    loop.execute(() -> {
-      if (unappliedEntries.isEmpty()) {
-        task.run();
-      } else {
-        orderedTasks.add(new OrderedTask(getAppliedEndOffset() + unappliedEntries.size(), task));
-      }
-    });
+    loop.execute(
+        () -> {
+          if (unappliedEntries.isEmpty()) {
+            task.run();
+          } else {
+            orderedTasks.add(
+                new OrderedTask(getAppliedEndOffset() + unappliedEntries.size(), task));
+          }
+        });
   }
 
   private void applySlice() {
@@ -149,12 +154,13 @@ private final NodeRuntime runtime;
     appliedPosition = new LogPosition(entry.epoch(), appliedPosition.endOffset() + 1);
     bytesUntilSnapshot -= entry.getSizeBytes();
     entriesUntilSnapshot--;
-    while (!orderedTasks.isEmpty() && orderedTasks.getFirst().endOffset() == getAppliedEndOffset()) {
+    while (!orderedTasks.isEmpty()
+        && orderedTasks.getFirst().endOffset() == getAppliedEndOffset()) {
       orderedTasks.remove().task().run();
     }
   }
 
-/** Draws the next thresholds, so that nodes that apply the same log do not snapshot together. */
+  /** Draws the next thresholds, so that nodes that apply the same log do not snapshot together. */
   private void startInterval() {
     double share = loop.getRandom().nextDouble(0.5, 1);
     bytesUntilSnapshot = (long) Math.ceil(share * Math.max(intervalBytes, lastSnapshotSizeBytes));

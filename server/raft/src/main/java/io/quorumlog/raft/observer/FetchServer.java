@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +37,8 @@ import org.jspecify.annotations.Nullable;
  * may be called from any thread.
  */
 public final class FetchServer implements CommitListener {
-  
 
-private static final int NO_OBSERVER_ID = -1;
+  private static final int NO_OBSERVER_ID = -1;
   private static final long NO_RETAINED_OFFSET = Long.MAX_VALUE;
 
   /**

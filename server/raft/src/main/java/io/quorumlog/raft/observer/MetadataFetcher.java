@@ -19,7 +19,6 @@ import io.quorumlog.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,10 +39,8 @@ final class MetadataFetcher {
    */
   private static final long MAX_BACKLOG_BYTES = 2 * 1024 * 1024;
 
-  
+  private final NodeRuntime runtime;
 
-private final NodeRuntime runtime;
-  
   private final MetadataLog log;
   private final VoterLinks<FetchMessage> links;
   private final StateMachineDriver driver;
@@ -55,7 +52,6 @@ private final NodeRuntime runtime;
   private final Set<Integer> fetchingVoterIds = new TreeSet<>();
 
   private boolean isFetchRetryScheduled;
-  
 
   MetadataFetcher(
       NodeRuntime runtime,
@@ -67,18 +63,11 @@ private final NodeRuntime runtime;
       VoterLinks<FetchMessage> links,
       IntPredicate isUsableSource) {
     this.runtime = runtime;
-    
+
     this.log = log;
     this.links = links;
-    driver =
-        new StateMachineDriver(
-            runtime,
-            settings,
-            loop,
-            stateMachine,
-            log,
-            
-            this::compactLog);
+    driver = new StateMachineDriver(runtime, settings, loop, stateMachine, log, this::compactLog);
+
     feed = new CommitFeed(log, List.of(driver));
     log.setAppendListener(log::requestLazyWrite);
     selector =
@@ -146,9 +135,7 @@ private final NodeRuntime runtime;
     }
   }
 
-  
-
-/** A source that has committed nothing in this log's last epoch has nothing to add to it. */
+  /** A source that has committed nothing in this log's last epoch has nothing to add to it. */
   private int getMinSourceEpoch() {
     return log.getEntries().getEndPosition().epoch();
   }

@@ -19,10 +19,8 @@ import io.quorumlog.raft.message.FetchMessage.ObserverStatus;
 import io.quorumlog.raft.message.FetchMessage.SourceStatus;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
-import io.quorumlog.runtime.Service;
 import java.util.SortedMap;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,9 +31,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class MetadataObserver implements Observer, VoterLink.Listener<FetchMessage> {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataObserver.class);
-  
 
-private final NodeRuntime runtime;
+  private final NodeRuntime runtime;
   private final int observerId;
   private final MetadataLog log;
   private final ControllerDirectory directory;
@@ -150,9 +147,12 @@ private final NodeRuntime runtime;
   }
 
   /** While a majority of controllers answers, the others are dialed at the rate of keep-alives. */
-@Override public long getReconnectDelayNanos() {
+  @Override
+  public long getReconnectDelayNanos() {
     long usableCount = links.getIds().stream().filter(this::isUsableSource).count();
-    return 2 * usableCount > links.getIds().size() ? FetchProtocol.LINK.keepaliveIntervalNanos() : 0;
+    return 2 * usableCount > links.getIds().size()
+        ? FetchProtocol.LINK.keepaliveIntervalNanos()
+        : 0;
   }
 
   @Override

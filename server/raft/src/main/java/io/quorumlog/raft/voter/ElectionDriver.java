@@ -1,6 +1,5 @@
 package io.quorumlog.raft.voter;
 
-import java.util.function.BooleanSupplier;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.raft.Voter;
 import io.quorumlog.raft.cluster.ControllerDirectory;
@@ -30,6 +29,7 @@ import io.quorumlog.raft.message.VoterMessage;
 import io.quorumlog.raft.observer.FetchServer;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,13 +48,12 @@ final class ElectionDriver {
   private final FetchServer fetchServer;
   private final GenesisGuard genesisGuard;
   private final BooleanSupplier isApplicationLoading;
-private final Runnable onLeaderChange;
+  private final Runnable onLeaderChange;
 
   private ElectionState state;
   private LogPosition observedPosition = LogPosition.EMPTY;
   private long lastLeaderMessageNanos;
   private long nextWarningNanos;
-  
 
   /**
    * Whether a write has succeeded since the start. A voter whose disk refuses writes halts on its
@@ -67,8 +66,9 @@ private final Runnable onLeaderChange;
       VoterContext context,
       FetchServer fetchServer,
       GenesisGuard genesisGuard,
-      BooleanSupplier isApplicationLoading, Runnable onLeaderChange) {
-this.isApplicationLoading = isApplicationLoading;
+      BooleanSupplier isApplicationLoading,
+      Runnable onLeaderChange) {
+    this.isApplicationLoading = isApplicationLoading;
     this.context = context;
     this.log = context.log();
     this.fetchServer = fetchServer;
@@ -90,9 +90,7 @@ this.isApplicationLoading = isApplicationLoading;
     };
   }
 
-  
-
-/** See {@link NodeView#observedPosition}. */
+  /** See {@link NodeView#observedPosition}. */
   void setObservedPosition(LogPosition position) {
     observedPosition = position;
   }

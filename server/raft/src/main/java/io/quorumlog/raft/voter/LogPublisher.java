@@ -65,7 +65,6 @@ final class LogPublisher {
             applicationLoop,
             stateMachine,
             log,
-            
             snapshot -> context.loop().execute(() -> compactLog(snapshot)));
     feed = new CommitFeed(log, List.of(fetchServer, driver));
     snapshotIntervalBytes = settings.get(RaftSettings.SNAPSHOT_INTERVAL_BYTES);
@@ -85,7 +84,8 @@ final class LogPublisher {
   void publishChanges() {
     publishVoters();
     feed.deliverUpTo(log.getCommitOffset());
-    if (!context.verification().isVerified() || getAppliedEndOffset() < log.getSnapshot().getEndOffset()) {
+    if (!context.verification().isVerified()
+        || getAppliedEndOffset() < log.getSnapshot().getEndOffset()) {
       catchUpEndOffset = feed.getDeliveredEndOffset();
     }
   }

@@ -51,7 +51,7 @@ public final class QuorumMember {
   private final ElectionDriver election;
   private final FetchServer fetchServer;
   private final LogPublisher publisher;
-  
+
   private final Voter.LeaderListener leaderListener;
 
   private @Nullable Leadership leadership;
@@ -80,7 +80,7 @@ public final class QuorumMember {
     log = context.log();
     genesisGuard = new GenesisGuard(context);
     fetchServer = new FetchServer(runtime, settings, loop, new ObserverListener());
-    
+
     publisher =
         new LogPublisher(
             context,
@@ -89,9 +89,15 @@ public final class QuorumMember {
             stateMachine,
             fetchServer,
             () -> leadership == null ? LongStream.empty() : leadership.streamRetainedOffsets());
-    
-    election = new ElectionDriver(context, fetchServer, genesisGuard, publisher::isApplicationLoading, this::handleLeaderChange);
-leaderListener = listener;
+
+    election =
+        new ElectionDriver(
+            context,
+            fetchServer,
+            genesisGuard,
+            publisher::isApplicationLoading,
+            this::handleLeaderChange);
+    leaderListener = listener;
     log.setSyncListener(this::handleSync);
     loop.execute(this::startVoter);
   }
@@ -198,7 +204,7 @@ leaderListener = listener;
         log.getCommitOffset(),
         log.getState());
     publishChanges();
-    
+
     context.transport().updateLinks();
     context.clock().startTicks(this::handleTick);
   }

@@ -41,9 +41,8 @@ import org.slf4j.LoggerFactory;
 final class VoterTransport implements VoterLink.Listener<Envelope> {
   private static final Logger LOG = LoggerFactory.getLogger(VoterTransport.class);
   private static final int REFUSED_PINGS_BEFORE_WARNING = 10;
-  
 
-private static final int MAX_ANNOUNCEMENT_COUNT = 2 * VoterSet.MAX_SIZE;
+  private static final int MAX_ANNOUNCEMENT_COUNT = 2 * VoterSet.MAX_SIZE;
 
   private record Announcement(Endpoint endpoint, long pingNanos) {}
 
@@ -83,8 +82,8 @@ private static final int MAX_ANNOUNCEMENT_COUNT = 2 * VoterSet.MAX_SIZE;
   private final VoterLinks<Envelope> links;
 
   /**
-   * The controllers that have pinged this one within the timeout of a link. A leader or candidate may not be in this
-   * node's log yet, and a non-voter is in none.
+   * The controllers that have pinged this one within the timeout of a link. A leader or candidate
+   * may not be in this node's log yet, and a non-voter is in none.
    */
   private final Map<Integer, Announcement> announcements = new TreeMap<>();
 
@@ -128,7 +127,7 @@ private static final int MAX_ANNOUNCEMENT_COUNT = 2 * VoterSet.MAX_SIZE;
             timing.getConnectionTimeoutNanos(),
             timing.getConnectionTimeoutNanos(),
             timing.getHeartbeatIntervalNanos());
-    
+
     links = new VoterLinks<>(network, clock, protocol, this);
     VoterMessage.linkFailoverCodecs();
     network.serve(Service.RAFT, InboundHandler::new);
@@ -180,7 +179,7 @@ private static final int MAX_ANNOUNCEMENT_COUNT = 2 * VoterSet.MAX_SIZE;
   }
 
   void updateLinks() {
-lastLinkUpdateNanos = clock.getNanos();
+    lastLinkUpdateNanos = clock.getNanos();
     announcements
         .values()
         .removeIf(
@@ -198,7 +197,7 @@ lastLinkUpdateNanos = clock.getNanos();
 
   void handleTick() {
     // Pings and pongs carry the addresses, so those change at most once per keep-alive.
-if (clock.getNanos() - lastLinkUpdateNanos >= protocol.keepaliveIntervalNanos()) {
+    if (clock.getNanos() - lastLinkUpdateNanos >= protocol.keepaliveIntervalNanos()) {
       updateLinks();
     }
     links.handleTick();
