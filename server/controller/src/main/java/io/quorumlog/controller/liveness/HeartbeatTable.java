@@ -81,6 +81,12 @@ final class HeartbeatTable {
     if (previous != null && gapNanos < timeouts.maxSessionNanos()) {
       entry.delays.recordDelay(nowNanos, gapNanos - previous.timing().intervalNanos());
     }
+    // A broker raises its rate to a standby when the active controller fails. The standby has seen
+    // a tenth of its delays until then, and the failover adds to them, so it assumes a long one.
+    if (previous != null
+        && previous.timing().intervalNanos() > heartbeat.timing().intervalNanos()) {
+      entry.delays.recordDelay(nowNanos, timeouts.sessionNanos());
+    }
     entry.directArrivalNanos = nowNanos;
     entry.dueNanos = nowNanos + heartbeat.timing().intervalNanos();
     entry.setHeartbeat(heartbeat, nowNanos);

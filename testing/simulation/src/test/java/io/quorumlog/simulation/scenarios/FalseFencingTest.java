@@ -122,6 +122,37 @@ class FalseFencingTest {
     assertThat(scenario.getEventCount("controller.broker_fenced")).isOne();
   }
 
+  /**
+   * A controller failover costs every broker CPU time, which pauses some on saturated machines. The
+   * successor has had too few heartbeats to know which brokers those are.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1500, 4000})
+  void fencesNobodyForPauseAfterControllerFailover(int delayMillis) {
+    scenario.runForMillis(4000);
+    active.getMachine().crash();
+    scenario.cluster.waitUntil("another controller is active", this::isAnotherControllerActive);
+    scenario.runForMillis(10 + delayMillis);
+
+    scenario.getMachine(1).pause();
+    scenario.runForMillis(700);
+    scenario.getMachine(1).resume();
+    scenario.runForMillis(1000);
+
+    assertNobodyWasFenced();
+  }
+
+  @Test
+  void fencesBrokerThatLosesPowerWithActiveControllerWithinOneSecond() {
+    scenario.runForMillis(4000);
+
+    active.getMachine().losePower();
+    scenario.getMachine(1).losePower();
+    scenario.runForMillis(900);
+
+    assertThat(scenario.getState().leaderId()).isIn(2, 3);
+  }
+
   /** Pauses of 200 ms, busy CPUs, 50 ms syncs and 1% packet loss, on every node at once. */
   @Test
   void fencesNobodyUnderNoise() {
