@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
@@ -73,6 +74,7 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "The log level for --seed (default: ${DEFAULT-VALUE}).")
   String logLevel = "info";
 
+  private static final int SEEDS_PER_PROGRESS_LINE = 100;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final LongAdder cpuNanos = new LongAdder();
@@ -116,8 +118,19 @@ public final class SimulateCommand implements Callable<Integer> {
 
   private void runRange(long firstSeed, long lastSeed) {
     try (ExecutorService pool = Executors.newFixedThreadPool(threadCount)) {
-      LongStream.rangeClosed(firstSeed, lastSeed)
-          .forEach(seed -> pool.execute(() -> runSeed(new Simulator(seed))));
+      List<CompletableFuture<Void>> runs =
+          LongStream.rangeClosed(firstSeed, lastSeed)
+              .mapToObj(
+                  seed -> CompletableFuture.runAsync(() -> runSeed(new Simulator(seed)), pool))
+              .toList();
+      for (int index = 0; index < runs.size(); index++) {
+        runs.get(index).join();
+        if ((index + 1) % SEEDS_PER_PROGRESS_LINE == 0) {
+          System.err.printf(
+              "seeds %d..%d have ended; %.1f s of CPU time so far%n",
+              firstSeed, firstSeed + index, cpuNanos.sum() / 1e9);
+        }
+      }
     }
   }
 
