@@ -6,6 +6,7 @@ import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.controller.balancer.BalancerService;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.simulated.Simulator;
+import io.quorumlog.simulation.ClusterBuilder;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.client.Acks;
 import java.io.IOException;
@@ -23,11 +24,11 @@ final class Clusters {
     return startCluster(configureCluster(voterCount, brokerCount));
   }
 
-  static SimulatedCluster startCluster(SimulatedCluster.Builder builder) {
+  static SimulatedCluster startCluster(ClusterBuilder builder) {
     return builder.build(ResourceLimits.applyTo(new Simulator(1)));
   }
 
-  static SimulatedCluster.Builder configureCluster(int voterCount, int brokerCount) {
+  static ClusterBuilder configureCluster(int voterCount, int brokerCount) {
     return SimulatedCluster.builder()
         .voterCount(voterCount)
         .brokerCount(brokerCount)

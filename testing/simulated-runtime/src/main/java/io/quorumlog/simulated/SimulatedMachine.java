@@ -3,7 +3,9 @@ package io.quorumlog.simulated;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.runtime.MemoryBudget;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -24,6 +26,7 @@ public final class SimulatedMachine {
   private final SimulatedDisk disk;
   private final SimulatedSharedMemory sharedMemory = new SimulatedSharedMemory();
   final Map<String, Long> eventCounts = new HashMap<>();
+  private final List<Runnable> checks = new ArrayList<>();
   private @Nullable SimulatedProcess process;
   private MemoryBudget memoryBudget = MemoryBudget.LARGE;
   private boolean powered = true;
@@ -76,6 +79,14 @@ public final class SimulatedMachine {
   /** Returns how often the processes of this machine have counted {@code eventName}. */
   public long getEventCount(String eventName) {
     return eventCounts.getOrDefault(eventName, 0L);
+  }
+
+  /**
+   * Runs {@code check} after every event in which this machine's code has run. Unlike that of
+   * {@link Simulator#addInvariantCheck}, its cost does not grow with the cluster.
+   */
+  public void addCheck(Runnable check) {
+    checks.add(check);
   }
 
   /** Powers the machine on and returns the runtime of a new, empty process. */
@@ -195,6 +206,12 @@ public final class SimulatedMachine {
   @Override
   public String toString() {
     return host;
+  }
+
+  void runChecks() {
+    for (int checkIndex = 0; checkIndex < checks.size(); checkIndex++) {
+      checks.get(checkIndex).run();
+    }
   }
 
   long getSendDelayNanos() {

@@ -38,7 +38,6 @@ public final class Simulator {
   private final SimulatedNetwork network;
   private final Map<String, SimulatedMachine> machines = new LinkedHashMap<>();
   private final List<Runnable> invariantChecks = new ArrayList<>();
-  private final List<Consumer<SimulatedMachine>> machineChecks = new ArrayList<>();
 
   /** The machines whose code has run since the last checks. */
   private final List<SimulatedMachine> uncheckedMachines = new ArrayList<>();
@@ -101,14 +100,6 @@ public final class Simulator {
   /** Runs {@code check} after every event. An exception from it fails the run. */
   public void addInvariantCheck(Runnable check) {
     invariantChecks.add(check);
-  }
-
-  /**
-   * Runs {@code check} after every event for each machine whose code has run in it. Unlike that of
-   * {@link #addInvariantCheck}, its cost does not grow with the cluster.
-   */
-  public void addMachineCheck(Consumer<SimulatedMachine> check) {
-    machineChecks.add(check);
   }
 
   /** Lets halts that match {@code filter} pass. Every other halt fails the run. */
@@ -246,10 +237,7 @@ public final class Simulator {
 
   private void runMachineChecks() {
     while (!uncheckedMachines.isEmpty()) {
-      SimulatedMachine machine = uncheckedMachines.removeLast();
-      for (int index = 0; index < machineChecks.size(); index++) {
-        machineChecks.get(index).accept(machine);
-      }
+      uncheckedMachines.removeLast().runChecks();
     }
   }
 

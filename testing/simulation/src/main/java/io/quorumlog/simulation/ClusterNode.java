@@ -35,7 +35,6 @@ public final class ClusterNode {
   private final History history;
   private Settings settings;
   private @Nullable Node node;
-  private ClusterImage previousImage = ClusterImages.createEmpty();
   private OptionalInt activeEpoch = OptionalInt.empty();
 
   ClusterNode(
@@ -79,7 +78,6 @@ public final class ClusterNode {
 
   /** Starts a process over whatever the disk holds. */
   public void start() {
-    previousImage = getImage();
     node = null;
     node =
         machine.start(
@@ -95,9 +93,12 @@ public final class ClusterNode {
     Objects.requireNonNull(node).shutDown(machine::crash);
   }
 
-  /** Returns the metadata of the running process, or of the last one that started. */
+  /**
+   * Returns the metadata of the running process, or of the last one. It is empty after a failed
+   * start.
+   */
   public ClusterImage getImage() {
-    return node == null ? previousImage : getMetadataView().getImage();
+    return node == null ? ClusterImages.createEmpty() : getMetadataView().getImage();
   }
 
   /** Parses what the node has synced of its metadata log. */

@@ -2,6 +2,7 @@ package io.quorumlog.simulation.run;
 
 import io.quorumlog.controller.balancer.BalancerService;
 import io.quorumlog.simulated.Simulator;
+import io.quorumlog.simulation.ClusterBuilder;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.replica.ReplicaInvariants;
@@ -196,7 +197,7 @@ final class SeededRun {
     simulator.getNetwork().setDelay(Duration.ofNanos(50_000), maxDelay);
     simulator.getNetwork().setMaxRetransmissionDelay(Duration.ofMillis(drawValue(1, 200, 1000)));
     simulator.getNetwork().setWriteBufferBytes(drawValue(2048, 1 << 20));
-    SimulatedCluster.Builder builder = SimulatedCluster.builder();
+    ClusterBuilder builder = SimulatedCluster.builder();
     if (runsBalancer) {
       BalancerWorkload.configureCluster(builder);
     }

@@ -8,8 +8,8 @@ import io.quorumlog.metadata.LeaderlessSummary;
 import io.quorumlog.replication.DivergedFile;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulation.ClusterBuilder;
 import io.quorumlog.simulation.ClusterNode;
-import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.Outcome;
 import java.nio.ByteBuffer;
@@ -247,7 +247,7 @@ class PartitionRecoveryTest {
     assertThat(scenario.getEventCount("replication.unassigned_log_kept")).isOne();
   }
 
-  private static SimulatedCluster.Builder createBuilder() {
+  private static ClusterBuilder createBuilder() {
     return Scenario.createBuilder().setting("offsets.topic.replication.factor", 5);
   }
 

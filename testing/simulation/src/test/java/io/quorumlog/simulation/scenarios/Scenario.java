@@ -12,6 +12,7 @@ import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.SimulatedNetwork;
 import io.quorumlog.simulated.Simulator;
+import io.quorumlog.simulation.ClusterBuilder;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.Observation;
@@ -55,7 +56,7 @@ final class Scenario {
     this(createBuilder());
   }
 
-  Scenario(SimulatedCluster.Builder builder) {
+  Scenario(ClusterBuilder builder) {
     cluster = builder.build();
     simulator = cluster.getSimulator();
     network = simulator.getNetwork();
@@ -67,7 +68,7 @@ final class Scenario {
     runForMillis(3500);
   }
 
-  static SimulatedCluster.Builder createBuilder() {
+  static ClusterBuilder createBuilder() {
     return SimulatedCluster.builder()
         .seed(Long.getLong("scenario.seed", 1))
         .voterCount(5)

@@ -146,11 +146,7 @@ final class DiskFaultBudget {
   /** A fault cannot spare the replicas of a partition whose creation has not committed yet. */
   private void inspectNewPartitions() {
     ClusterImage previous = inspectedImage;
-    for (ClusterNode controller : cluster.getControllers()) {
-      if (controller.getImage().getEndOffset() > inspectedImage.getEndOffset()) {
-        inspectedImage = controller.getImage();
-      }
-    }
+    inspectedImage = cluster.getImage();
     if (inspectedImage.getEndOffset() == previous.getEndOffset()) {
       return;
     }
@@ -170,10 +166,10 @@ final class DiskFaultBudget {
         .anyMatch(brokerId -> brokerId != excludedId && !damagedBrokerEpochs.containsKey(brokerId));
   }
 
-  /** Includes what only a controller that has restarted since had applied. */
+  /** A broker may apply an entry before any controller does. */
   private ClusterImage findLatestImage() {
     return Stream.concat(
-            Stream.of(inspectedImage), cluster.getNodes().stream().map(ClusterNode::getImage))
+            Stream.of(cluster.getImage()), cluster.getNodes().stream().map(ClusterNode::getImage))
         .max(Comparator.comparingLong(ClusterImage::getEndOffset))
         .orElseThrow();
   }

@@ -2,6 +2,7 @@ package io.quorumlog.simulation.run.workload;
 
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.TopicConfigCatalog;
+import io.quorumlog.simulation.ClusterBuilder;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.Outcome;
@@ -58,7 +59,7 @@ public final class BalancerWorkload extends Workload {
   /**
    * Makes the balancer plan often and for any load, in cells that even a small cluster has two of.
    */
-  public static void configureCluster(SimulatedCluster.Builder builder) {
+  public static void configureCluster(ClusterBuilder builder) {
     builder
         .setting("load.report.interval.ms", 100)
         .setting("balancer.min.load.micros", 1)
