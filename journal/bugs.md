@@ -53,6 +53,7 @@ All are fixed unless the last section lists them.
 | A second voter that alone had synced its addition needed witnesses, but no broker knew of it (`VoterChangeTest.electsSecondVoterWhenOnlyItHasSyncedItsAddition`). | `RandomFaultTest`, 1 of 3,000 seeds |
 | The empty controllers of an outdated voter list created a second cluster, and a broker halted on its id (`GenesisTest`). | Seed 12881370 at d28c662 |
 | A broker that was cut off from the controllers only, and deposed by its peers, kept naming itself as the leader in Metadata responses. | Review of a multi-machine run |
+| A leader that was the only ISR member and reached no follower [kept its partition](leader-authority.md#a-leader-without-followers-kept-its-partition), although an ELR member reached another replica. | Simulator, seeds 3002579, 3003731, 3004199 and 3005555 at ed4417fe |
 | A follower whose syncs took over 350 ms left an ISR that needed it for its minimum, so a delay became failed writes. | Seeded simulation |
 | Each coordinator change restarted the session of a dead member, so a partition had no owner for 138 s. | Independent check |
 | Faults of several controllers got a healthy leader fenced while its peers heard it. | Simulator, 2 of 102,400 seeds |
@@ -138,7 +139,6 @@ All are fixed unless the last section lists them.
 | A librdkafka 2.14 consumer hung in a synchronous commit while brokers failed. | Probably a [deadlock in the client](dependency-contracts.md#a-librdkafka-consumer-that-hangs-in-a-commit), which scripted brokers reproduce. |
 | An isolated broker can answer a Metadata request just after its first refused write, because its last peer times out after the followers of that partition. | It failed `ClientRecoveryTest.stopsNamingItselfAsLeaderWhileIsolated` under one schedule. Refusing Metadata as soon as one leader is isolated would disconnect the clients of healthy partitions during a controller outage. |
 | With 12 brokers per core, overload or noise still causes an occasional election or false fencing. | See [the measurements of 0.1](measurements-of-0.1.md#400-brokers-on-one-machine). |
-| A leader that is the only ISR member and reaches no follower keeps its partition, although an ELR member and a newly added replica reach each other. | Simulated: seeds 3002579, 3003731, 3004199 and 3005555 at ed4417fe. In the first, of replicas 4, 1 and 2, broker 4 crashed and broker 2 was cut off from the other brokers. Broker 1 handed over to broker 2, and the repair then added broker 3, which can copy only from the leader. Nothing is lost, but writes fail until the link returns. A handover to the ELR would end that, but would repeat for ever between two replicas that cannot reach each other. `AvailabilityRule` no longer counts such an added replica. |
 | A machine with 100 ms of delay, or a capped disk, kept its leaderships and ISR memberships. | One run each on separate machines at ed4417fe. The detector of slow brokers did not fire, although its simulated tests pass. Not diagnosed. |
 | After a power loss of all machines at full load, one generator's consumers fell further behind for 90 s. | The topic's other group had the missing record, so nothing was lost. Reads of a backlog probably cost more CPU than the slowest machine had left. Not profiled. |
 | With random topic names, records waited for over 90 s while the balancer was still gathering each application's topics. | One machine stayed saturated for four minutes. The benchmark offers the full rate to cold brokers at once. |

@@ -43,6 +43,27 @@ consumers and kcat all had the next record 1.1 s after the cut. One case remains
 of the majority, reconnects and asks it again. `UnconfirmedLeaderTest` failed before in two of four cases. The price: without controllers, a partition with a dead follower no longer
 reports its start offset, so only consumers that have a position can read it.
 
+## A leader without followers kept its partition
+
+Four seeds of ed4417fe left a partition unwritable while two of its replicas reached each other. In seed 3002579, of replicas 4, 1 and 2, broker 4 crashed and
+broker 2 was cut off from the other brokers. Broker 1 could not tell which end of the link had failed, and handed over to broker 2. The repair then added broker 3, which reached
+broker 1 but could copy only from the leader. The first reaction (c73ecdde) was to exempt added replicas from `AvailabilityRule`. That hid the fault, and is undone.
+
+| Option | Result |
+|---|---|
+| The sole ISR member hands over to the ELR, as it does to followers | Two replicas that reach nobody pass the leadership back and forth for ever. Not built |
+| The same, once for each change of the replica set | Misses a link that returns between two other replicas, which the leader cannot see. Not built |
+| The leader proposes it, and the controller refuses while the successor reaches nobody | A refusal promises that no delayed copy of the proposal commits. Keeping that promise would cost a partition epoch for each attempt. Not built |
+| **The controller decides from the peers that each heartbeat lists** | Taken: `DisconnectedLeaderMoves` |
+
+It moves the leadership only from a broker that reaches too few replicas to a verified ISR or ELR member that reaches enough, so a second move needs a change of the links.
+A wrong move costs no write, because the partition accepts none. It runs with the position checkpoint, and so has no timer of its own. Two of the four cases of
+`DisconnectedLeaderTest` failed before. The model permits the move at any moment, and loses a record if the successor is unverified (`-DUNVERIFIED_SUCCESSOR`).
+
+With the rule as first written, two of the seeds then passed, and two failed on another partition. There the rule was wrong. In seed 3004199 the two replicas that reached each other had both just been added and
+were empty. In 3005555 one was empty, and the other had left the ISR while the leader could still commit. Electing either would break the first promise. The rule now requires
+a pair with an added replica to include an ISR or ELR member. Pairs of original replicas count as before, and `AvailabilityMonitorTest` shows that it rejects the outage above.
+
 ## Load removed live followers
 
 With real processes and a producer that is not idempotent, 8 records of 90 MB were stored as 11 (`LargeRecordTest`). Four rules took load for failure:

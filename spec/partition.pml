@@ -36,6 +36,7 @@
  *   NO_REMARKING          a replica that joins the ISR does not make the others former members
  *   STALE_COMMIT_BOUND    the commit bound is kept when the ISR grows
  *   PROOF_OF_ANY_PROCESS  a clean shutdown verifies a disk that was restored afterwards
+ *   UNVERIFIED_SUCCESSOR  an ELR member that has restarted without a proof replaces a leader
  *   NO_EPOCH_FENCING      a follower accepts a leader whose epoch it knows to have ended
  */
 
@@ -225,6 +226,14 @@ inline electBestLog() {
   }
   electLeader(best)
 }
+
+/* DisconnectedLeaderMoves. Links are not modeled, so the move can happen at any moment. */
+#ifdef UNVERIFIED_SUCCESSOR
+#define SUCCESSORS (elr & unfenced)
+#else
+#define SUCCESSORS (elr & unfenced & ~unverified)
+#endif
+#define MAY_REPLACE_LEADER(r) (leader != NO_LEADER && COUNT(isr) < 2 && HAS(SUCCESSORS, r))
 
 /* PositionCheckpoint */
 #define FORMER_MEMBERS (unverified & ~elr)
@@ -465,6 +474,7 @@ inline dropUnusedImages() {
   :: d_step { leader == NO_LEADER && IS_PROVEN(r) -> electLeader(r) } \
   :: d_step { MAY_FAIL && HAS(running & isr, r) -> faultCount++; fenceBroker(r) } \
   :: d_step { MAY_FAIL && HAS(isr, r) && leader != r -> faultCount++; bits = isr; changeIsr(r, bits) } \
+  :: d_step { MAY_FAIL && MAY_REPLACE_LEADER(r) -> faultCount++; changeIsr(r, BIT(r)) } \
   RESTART_STEPS(r, POWER_LOSS) RESTART_STEPS(r, CRASH) RESTART_STEPS(r, CLEAN_SHUTDOWN) \
   :: d_step { MAY_LOSE_DATA(r) -> restartBroker(r, POWER_LOSS, WIPED) } \
   :: d_step { MAY_STAY_DOWN(r) -> absent = BIT(r) }

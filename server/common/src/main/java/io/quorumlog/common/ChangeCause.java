@@ -15,6 +15,8 @@ public enum ChangeCause {
   ISR_PROPOSAL,
   /** Leaderships leave a slow broker. */
   SLOW_BROKER,
+  /** Leaderships leave a broker that reaches too few replicas. */
+  DISCONNECTED_LEADER,
   /** Leaderships return to their preferred replicas. */
   FAILBACK,
   /** The balancer starts moves. */

@@ -49,7 +49,7 @@ public final class ControllerSettings {
           "broker.position.checkpoint.interval.ms",
           2000,
           1,
-          "How often the brokers' WAL positions are recorded. A disk that is restored to an older state than the last record is detected.");
+          "How often the brokers' WAL positions are recorded. A disk that is restored to an older state than the last record is detected. Leaders that reach too few replicas for the min ISR are replaced at the same interval.");
 
   /**
    * Gains: after all replicas lose power, partitions recover unattended although a broker stays

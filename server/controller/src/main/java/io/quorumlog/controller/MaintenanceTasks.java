@@ -2,6 +2,7 @@ package io.quorumlog.controller;
 
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.NodeEvent;
+import io.quorumlog.controller.leadership.DisconnectedLeaderMoves;
 import io.quorumlog.controller.leadership.Failback;
 import io.quorumlog.controller.leadership.PositionCheckpoint;
 import io.quorumlog.controller.leadership.ReassignmentCompletion;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The active controller's periodic work: internal topics, witnesses, repairs, reassignments,
- * failback and WAL position checkpoints.
+ * failback, disconnected leaders and WAL position checkpoints.
  */
 final class MaintenanceTasks {
   private static final Logger LOG = LoggerFactory.getLogger(MaintenanceTasks.class);
@@ -93,6 +94,7 @@ final class MaintenanceTasks {
     }
     if (nowNanos >= nextCheckpointNanos) {
       nextCheckpointNanos = nowNanos + checkpointIntervalNanos;
+      replaceDisconnectedLeaders(healthyHeartbeats);
       pipeline.appendRecords(
           PositionCheckpoint.planBatch(
               pipeline.getImage(),
@@ -126,6 +128,19 @@ final class MaintenanceTasks {
       context.runtime().countEvent("controller.failback");
       pipeline.appendRecords(ChangeCause.FAILBACK, records);
       nextFailbackNanos = nowNanos + Failback.BATCH_INTERVAL_NANOS;
+    }
+  }
+
+  private void replaceDisconnectedLeaders(Map<Integer, Heartbeat> healthyHeartbeats) {
+    List<MetadataRecord> records =
+        DisconnectedLeaderMoves.planBatch(
+            pipeline.getImage(), context.tracker(), healthyHeartbeats);
+    if (!records.isEmpty()) {
+      LOG.info(
+          "Replacing leaders that reach too few replicas for the min ISR: {}",
+          BatchSummary.summarizeRecords(records));
+      context.runtime().countEvent("controller.disconnected_leader_replaced");
+      pipeline.appendRecords(records);
     }
   }
 

@@ -24,6 +24,7 @@ public final class PartitionTracker {
 
   private final Int2IntOpenHashMap leaderCounts = new Int2IntOpenHashMap();
   private final Set<PartitionId> leaderlessPartitions = new LinkedHashSet<>();
+  private final Set<PartitionId> ledPartitionsWithElr = new LinkedHashSet<>();
   private final Map<PartitionId, LastChange> failbackCandidates = new LinkedHashMap<>();
   private final Map<PartitionId, LastChange> partitionsWithFormerMembers = new LinkedHashMap<>();
 
@@ -67,6 +68,10 @@ public final class PartitionTracker {
     return Collections.unmodifiableSet(leaderlessPartitions);
   }
 
+  Set<PartitionId> getLedPartitionsWithElr() {
+    return Collections.unmodifiableSet(ledPartitionsWithElr);
+  }
+
   /** Returns the partitions whose preferred replica is in sync but does not lead. */
   Map<PartitionId, LastChange> getFailbackCandidates() {
     return Collections.unmodifiableMap(failbackCandidates);
@@ -98,6 +103,9 @@ public final class PartitionTracker {
       return;
     }
     leaderCounts.addTo(state.leaderId(), 1);
+    if (state.elrMask() != 0) {
+      ledPartitionsWithElr.add(partitionId);
+    }
     int preferredId = state.replicas()[0];
     if (state.leaderId() != preferredId && state.isInSync(preferredId)) {
       failbackCandidates.put(partitionId, lastChange);
@@ -113,6 +121,7 @@ public final class PartitionTracker {
       return;
     }
     leaderCounts.addTo(leaderId, -1);
+    ledPartitionsWithElr.remove(partitionId);
     failbackCandidates.remove(partitionId);
     partitionsWithFormerMembers.remove(partitionId);
     completableReassignments.remove(partitionId);

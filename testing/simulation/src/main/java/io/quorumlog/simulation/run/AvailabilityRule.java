@@ -44,27 +44,21 @@ final class AvailabilityRule {
         Arrays.stream(state.replicas())
             .mapToObj(cluster::getBroker)
             .filter(connectedBrokers::contains)
-            .filter(broker -> !isAddedWithoutSource(state, broker))
             .toList();
     return replicas.stream()
-        .anyMatch(
-            first ->
-                replicas.stream()
-                    .anyMatch(second -> !first.equals(second) && areConnected(first, second)));
+        .anyMatch(first -> replicas.stream().anyMatch(second -> canFormIsr(state, first, second)));
   }
 
   /**
-   * Returns whether a reassignment has added {@code broker}, and it cannot copy the log from a
-   * leader that is still connected to the quorum. It was never in sync, so the rule excludes it.
+   * Any two of the three original replicas include one with every committed record. A replica that
+   * a reassignment has added starts empty, so it needs a partner from the ISR or ELR.
    */
-  private boolean isAddedWithoutSource(PartitionState state, ClusterNode broker) {
-    int replicaBit = state.getReplicaBit(broker.getId());
-    if ((state.getAddedMask() & ~state.isrMask() & ~state.elrMask() & replicaBit) == 0
-        || state.leaderId() == PartitionState.NO_LEADER) {
-      return false;
-    }
-    ClusterNode leader = cluster.getBroker(state.leaderId());
-    return connectedBrokers.contains(leader) && !areConnected(leader, broker);
+  private boolean canFormIsr(PartitionState state, ClusterNode first, ClusterNode second) {
+    int pairMask = state.getReplicaBit(first.getId()) | state.getReplicaBit(second.getId());
+    return !first.equals(second)
+        && areConnected(first, second)
+        && ((pairMask & state.getAddedMask()) == 0
+            || (pairMask & (state.isrMask() | state.elrMask())) != 0);
   }
 
   /** Returns the largest group of controllers that all reach each other and no further one. */

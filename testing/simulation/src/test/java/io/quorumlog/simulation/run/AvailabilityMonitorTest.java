@@ -7,6 +7,7 @@ import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.client.AdminRequests;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
@@ -27,10 +28,27 @@ class AvailabilityMonitorTest {
     assertThat(checkAfterPowerLoss(350, 1, 2)).isZero();
   }
 
-  /** Broker 1 hands over to broker 2, which the replacement for broker 3 cannot copy from. */
   @Test
-  void requiresNothingOfAddedReplicaThatCannotReachLeader() {
-    SimulatedCluster cluster = SimulatedCluster.builder().brokerCount(4).build();
+  void rejectsDisconnectedLeaderWhileElrMemberReachesAddedReplica() {
+    assertThatThrownBy(() -> checkAfterReassignment(List.of(1, 2, 4)))
+        .hasMessageContaining("orders-0 is not writable 8 s after the faults began");
+  }
+
+  @Test
+  void requiresNothingOfTwoEmptyReplicas() {
+    assertThat(checkAfterReassignment(List.of(2, 4, 5), 1)).isZero();
+  }
+
+  /**
+   * Makes broker 2 the only ISR member, cuts it off from the other brokers, and starts a move to
+   * {@code targetIds}. The controller replaces no disconnected leader in this time.
+   */
+  private static long checkAfterReassignment(List<Integer> targetIds, int... crashedIds) {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder()
+            .brokerCount(5)
+            .setting("broker.position.checkpoint.interval.ms", 3_600_000)
+            .build();
     TopicPartition partition = cluster.createPartition("orders", List.of(1, 2, 3));
     cluster.getBroker(3).getMachine().crash();
     cluster.waitUntil("broker 3 is fenced", () -> cluster.isFenced(3));
@@ -39,21 +57,17 @@ class AvailabilityMonitorTest {
         .getNetwork()
         .partition(
             List.of(cluster.getBroker(2).getMachine()),
-            List.of(cluster.getBroker(1).getMachine(), cluster.getBroker(4).getMachine()));
+            Stream.of(1, 4, 5).map(brokerId -> cluster.getBroker(brokerId).getMachine()).toList());
     cluster.waitUntil("broker 2 leads", () -> cluster.getLeaderId(partition) == 2);
-    new AdminRequests(cluster.createClient(Duration.ofSeconds(3)), 1)
-        .reassignPartition(partition, List.of(1, 2, 4), _ -> {});
+    new AdminRequests(cluster.createClient(Duration.ofSeconds(3)), 4)
+        .reassignPartition(partition, targetIds, _ -> {});
     cluster.waitUntil(
         "broker 4 has a replica", () -> cluster.getState(partition).getReplicaBit(4) != 0);
-    assertThat(new AvailabilityRule(cluster).mustBeWritable(cluster.getState(partition))).isFalse();
-
-    cluster.getSimulator().getNetwork().heal();
-    cluster
-        .getSimulator()
-        .getNetwork()
-        .partition(
-            List.of(cluster.getBroker(2).getMachine()), List.of(cluster.getBroker(1).getMachine()));
-    assertThat(new AvailabilityRule(cluster).mustBeWritable(cluster.getState(partition))).isTrue();
+    for (int brokerId : crashedIds) {
+      cluster.getBroker(brokerId).getMachine().crash();
+    }
+    new AvailabilityMonitor(cluster, List.of(partition)).checkAvailability(Duration.ZERO);
+    return cluster.getSimulator().getEventCount("availability.confirmed_under_faults");
   }
 
   /** Returns how often the monitor has confirmed that the partition is writable. */

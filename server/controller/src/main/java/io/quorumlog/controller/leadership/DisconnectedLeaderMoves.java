@@ -1,0 +1,93 @@
+package io.quorumlog.controller.leadership;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
+import io.quorumlog.controllerclient.message.Observation;
+import io.quorumlog.controllerclient.message.PeerObservation;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.PartitionState;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Replaces a leader that is below the min ISR and reaches too few replicas to restore it, if a
+ * replica with every committed record reaches enough. Only the controller can decide that, because
+ * a leader does not know the links between its followers. The successor does not meet the condition
+ * for a move, so the leadership moves again only if a link changes.
+ */
+public final class DisconnectedLeaderMoves {
+  /** The peers that each healthy, active broker observes alive. */
+  private final Int2ObjectMap<IntSet> livePeerIdsByBrokerId = new Int2ObjectOpenHashMap<>();
+
+  private DisconnectedLeaderMoves(ClusterImage image, Map<Integer, Heartbeat> healthyHeartbeats) {
+    for (Heartbeat heartbeat : healthyHeartbeats.values()) {
+      BrokerRegistration broker = image.getBroker(heartbeat.brokerId());
+      if (broker != null && broker.state() == BrokerRegistration.State.ACTIVE) {
+        IntSet livePeerIds = new IntOpenHashSet();
+        for (PeerObservation peer : heartbeat.peers()) {
+          if (peer.observation().status() == Observation.Status.ALIVE) {
+            livePeerIds.add(peer.brokerId());
+          }
+        }
+        livePeerIdsByBrokerId.put(broker.brokerId(), livePeerIds);
+      }
+    }
+  }
+
+  /** A leader without an entry in {@code healthyHeartbeats} is left to the failure detector. */
+  public static List<MetadataRecord> planBatch(
+      ClusterImage image, PartitionTracker tracker, Map<Integer, Heartbeat> healthyHeartbeats) {
+    if (tracker.getLedPartitionsWithElr().isEmpty()) {
+      return List.of();
+    }
+    var moves = new DisconnectedLeaderMoves(image, healthyHeartbeats);
+    var batch = new ChangeBatch(image);
+    var selector = new LeaderSelector(tracker::getLeaderCount);
+    for (PartitionId partitionId : tracker.getLedPartitionsWithElr()) {
+      PartitionState state = image.getPartition(partitionId);
+      int successorMask =
+          state == null ? 0 : moves.findSuccessors(state, batch.getMinIsr(partitionId, state));
+      if (state != null && successorMask != 0) {
+        int leaderId = selector.selectLeader(state, successorMask);
+        batch.addIsrChange(partitionId, state, leaderId, state.getReplicaBit(leaderId));
+      }
+    }
+    return batch.buildRecords();
+  }
+
+  /** Returns the mask of the replicas that may replace the leader, or 0 if the leader stays. */
+  private int findSuccessors(PartitionState state, int minIsr) {
+    if (Integer.bitCount(state.isrMask()) >= minIsr
+        || !livePeerIdsByBrokerId.containsKey(state.leaderId())
+        || countConnectedReplicas(state, state.leaderId()) >= minIsr) {
+      return 0;
+    }
+    int successorMask = 0;
+    int completeMask = (state.isrMask() | state.elrMask()) & ~state.unverifiedMask();
+    for (int brokerId : state.selectReplicas(completeMask)) {
+      if (countConnectedReplicas(state, brokerId) >= minIsr) {
+        successorMask |= state.getReplicaBit(brokerId);
+      }
+    }
+    return successorMask;
+  }
+
+  /** Counts {@code brokerId} and each replica to which its link works in both directions. */
+  private int countConnectedReplicas(PartitionState state, int brokerId) {
+    int replicaCount = 1;
+    for (int peerId : state.replicas()) {
+      replicaCount += observesAlive(brokerId, peerId) && observesAlive(peerId, brokerId) ? 1 : 0;
+    }
+    return replicaCount;
+  }
+
+  private boolean observesAlive(int observerId, int peerId) {
+    return livePeerIdsByBrokerId.getOrDefault(observerId, IntSet.of()).contains(peerId);
+  }
+}
