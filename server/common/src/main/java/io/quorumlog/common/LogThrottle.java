@@ -1,17 +1,17 @@
 package io.quorumlog.common;
 
-import java.util.concurrent.TimeUnit;
-
-/** Limits a log message that clients or peers can provoke to one a second. Thread-safe. */
+/**
+ * Limits a log message that clients or peers can provoke to one per {@link
+ * Timing#WARNING_INTERVAL_NANOS}. Thread-safe.
+ */
 public final class LogThrottle {
-  private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private boolean hasLogged;
   private long lastLogNanos;
 
   /** Returns whether the caller may log now. */
   public synchronized boolean tryAcquire(long nowNanos) {
-    if (hasLogged && nowNanos - lastLogNanos < MIN_INTERVAL_NANOS) {
+    if (hasLogged && nowNanos - lastLogNanos < Timing.WARNING_INTERVAL_NANOS) {
       return false;
     }
     hasLogged = true;

@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
  * Confined to the main loop; the callers bound the pending requests.
  */
 final class ControllerChannel implements ConnectionHandler {
-  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  /** The delay before a request to the active controller, or a connection to it, is repeated. */
+  static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private static final int MAX_TIMEOUT_DOUBLING_COUNT = 3;
 
   private record PendingRequest(

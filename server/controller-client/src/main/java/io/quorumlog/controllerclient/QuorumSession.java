@@ -33,8 +33,6 @@ public final class QuorumSession implements ControllerSession {
   /** Above this many pending requests, a request with a timeout fails at once. */
   private static final int MAX_PENDING_REQUEST_COUNT = 4096;
 
-  private static final long PROBE_METADATA_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final EventLoop heartbeatLoop;
@@ -45,6 +43,7 @@ public final class QuorumSession implements ControllerSession {
   private final ControllerChannel channel;
   private final Registrar registrar;
   private final MetadataBarrier barrier;
+  private final long responseTimeoutNanos;
   private final long shutdownTimeoutNanos;
   private BrokerRegistration.@Nullable State reportedState;
   private long registrationNanos;
@@ -75,6 +74,7 @@ public final class QuorumSession implements ControllerSession {
     this.channel = new ControllerChannel(runtime, loop, settings, observer);
     this.registrar = new Registrar(runtime, loop, settings, identity, history, metadata, channel);
     this.barrier = new MetadataBarrier(loop, metadata, channel);
+    this.responseTimeoutNanos = settings.get(SessionSettings.RESPONSE_TIMEOUT).toNanos();
     this.shutdownTimeoutNanos = settings.get(SessionSettings.SHUTDOWN_TIMEOUT).toNanos();
   }
 
@@ -352,7 +352,7 @@ public final class QuorumSession implements ControllerSession {
         () ->
             metadata.waitForOffset(
                 request.metadataOffset(),
-                PROBE_METADATA_TIMEOUT_NANOS,
+                responseTimeoutNanos,
                 applied -> {
                   List<ReplicaPosition> positions =
                       applied && getBrokerEpoch() != UNREGISTERED

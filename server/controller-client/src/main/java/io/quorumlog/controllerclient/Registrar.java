@@ -18,7 +18,6 @@ import io.quorumlog.runtime.NodeRuntime;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Registrar {
   private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
-  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -107,7 +105,7 @@ final class Registrar {
     }
     UUID clusterId = metadata.getClusterId();
     if (clusterId == null) {
-      loop.schedule(RETRY_DELAY_NANOS, this::sendRequest);
+      loop.schedule(ControllerChannel.RETRY_DELAY_NANOS, this::sendRequest);
       return;
     }
     channel.sendRequest(
@@ -156,8 +154,8 @@ final class Registrar {
           holder,
           identity.nodeId());
     }
-    if (duplicateIdResponseCount * RETRY_DELAY_NANOS < duplicateIdTimeoutNanos) {
-      loop.schedule(RETRY_DELAY_NANOS, this::sendRequest);
+    if (duplicateIdResponseCount * ControllerChannel.RETRY_DELAY_NANOS < duplicateIdTimeoutNanos) {
+      loop.schedule(ControllerChannel.RETRY_DELAY_NANOS, this::sendRequest);
     } else {
       runtime.halt(
           new StartupException(

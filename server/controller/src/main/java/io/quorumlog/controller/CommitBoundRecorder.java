@@ -1,6 +1,7 @@
 package io.quorumlog.controller;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.Timing;
 import io.quorumlog.controller.liveness.BrokerProbe;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.controllerclient.message.ProbeRequest;
@@ -66,7 +67,7 @@ final class CommitBoundRecorder {
         .sendProbe(
             leader,
             new ProbeRequest(image.getEndOffset(), partitionIds),
-            PartitionRecovery.PROBE_TIMEOUT_NANOS,
+            Timing.QUERY_TIMEOUT_NANOS,
             result -> {
               if (!pipeline.isClosed()
                   && result instanceof BrokerProbe.Result.Answered(List<ReplicaPosition> positions)

@@ -1,6 +1,7 @@
 package io.quorumlog.controller;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.Timing;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.LeaderlessSummary;
@@ -11,14 +12,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Logs periodically why partitions have no leader, and what an operator can do about it. */
 final class LeaderlessReport {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderlessReport.class);
-  private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int MAX_EXAMPLE_COUNT = 5;
 
   private final ControllerContext context;
@@ -41,7 +40,7 @@ final class LeaderlessReport {
     context
         .loop()
         .schedule(
-            INTERVAL_NANOS,
+            Timing.WARNING_INTERVAL_NANOS,
             () -> {
               if (!pipeline.isClosed()) {
                 reportPartitions(oldestIds);

@@ -2,6 +2,7 @@ package io.quorumlog.controller;
 
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.NodeEvent;
+import io.quorumlog.common.Timing;
 import io.quorumlog.controller.leadership.DisconnectedLeaderMoves;
 import io.quorumlog.controller.leadership.Failback;
 import io.quorumlog.controller.leadership.PositionCheckpoint;
@@ -127,7 +128,8 @@ final class MaintenanceTasks {
           BatchSummary.summarizeRecords(records));
       context.runtime().countEvent("controller.failback");
       pipeline.appendRecords(ChangeCause.FAILBACK, records);
-      nextFailbackNanos = nowNanos + Failback.BATCH_INTERVAL_NANOS;
+      // Every batch makes the affected clients refresh their metadata.
+      nextFailbackNanos = nowNanos + Timing.CLIENT_REROUTING_NANOS;
     }
   }
 
@@ -149,7 +151,6 @@ final class MaintenanceTasks {
         context.adminOperations().planRepairs(pipeline.getImage(), loop.getNanos());
     if (!records.isEmpty()) {
       context.runtime().countEvent("controller.repair_started");
-      pipeline.appendRecords(records);
     }
   }
 

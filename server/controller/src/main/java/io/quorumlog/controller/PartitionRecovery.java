@@ -1,6 +1,7 @@
 package io.quorumlog.controller;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.Timing;
 import io.quorumlog.controller.leadership.OperatorElections;
 import io.quorumlog.controller.leadership.PartitionTracker;
 import io.quorumlog.controller.leadership.RecoveryRule;
@@ -27,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,8 +41,6 @@ import org.slf4j.LoggerFactory;
  */
 final class PartitionRecovery implements ReplicaAnswers {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionRecovery.class);
-  static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
-  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_PARTITIONS_PER_TASK = 10_000;
 
   /** With fewer answers from ELR members, a single rollback would lose records. */
@@ -253,7 +251,7 @@ final class PartitionRecovery implements ReplicaAnswers {
       liveness.sendProbe(
           broker,
           request,
-          PROBE_TIMEOUT_NANOS,
+          Timing.QUERY_TIMEOUT_NANOS,
           result -> handleProbeResult(broker, askedRecoveries, result));
     }
   }
@@ -278,7 +276,7 @@ final class PartitionRecovery implements ReplicaAnswers {
       reexamine.run();
     } else {
       runtime.countEvent("controller.position_probe_failed");
-      loop.schedule(RETRY_DELAY_NANOS, reexamine);
+      loop.schedule(Timing.RETRY_BACKOFF_NANOS, reexamine);
     }
   }
 }

@@ -23,6 +23,7 @@ import io.quorumlog.monitoring.metrics.LagMetrics;
 import io.quorumlog.monitoring.metrics.LoadMetrics;
 import io.quorumlog.monitoring.metrics.MetricList;
 import io.quorumlog.monitoring.metrics.NodeMetrics;
+import io.quorumlog.protocol.load.LoadReport;
 import io.quorumlog.raft.QuorumDescription;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.system.SystemRuntime;
@@ -51,7 +52,7 @@ final class ControllerEndpoints {
     controllerReader = new LoopReader(controller.getLoop());
     monitoringReader = new LoopReader(loop);
     balancerReader = new LoopReader(controller.getLoadReports().getLoop());
-    lagPoller = new LagPoller(loop);
+    lagPoller = new LagPoller(loop, settings.get(LoadReport.INTERVAL));
     exchange = new ControllerExchange(controller, settings.get(NodeSettings.NODE_ID), loop);
   }
 

@@ -1,6 +1,7 @@
 package io.quorumlog.node;
 
 import io.quorumlog.common.StartupException;
+import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.node.config.NodeConfigFiles;
@@ -11,10 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 final class FileReloader {
   private static final Logger LOG = LoggerFactory.getLogger(FileReloader.class);
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
   private final SystemRuntime runtime;
   private final Settings initialSettings;
@@ -54,7 +54,7 @@ final class FileReloader {
   void watchFiles() throws InterruptedException {
     List<String> versions = readFileVersions();
     while (true) {
-      Thread.sleep(POLL_INTERVAL);
+      TimeUnit.NANOSECONDS.sleep(Timing.POLL_INTERVAL_NANOS);
       List<String> latestVersions = readFileVersions();
       if (!latestVersions.equals(versions)) {
         versions = latestVersions;

@@ -1,6 +1,7 @@
 package io.quorumlog.node;
 
 import io.quorumlog.common.NodeEvent;
+import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.monitoring.NodeMonitor;
@@ -9,7 +10,6 @@ import io.quorumlog.runtime.Node;
 import io.quorumlog.runtime.system.NetworkSecurity;
 import io.quorumlog.runtime.system.SystemRuntime;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +19,6 @@ import org.slf4j.LoggerFactory;
 /** A node in this process, and the runtime that owns its threads, sockets and data directory. */
 record RunningNode(Node node, SystemRuntime runtime) {
   private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
-  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
 
   /**
    * Recovers the node's data directory, which blocks, and starts its event loops. A halt of the
@@ -55,6 +54,6 @@ record RunningNode(Node node, SystemRuntime runtime) {
   boolean shutDown() {
     CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     node.shutDown(() -> stopped.complete(true));
-    return stopped.completeOnTimeout(false, SHUTDOWN_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+    return stopped.completeOnTimeout(false, Timing.STOP_TIMEOUT_NANOS, TimeUnit.NANOSECONDS).join();
   }
 }

@@ -1,6 +1,7 @@
 package io.quorumlog.protocol;
 
 import io.quorumlog.common.LogThrottle;
+import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.ClientListener;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -32,9 +33,6 @@ import org.slf4j.event.Level;
  */
 public final class KafkaServer {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaServer.class);
-
-  /** Idleness is counted in sweeps, so that a request reads no clock and sets no timer. */
-  private static final int SWEEPS_PER_IDLE_TIME = 8;
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -87,7 +85,7 @@ public final class KafkaServer {
         Math.min(settings.get(ProtocolSettings.MAX_REQUEST_BYTES), memory.getMaxReservedBytes());
     setConnectionLimits(settings);
     sweepIntervalNanos =
-        settings.get(ProtocolSettings.MAX_IDLE_TIME).toNanos() / SWEEPS_PER_IDLE_TIME;
+        settings.get(ProtocolSettings.MAX_IDLE_TIME).toNanos() / Timing.SWEEPS_PER_IDLE_TIME;
   }
 
   /**
@@ -175,8 +173,8 @@ public final class KafkaServer {
   }
 
   /**
-   * Closes a connection because of an error. Every case is counted, and at most one a second is
-   * logged for each {@code eventName}.
+   * Closes a connection because of an error. Every case is counted, and at most one per warning
+   * interval is logged for each {@code eventName}.
    */
   void abortConnection(
       ClientConnection connection, String eventName, String reason, @Nullable Throwable cause) {
@@ -224,7 +222,7 @@ public final class KafkaServer {
   private void closeIdleConnections() {
     sweepScheduled = false;
     for (ClientConnection connection : List.copyOf(connections)) {
-      if (connection.countIdleSweep() > SWEEPS_PER_IDLE_TIME) {
+      if (connection.countIdleSweep() > Timing.SWEEPS_PER_IDLE_TIME) {
         runtime.countEvent("protocol.idle_connection");
         connection.close();
       }

@@ -7,6 +7,7 @@ import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.broker.admin.MetadataEncoder.TopicError;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.controllerclient.SessionSettings;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.TopicImage;
@@ -38,9 +39,6 @@ import org.apache.kafka.common.protocol.Errors;
  */
 final class MetadataHandler {
 
-  /** Later responses on the connection wait behind this one. On expiry the client asks again. */
-  private static final int AUTO_CREATION_TIMEOUT_MILLIS = 1_000;
-
   private final MetadataView view;
   private final AdminForwarder controller;
   private final BrokerDirectory directory;
@@ -49,6 +47,7 @@ final class MetadataHandler {
   private final RefreshBarrier refreshBarrier;
 
   private final boolean autoCreatesTopics;
+  private final int creationTimeoutMillis;
   private final int largeResponsePartitionCount;
   private final MetadataEncoder loopEncoder;
 
@@ -73,6 +72,8 @@ final class MetadataHandler {
         new RefreshBarrier(
             loop, view, action -> controller.waitForCurrentMetadata(_ -> action.run()));
     autoCreatesTopics = settings.get(AdminSettings.AUTO_CREATE_TOPICS);
+    creationTimeoutMillis =
+        Math.toIntExact(settings.get(SessionSettings.RESPONSE_TIMEOUT).toMillis());
     largeResponsePartitionCount = settings.get(AdminSettings.LARGE_RESPONSE_PARTITION_COUNT);
     long configuredBytes = settings.get(AdminSettings.CACHE_SIZE_BYTES);
     LongSupplier cacheBytes =
@@ -174,9 +175,11 @@ final class MetadataHandler {
             },
             _ -> 1,
             topics -> new CreateTopics(topics, false, context.getSession().getPrincipal()));
+    // Later responses on the connection wait behind this one. After a timeout the client asks
+    // again.
     controller.forwardItems(
         translation,
-        AUTO_CREATION_TIMEOUT_MILLIS,
+        creationTimeoutMillis,
         results -> {
           Map<String, Errors> errorsByName = new HashMap<>();
           for (ItemResult<String> result : results) {

@@ -1,6 +1,7 @@
 package io.quorumlog.broker.admin;
 
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.Timing;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -23,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers AddRaftVoter and RemoveRaftVoter (KIP-853), once the change is committed or refused. */
 final class VoterChangeHandler {
-  private static final long RETRY_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final EventLoop loop;
   private final MetadataView view;
@@ -122,9 +122,9 @@ final class VoterChangeHandler {
           if (result == null) {
             responder.accept(Errors.REQUEST_TIMED_OUT, timeoutMessage);
           } else if (result.outcome() == VoterChange.Outcome.RETRIABLE
-              && loop.getNanos() + RETRY_BACKOFF_NANOS < deadlineNanos) {
+              && loop.getNanos() + Timing.RETRY_BACKOFF_NANOS < deadlineNanos) {
             loop.schedule(
-                RETRY_BACKOFF_NANOS,
+                Timing.RETRY_BACKOFF_NANOS,
                 () -> sendAttempt(change, deadlineNanos, result.reason(), responder));
           } else {
             responder.accept(

@@ -2,6 +2,7 @@ package io.quorumlog.broker.fetch;
 
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.RequestSettings;
+import io.quorumlog.common.Timing;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
@@ -16,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * consumers go without a session, so sessions in use never evict each other.
  */
 final class FetchSessions {
-  private static final int SWEEPS_PER_IDLE_TIME = 4;
 
   /** An estimate for one partition of a session, with its key, map entry and listener. */
   private static final int PARTITION_HEAP_BYTES = 200;
@@ -36,7 +36,8 @@ final class FetchSessions {
     maxSessionCount = services.settings().get(RequestSettings.MAX_SESSIONS);
     configuredPartitionCount = services.settings().get(RequestSettings.MAX_SESSION_PARTITIONS);
     sweepIntervalNanos =
-        services.settings().get(RequestSettings.SESSION_IDLE_TIME).toNanos() / SWEEPS_PER_IDLE_TIME;
+        services.settings().get(RequestSettings.SESSION_IDLE_TIME).toNanos()
+            / Timing.SWEEPS_PER_IDLE_TIME;
   }
 
   /** Another principal can neither read nor close a session. */
@@ -108,7 +109,7 @@ final class FetchSessions {
   private void removeIdleSessions() {
     sweepScheduled = false;
     for (FetchSession session : List.copyOf(sessionsById.values())) {
-      if (session.pendingFetch == null && ++session.idleSweepCount > SWEEPS_PER_IDLE_TIME) {
+      if (session.pendingFetch == null && ++session.idleSweepCount > Timing.SWEEPS_PER_IDLE_TIME) {
         removeSession(session);
       }
     }

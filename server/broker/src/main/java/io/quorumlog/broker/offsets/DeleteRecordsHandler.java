@@ -3,6 +3,7 @@ package io.quorumlog.broker.offsets;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.common.Timing;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.RequestContext;
@@ -52,7 +53,7 @@ public final class DeleteRecordsHandler {
         request.topics().stream().mapToLong(topic -> 1 + topic.partitions().size()).sum(),
         () -> addTasks(request, response, tasks),
         deadlines,
-        request.timeoutMs() > 0 ? request.timeoutMs() : PartitionTasks.DEFAULT_TIMEOUT_MILLIS);
+        request.timeoutMs() > 0 ? request.timeoutMs() : Timing.DEFAULT_REQUEST_TIMEOUT_MILLIS);
   }
 
   private void addTasks(

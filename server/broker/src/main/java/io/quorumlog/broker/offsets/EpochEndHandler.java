@@ -3,6 +3,7 @@ package io.quorumlog.broker.offsets;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.common.Timing;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseTables;
@@ -53,7 +54,7 @@ public final class EpochEndHandler {
         request.topics().stream().mapToLong(topic -> 1 + topic.partitions().size()).sum(),
         () -> addTasks(request, response, tasks),
         deadlines,
-        PartitionTasks.DEFAULT_TIMEOUT_MILLIS);
+        Timing.DEFAULT_REQUEST_TIMEOUT_MILLIS);
   }
 
   private void addTasks(

@@ -3,6 +3,7 @@ package io.quorumlog.broker.offsets;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.common.Timing;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseWorker;
@@ -60,7 +61,7 @@ public final class ListOffsetsHandler {
         request.topics().stream().mapToLong(topic -> 1 + topic.partitions().size()).sum(),
         () -> addTasks(request, response, tasks, context.getApiVersion()),
         deadlines,
-        PartitionTasks.DEFAULT_TIMEOUT_MILLIS);
+        Timing.DEFAULT_REQUEST_TIMEOUT_MILLIS);
   }
 
   private void addTasks(

@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * finds unfinished reports REQUEST_TIMED_OUT.
  */
 final class PartitionTasks extends Deadlines.Entry {
-  /** The timeout of requests that carry none. */
-  static final int DEFAULT_TIMEOUT_MILLIS = 30_000;
 
   /**
    * Bounds the tasks that start or complete in one iteration of the event loop, which serves other

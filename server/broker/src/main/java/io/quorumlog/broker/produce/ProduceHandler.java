@@ -7,6 +7,7 @@ import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.broker.request.RequestSettings;
+import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.metadata.TopicImage;
@@ -43,9 +44,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProduceHandler {
   private static final short ACKS_ALL = -1;
-
-  /** Kafka ignores the timeout unless {@code acks=all}, so other requests may carry any value. */
-  private static final int MIN_IMPLICIT_TIMEOUT_MILLIS = 5_000;
 
   /**
    * A batch is assumed to expand at least this much, so that a large one is not decompressed twice.
@@ -182,11 +180,12 @@ public final class ProduceHandler {
     if (inputNanos != 0 && recordBytes <= MAX_SMALL_REQUEST_BYTES) {
       pending.context.deferInput(inputNanos);
     }
+    // Kafka ignores the timeout unless acks=all, so other requests may carry any value.
     pending.finishSubmission(
         deadlines,
         request.acks() == ACKS_ALL
             ? request.timeoutMs()
-            : Math.max(request.timeoutMs(), MIN_IMPLICIT_TIMEOUT_MILLIS));
+            : Math.max(request.timeoutMs(), Timing.DEFAULT_REQUEST_TIMEOUT_MILLIS));
   }
 
   private static @Nullable Invalid checkRequest(

@@ -8,7 +8,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs the batches that a broker refuses, at most one each second. */
+/** Logs the batches that a broker refuses, at most one per warning interval. */
 final class RefusalLog {
   private static final Logger LOG = LoggerFactory.getLogger(RefusalLog.class);
 

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.produce;
 
+import io.quorumlog.common.Timing;
 import io.quorumlog.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.concurrent.TimeUnit;
@@ -18,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class SequenceGaps {
   /** How often a batch is refused retriably. Clients that limit retries allow 3 by default. */
   private static final int RETRIABLE_REFUSAL_COUNT = 2;
-
-  private static final long RETENTION_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** Beyond this, the oldest gap is forgotten. */
   private static final int MAX_ENTRY_COUNT = 65_536;
@@ -84,7 +83,10 @@ final class SequenceGaps {
   private void addGap(PartitionAppend append, int refusalCount) {
     gaps.putLast(
         new StreamKey(append),
-        new Gap(append.baseSequence, refusalCount, loop.getNanos() + RETENTION_NANOS));
+        new Gap(
+            append.baseSequence,
+            refusalCount,
+            loop.getNanos() + TimeUnit.MILLISECONDS.toNanos(Timing.PRODUCER_RETRY_PERIOD_MILLIS)));
     if (gaps.size() > MAX_ENTRY_COUNT) {
       gaps.pollFirstEntry();
     }

@@ -1,6 +1,7 @@
 package io.quorumlog.broker.request;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.Timing;
 import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
@@ -11,7 +12,6 @@ import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.EpochEnd;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderLookup {
   /** The leader epoch of a request that does not ask for an epoch check. */
   public static final int NO_EPOCH = -1;
-
-  /** How long clients are expected to keep addressing a former leader. */
-  private static final long CLIENT_REROUTING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final MetadataView metadata;
   private final ControllerSession session;
@@ -76,7 +73,7 @@ public final class LeaderLookup {
    */
   public boolean wasRecentlyDeposed(@Nullable TopicImage topic, int partitionIndex) {
     Replica replica = findReplica(topic, partitionIndex);
-    return replica != null && replica.wasDeposedWithin(CLIENT_REROUTING_NANOS);
+    return replica != null && replica.wasDeposedWithin(Timing.CLIENT_REROUTING_NANOS);
   }
 
   private @Nullable Replica findReplica(@Nullable TopicImage topic, int partitionIndex) {

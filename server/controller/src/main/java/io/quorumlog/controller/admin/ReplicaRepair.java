@@ -1,6 +1,7 @@
 package io.quorumlog.controller.admin;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.leadership.ReplicaChanges;
 import io.quorumlog.controller.placement.ReplicaPlacer;
@@ -34,7 +35,6 @@ final class ReplicaRepair {
   /** Bounds the time that each node needs to apply a batch. */
   private static final int MAX_MOVE_COUNT = 2000;
 
-  private static final long MAX_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final double TOLERANCE = 0.1;
 
   private final long delayNanos;
@@ -64,7 +64,7 @@ final class ReplicaRepair {
   /** Returns the records that start the repairs which are due. */
   List<MetadataRecord> planBatch(ClusterImage image, ReplicaPlacer placer, long nowNanos) {
     if (lastCheckNanos != null
-        && nowNanos - lastCheckNanos < Math.min(MAX_CHECK_INTERVAL_NANOS, delayNanos / 4)) {
+        && nowNanos - lastCheckNanos < Math.min(Timing.POLL_INTERVAL_NANOS, delayNanos / 4)) {
       return List.of();
     }
     lastCheckNanos = nowNanos;

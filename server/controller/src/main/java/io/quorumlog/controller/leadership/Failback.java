@@ -30,11 +30,6 @@ import org.jspecify.annotations.Nullable;
  * @param maxChangeCount the most leaderships that one step moves to one broker
  */
 public record Failback(long delayNanos, int maxChangeCount) {
-  /**
-   * Every batch makes the affected clients refresh their metadata. They need time for that, and
-   * then their refresh backoff must pass.
-   */
-  public static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** What a broker's heartbeats show about its capacity for further leaderships. */
   public enum Capacity {

@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.log;
 
+import io.quorumlog.common.Timing;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.coordinator.state.GroupStore;
 import io.quorumlog.replication.Replica;
@@ -7,7 +8,6 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +16,6 @@ import org.slf4j.LoggerFactory;
 public final class OffsetsLogReader {
   private static final Logger LOG = LoggerFactory.getLogger(OffsetsLogReader.class);
   private static final int MAX_READ_BYTES = 1 << 20;
-  private static final long READ_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -95,7 +94,7 @@ public final class OffsetsLogReader {
             resumeReading();
           } else {
             runtime.countEvent("coordinator.read_retried");
-            loop.schedule(READ_RETRY_NANOS, this::resumeReading);
+            loop.schedule(Timing.RETRY_BACKOFF_NANOS, this::resumeReading);
           }
         });
   }

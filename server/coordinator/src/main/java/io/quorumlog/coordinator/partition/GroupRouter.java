@@ -2,6 +2,7 @@ package io.quorumlog.coordinator.partition;
 
 import io.quorumlog.common.LogThrottle;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.Timing;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.state.HeapSizes;
 import io.quorumlog.metadata.ListenerStage;
@@ -14,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,7 +25,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class GroupRouter {
   private static final Logger LOG = LoggerFactory.getLogger(GroupRouter.class);
-  private static final long ATTACH_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final CoordinatorEnvironment environment;
   private final Replicas replicas;
@@ -179,7 +178,7 @@ public final class GroupRouter {
       environment
           .loop()
           .schedule(
-              ATTACH_RETRY_NANOS,
+              Timing.RETRY_BACKOFF_NANOS,
               () -> {
                 attachRetryScheduled = false;
                 attachReplicas();

@@ -1,6 +1,7 @@
 package io.quorumlog.monitoring.dashboard;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.Timing;
 import io.quorumlog.controller.ControllerNode;
 import io.quorumlog.controller.liveness.BrokerContact;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -18,7 +19,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * controller's knowledge ends with its process. Confined to the monitoring loop.
  */
 public final class ControllerExchange {
-  private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
    * What the controllers that answer have seen.
@@ -137,7 +136,8 @@ public final class ControllerExchange {
         .forEach(report -> history.recordActiveOffset(report.metadataOffset()));
     history.adoptFailovers(listPeerFailovers());
     pollVoters();
-    loop.schedule(INTERVAL_NANOS, () -> controller.getLoop().execute(this::sampleController));
+    loop.schedule(
+        Timing.POLL_INTERVAL_NANOS, () -> controller.getLoop().execute(this::sampleController));
   }
 
   private static boolean isAlive(@Nullable BrokerContact contact) {

@@ -1,6 +1,7 @@
 package io.quorumlog.monitoring.lag;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.Timing;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.runtime.Connection;
@@ -9,9 +10,9 @@ import io.quorumlog.runtime.ConnectionHandler.CloseReason;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Service;
 import io.quorumlog.runtime.Timer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,20 +21,20 @@ import org.jspecify.annotations.Nullable;
  * its loop.
  */
 public final class LagPoller {
-  private static final long MAX_RESULT_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final EventLoop loop;
+  private final long maxResultAgeNanos;
   private final List<Consumer<ClusterLag>> callbacks = new ArrayList<>();
   private @Nullable ClusterLag result;
   private long resultNanos;
 
-  public LagPoller(EventLoop loop) {
+  public LagPoller(EventLoop loop, Duration maxResultAge) {
+    maxResultAgeNanos = maxResultAge.toNanos();
     this.loop = loop;
   }
 
   public void requestLag(ClusterImage image, Consumer<ClusterLag> callback) {
-    if (result != null && loop.getNanos() - resultNanos < MAX_RESULT_AGE_NANOS) {
+    if (result != null && loop.getNanos() - resultNanos < maxResultAgeNanos) {
       callback.accept(result);
       return;
     }
@@ -46,7 +47,7 @@ public final class LagPoller {
   private final class Poll {
     private final LagCalculator calculator;
     private final List<Connection> connections = new ArrayList<>();
-    private final Timer timeout = loop.schedule(TIMEOUT_NANOS, this::finishPoll);
+    private final Timer timeout = loop.schedule(Timing.QUERY_TIMEOUT_NANOS, this::finishPoll);
     private int finishedCount;
 
     Poll(ClusterImage image) {

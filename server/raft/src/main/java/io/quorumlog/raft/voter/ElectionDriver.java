@@ -1,5 +1,6 @@
 package io.quorumlog.raft.voter;
 
+import io.quorumlog.common.Timing;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.raft.Voter;
 import io.quorumlog.raft.cluster.ControllerDirectory;
@@ -28,7 +29,6 @@ import io.quorumlog.raft.log.MetadataLog;
 import io.quorumlog.raft.message.VoterMessage;
 import io.quorumlog.raft.observer.FetchServer;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -40,8 +40,6 @@ final class ElectionDriver {
 
   /** A wake-up costs more than the work of an idle follower's tick. */
   private static final int TICKS_PER_IDLE_TICK = 5;
-
-  private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final VoterContext context;
   private final MetadataLog log;
@@ -199,7 +197,7 @@ final class ElectionDriver {
     if (context.clock().getNanos() < nextWarningNanos) {
       return;
     }
-    nextWarningNanos = context.clock().getNanos() + WARNING_INTERVAL_NANOS;
+    nextWarningNanos = context.clock().getNanos() + Timing.WARNING_INTERVAL_NANOS;
     LogPosition endPosition = log.getEntries().getEndPosition();
     if (getObservedPosition().compareTo(endPosition) > 0) {
       context.runtime().countEvent("raft.observer_veto");

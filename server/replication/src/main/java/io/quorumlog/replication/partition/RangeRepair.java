@@ -3,6 +3,7 @@ package io.quorumlog.replication.partition;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.Timing;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.link.ControlMessage;
 import io.quorumlog.replication.link.PeerLink;
@@ -11,7 +12,6 @@ import io.quorumlog.runtime.Timer;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,8 +25,6 @@ import org.slf4j.LoggerFactory;
 public final class RangeRepair {
   private static final Logger LOG = LoggerFactory.getLogger(RangeRepair.class);
   private static final int READ_SIZE_BYTES = 1 << 20;
-  private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long RETRY_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ReplicationEnvironment environment;
   private final Peers peers;
@@ -155,11 +153,11 @@ public final class RangeRepair {
       PeerLink link = peers.findLink(replicaIds[replicaIndex]);
       if (link != null) {
         link.sendControl(new ControlMessage.ReadRange(replica.getPartitionId(), offset));
-        responseTimer = environment.loop().schedule(RESPONSE_TIMEOUT_NANOS, this::askNextPeer);
+        responseTimer = environment.loop().schedule(Timing.QUERY_TIMEOUT_NANOS, this::askNextPeer);
         return;
       }
     }
     environment.runtime().countEvent("replication.range_unavailable");
-    environment.loop().schedule(RETRY_BACKOFF_NANOS, this::readNextRange);
+    environment.loop().schedule(Timing.POLL_INTERVAL_NANOS, this::readNextRange);
   }
 }

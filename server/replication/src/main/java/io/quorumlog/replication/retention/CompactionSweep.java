@@ -1,6 +1,7 @@
 package io.quorumlog.replication.retention;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicConfig;
@@ -22,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * or the retention check interval has passed.
  */
 public final class CompactionSweep {
-  private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ReplicationEnvironment environment;
   private final Peers peers;
@@ -55,7 +55,7 @@ public final class CompactionSweep {
         .addListener(
             delta -> {
               if (!delta.changedPartitions().isEmpty() || !delta.reconfiguredTopicIds().isEmpty()) {
-                requestSweep(MIN_INTERVAL_NANOS);
+                requestSweep(Timing.POLL_INTERVAL_NANOS);
               }
             });
     requestSweep(maxIntervalNanos);
@@ -86,7 +86,7 @@ public final class CompactionSweep {
     timer = null;
     isRunning = true;
     earliestStartNanos =
-        environment.loop().getNanos() + Math.min(MIN_INTERVAL_NANOS, maxIntervalNanos);
+        environment.loop().getNanos() + Math.min(Timing.POLL_INTERVAL_NANOS, maxIntervalNanos);
     nextStartNanos = environment.loop().getNanos() + maxIntervalNanos;
     traversal.startTraversal();
   }

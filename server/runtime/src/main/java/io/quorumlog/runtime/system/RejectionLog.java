@@ -4,7 +4,7 @@ import io.quorumlog.common.LogThrottle;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs refused connections, at most one a second, because peers retry. Thread-safe. */
+/** Logs refused connections, at most one per warning interval, because peers retry. Thread-safe. */
 final class RejectionLog {
   private static final Logger LOG = LoggerFactory.getLogger(RejectionLog.class);
 

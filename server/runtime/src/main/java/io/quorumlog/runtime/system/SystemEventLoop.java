@@ -259,7 +259,7 @@ final class SystemEventLoop implements EventLoop {
 
   void awaitTermination(Duration timeout) throws InterruptedException {
     if (!thread.equals(Thread.currentThread())) {
-      thread.join(timeout.toMillis());
+      TimeUnit.NANOSECONDS.timedJoin(thread, timeout.toNanos());
     }
   }
 

@@ -5,6 +5,7 @@ import io.netty.util.internal.PlatformDependent;
 import io.quorumlog.common.DurationHistogram;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
+import io.quorumlog.common.Timing;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.LogLevels;
@@ -40,7 +41,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   private static final int RESOLVER_THREAD_COUNT = 4;
-  private static final long STOP_TIMEOUT_SECONDS = 10;
 
   private final DurationHistogram syncDurations = new DurationHistogram();
 
@@ -250,12 +250,13 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   @Override
   public void close() {
     signalStop();
+    long deadlineNanos = System.nanoTime() + Timing.STOP_TIMEOUT_NANOS;
     try {
       for (SystemEventLoop loop : loops) {
-        loop.awaitTermination(Duration.ofSeconds(STOP_TIMEOUT_SECONDS));
+        loop.awaitTermination(Duration.ofNanos(deadlineNanos - System.nanoTime()));
       }
       for (ExecutorService pool : workerPools) {
-        pool.awaitTermination(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        pool.awaitTermination(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.EventLoop;
@@ -8,7 +9,6 @@ import io.quorumlog.runtime.Worker;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.wal.WalSector;
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +18,6 @@ import org.slf4j.LoggerFactory;
  */
 final class DiskSpaceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSpaceMonitor.class);
-  private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -75,7 +74,7 @@ final class DiskSpaceMonitor {
    */
   void pollIfDue(long syncedPosition) {
     if (!isPolling
-        && (loop.getNanos() - lastPollNanos >= POLL_INTERVAL_NANOS
+        && (loop.getNanos() - lastPollNanos >= Timing.POLL_INTERVAL_NANOS
             || syncedPosition - lastPollPosition
                 > Math.max(minFreeBytes / 16, WalSector.PAGE_BYTES))) {
       lastPollPosition = syncedPosition;
@@ -116,7 +115,7 @@ final class DiskSpaceMonitor {
     if (isNearlyFull && !isTimerPending) {
       isTimerPending = true;
       loop.schedule(
-          POLL_INTERVAL_NANOS,
+          Timing.POLL_INTERVAL_NANOS,
           () -> {
             isTimerPending = false;
             pollUsableBytes();

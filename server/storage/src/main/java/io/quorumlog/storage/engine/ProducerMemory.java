@@ -1,6 +1,6 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.state.ProducerHistory;
+import io.quorumlog.common.Timing;
 
 /** Accounts for the producer state that the event loop holds, and decides what to evict. */
 final class ProducerMemory {
@@ -44,7 +44,7 @@ final class ProducerMemory {
   long getEvictionCutoffMillis() {
     return evictsActiveProducers
         ? Long.MAX_VALUE
-        : clock.getMillis() - ProducerHistory.RETRY_PERIOD_MILLIS;
+        : clock.getMillis() - Timing.PRODUCER_RETRY_PERIOD_MILLIS;
   }
 
   /** Returns whether a second pass over the logs must follow, which spares no spilled producer. */

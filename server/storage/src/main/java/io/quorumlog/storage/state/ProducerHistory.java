@@ -1,6 +1,7 @@
 package io.quorumlog.storage.state;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.Timing;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import java.util.Arrays;
@@ -25,9 +26,6 @@ public final class ProducerHistory {
 
   /** How many leader epochs before the current one keep their last batches. */
   private static final int RETAINED_EARLIER_EPOCH_COUNT = 3;
-
-  /** How long they are kept. A client gives up on a batch after 2 to 5 minutes by default. */
-  public static final long RETRY_PERIOD_MILLIS = 5 * 60 * 1000;
 
   private static final int BASE_OFFSET = 0;
   private static final int MAX_TIMESTAMP = 1;
@@ -260,7 +258,8 @@ public final class ProducerHistory {
 
   private void removeObsoleteBatchesByEpoch(long highWatermark) {
     int earlierEpochLimit =
-        getLastAppendMillis() - fields[startIndex + LEADER_CHANGE_MILLIS] < RETRY_PERIOD_MILLIS
+        getLastAppendMillis() - fields[startIndex + LEADER_CHANGE_MILLIS]
+                < Timing.PRODUCER_RETRY_PERIOD_MILLIS
             ? RETAINED_EARLIER_EPOCH_COUNT
             : 0;
     int committedCount = 0;
