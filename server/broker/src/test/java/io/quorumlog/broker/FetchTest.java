@@ -342,6 +342,23 @@ class FetchTest {
   }
 
   @Test
+  void readsSmallBacklogsOfAllPartitionsFromDiskTogether() {
+    var positions = new FetchPartition[PARTITION_COUNT];
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      produceValue(broker, "a", index);
+      broker.getReplica(index).memoryStartOffset = 1;
+      positions[index] = createPosition(index, 0);
+    }
+
+    var call = sendFetch(createFetch(TOPIC, positions));
+    broker.simulator.waitUntil(
+        "a read starts", () -> broker.getReplica(0).runningDiskReadCount > 0);
+
+    assertThat(broker.getReplica(PARTITION_COUNT - 1).runningDiskReadCount).isOne();
+    assertThat(listValues(call.waitForResponse())).hasSize(PARTITION_COUNT);
+  }
+
+  @Test
   void queuesDiskReadsBeyondMemoryBudget() {
     produceValue(broker, "a", 0);
     StubReplica replica = broker.getReplica(0);

@@ -211,8 +211,8 @@ final class StubReplica implements Replica, ReadableLog {
   }
 
   @Override
-  public long getSizeBytes() {
-    return getLogBytes().length;
+  public long estimateBytesFrom(long fromOffset) {
+    return readBatches(fromOffset, getEndOffset(), Integer.MAX_VALUE).getSizeBytes();
   }
 
   @Override

@@ -223,7 +223,7 @@ final class FakePartition {
     }
 
     @Override
-    public long getSizeBytes() {
+    public long estimateBytesFrom(long fromOffset) {
       return FakePartition.this.getSizeBytes();
     }
 

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 public interface ReadableLog {
   int NO_EPOCH = -1;
 
+  /** Keeps reads from getting tiny where a size estimate is far too low, as after a compaction. */
+  int READ_LIMIT_MARGIN_BYTES = 8 * 1024;
+
   long getStartOffset();
 
   /** Returns the offset that the next record gets. */
@@ -40,7 +43,20 @@ public interface ReadableLog {
   long getTombstoneHorizon();
 
   /** Returns the size of the retained batches, which is an estimate once some were discarded. */
-  long getSizeBytes();
+  default long getSizeBytes() {
+    return estimateBytesFrom(getStartOffset());
+  }
+
+  /** Estimates the size of the batches from {@code fromOffset}, at least the start offset, on. */
+  long estimateBytesFrom(long fromOffset);
+
+  /**
+   * Returns a size limit of at most {@code maxBytes} that usually admits all batches from {@code
+   * fromOffset} on. Reads that reserve only this much can run together within one memory budget.
+   */
+  default int computeReadLimitBytes(long fromOffset, int maxBytes) {
+    return (int) Math.min(maxBytes, 2 * estimateBytesFrom(fromOffset) + READ_LIMIT_MARGIN_BYTES);
+  }
 
   /**
    * Reads whole batches, from the one that contains {@code fromOffset} to the last that ends at or

@@ -26,9 +26,9 @@ public final class StorageSettings {
   public static final Setting<Duration> CACHE_RETENTION =
       Setting.ofMillis(
           "log.cache.retention.ms",
-          5_000,
+          60_000,
           0,
-          "The age at which cached batches are replaced instead of growing the cache.");
+          "The age at which cached batches are replaced instead of growing the cache. A batch that has left the cache before a checkpoint has moved it costs a system call to read.");
   public static final Setting<Integer> CHECKPOINT_BYTES =
       Setting.ofInt(
           "log.checkpoint.bytes",

@@ -47,6 +47,7 @@ public final class SimulatedDisk {
   private long maxSyncNanos = 1_000_000;
   private long busyNanos;
   private long syncCount;
+  private long readCount;
   private long totalReadBytes;
   private long totalWrittenBytes;
   private int replacementCount;
@@ -78,6 +79,10 @@ public final class SimulatedDisk {
     return syncCount;
   }
 
+  public long getReadCount() {
+    return readCount;
+  }
+
   public long getTotalReadBytes() {
     return totalReadBytes;
   }
@@ -87,6 +92,7 @@ public final class SimulatedDisk {
   }
 
   void countTransfer(int readBytes, int writtenBytes) {
+    readCount += readBytes > 0 ? 1 : 0;
     totalReadBytes += readBytes;
     totalWrittenBytes += writtenBytes;
   }

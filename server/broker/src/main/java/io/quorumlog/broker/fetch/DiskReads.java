@@ -9,8 +9,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The disk reads of one Fetch request. They run in queue order, within one reservation of the
- * {@link DiskReadBudget}.
+ * The disk reads of one Fetch request. They start in queue order, as many at once as fit into one
+ * reservation of the {@link DiskReadBudget}.
  */
 final class DiskReads {
   /**
@@ -94,7 +94,13 @@ final class DiskReads {
     }
     while (nextTargetIndex < targets.size()) {
       Target target = targets.get(nextTargetIndex);
-      int maxBytes = Math.clamp(target.partition().maxBytes, 1, reservationBytes);
+      if (!isReadable(target)) {
+        nextTargetIndex++;
+        continue;
+      }
+      int maxBytes =
+          target.leader().getLog().computeReadLimitBytes(
+              target.partition().fetchOffset, Math.clamp(target.partition().maxBytes, 1, reservationBytes));
       long freeBytes = reservationBytes - claimedBytes;
       if (2 * freeBytes < maxBytes) {
         break;
@@ -107,19 +113,21 @@ final class DiskReads {
     }
   }
 
-  private void startRead(Target target, int maxBytes) {
+  /** The replica may have changed while the request waited for memory. */
+  private static boolean isReadable(Target target) {
     ReadableLog log = target.leader().getLog();
     long fetchOffset = target.partition().fetchOffset;
-    // The replica may have changed while the request waited for memory.
-    if (!(target.leader().isLeader() || target.leader().isUnconfirmedLeader())
-        || fetchOffset < log.getStartOffset()
-        || fetchOffset >= log.getHighWatermark()) {
-      return;
-    }
+    return (target.leader().isLeader() || target.leader().isUnconfirmedLeader())
+        && fetchOffset >= log.getStartOffset()
+        && fetchOffset < log.getHighWatermark();
+  }
+
+  private void startRead(Target target, int maxBytes) {
+    ReadableLog log = target.leader().getLog();
     runningReadCount++;
     claimedBytes += maxBytes;
     log.readFromDisk(
-        fetchOffset,
+        target.partition().fetchOffset,
         log.getHighWatermark(),
         maxBytes,
         records -> {

@@ -23,8 +23,10 @@ import org.jspecify.annotations.Nullable;
  * AppendEntry}.
  */
 final class CatchUpSender implements ConnectionHandler {
-  private static final int MAX_READ_COUNT = 4;
-  private static final int MAX_UNACKED_CHUNK_COUNT = 256;
+  /** The running disk reads together have the size limit of this many full chunks. */
+  private static final int READ_AHEAD_CHUNK_COUNT = 4;
+
+  private static final int MAX_UNACKED_CHUNK_COUNT = 1024;
 
   private record SentChunk(CatchUpSession session, int sizeBytes, boolean reachedEnd) {}
 
@@ -39,6 +41,11 @@ final class CatchUpSender implements ConnectionHandler {
   private long ackedSequence;
   private long unackedBytes;
   private int readCount;
+
+  /** The sum of the size limits of the running disk reads, and its bound. */
+  private long readingBytes;
+
+  private long maxReadingBytes = 1;
   private long lastProgressNanos;
 
   CatchUpSender(ReplicationEnvironment environment, Peer peer, CatchUpThrottle throttle) {
@@ -122,8 +129,8 @@ final class CatchUpSender implements ConnectionHandler {
 
   private void sendChunks() {
     while (!readySessions.isEmpty()
-        && readCount < MAX_READ_COUNT
-        && unackedChunks.size() < MAX_UNACKED_CHUNK_COUNT
+        && readingBytes < maxReadingBytes
+        && readCount + unackedChunks.size() < MAX_UNACKED_CHUNK_COUNT
         && unackedBytes < window.getSizeBytes()) {
       CatchUpSession session = readySessions.remove();
       if (session.isCatchingUp() && !restartIfOvertaken(session)) {
@@ -158,15 +165,19 @@ final class CatchUpSender implements ConnectionHandler {
       sendChunk(session, slice, endOffset);
       return;
     }
+    int limitBytes = log.computeReadLimitBytes(session.getSentOffset(), chunkBytes);
     readCount++;
+    readingBytes += limitBytes;
+    maxReadingBytes = (long) READ_AHEAD_CHUNK_COUNT * chunkBytes;
     long tombstoneHorizon = log.getTombstoneHorizon();
     environment.runtime().countEvent("replication.catch_up_disk_read");
     log.readFromDisk(
         session.getSentOffset(),
         endOffset,
-        chunkBytes,
+        limitBytes,
         diskSlice -> {
           readCount--;
+          readingBytes -= limitBytes;
           if (session.isCatchingUp() && !restartIfOvertaken(session)) {
             if (log.getTombstoneHorizon() == tombstoneHorizon) {
               sendChunk(session, diskSlice, endOffset);

@@ -117,8 +117,8 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   @Override
-  public long getSizeBytes() {
-    return state.getSizeBytes();
+  public long estimateBytesFrom(long fromOffset) {
+    return state.estimateBytesFrom(fromOffset);
   }
 
   @Override

@@ -231,7 +231,7 @@ public final class SegmentReader implements Closeable {
       if (readAheadBytes > 0
           && Math.max(block.sizeBytes(), readAheadOffset - block.fileOffset())
               < MIN_UNCACHED_BYTES) {
-        pageCache.readRange(segment, block.fileOffset(), bytes);
+        pageCache.readRangeAndAhead(segment, block.fileOffset(), bytes);
       } else {
         reader.readRange(name, block.fileOffset(), bytes, readAheadOffset);
       }

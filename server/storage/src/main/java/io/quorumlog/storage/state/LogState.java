@@ -177,10 +177,14 @@ public final class LogState {
   }
 
   public long getSizeBytes() {
+    return estimateBytesFrom(startOffset);
+  }
+
+  public long estimateBytesFrom(long fromOffset) {
     long sizeBytes =
-        tail.sumSizeBytes(tail.findBatch(getCheckpointedOffset()), tail.getBatchCount());
+        tail.sumSizeBytes(tail.findBatch(Math.max(fromOffset, getCheckpointedOffset())), tail.getBatchCount());
     for (Extent extent : extents) {
-      sizeBytes += extent.estimateBytesFrom(startOffset);
+      sizeBytes += extent.estimateBytesFrom(fromOffset);
     }
     return sizeBytes;
   }

@@ -58,6 +58,29 @@ class SparseReplayTest {
         .isLessThan(3);
   }
 
+  @Test
+  void readsAdjacentSparsePartitionsInFewDeviceReads() {
+    harness.setValue(StorageSettings.CACHE_BYTES, 8 << 20);
+    harness.setValue(StorageSettings.WAL_FILE_BYTES, 1 << 20);
+    harness.setValue(StorageSettings.CHECKPOINT_BYTES, 32 << 20);
+    harness.startStore();
+    int partitionCount = 200;
+    TestBatch batch = TestBatch.createPlain(0, 0, 4_000);
+    for (int partitionIndex = 0; partitionIndex < partitionCount; partitionIndex++) {
+      PartitionLog log = harness.openLog(partitionIndex);
+      log.appendBatches(batch.encode());
+      log.advanceHighWatermark(log.getEndOffset());
+    }
+    harness.waitForCheckpoint();
+    harness.restartAfterPowerLoss();
+
+    long initialReadCount = harness.disk.getReadCount();
+    for (int partitionIndex = 0; partitionIndex < partitionCount; partitionIndex++) {
+      harness.assertContents(partitionIndex, List.of(batch));
+    }
+    assertThat(harness.disk.getReadCount() - initialReadCount).isLessThan(partitionCount / 8);
+  }
+
   private static TestBatch createBatch(int partitionIndex, long offset) {
     return TestBatch.createPlain(offset, 0, isDense(partitionIndex) ? 20_000 : 50);
   }
