@@ -36,14 +36,14 @@ public final class ControllerSettings {
           "leader.failback.delay.ms",
           1000,
           0,
-          "Leadership returns to a preferred replica after it has been in sync for this long, or for up to 300 times as long while its broker catches up with other partitions.");
+          "Leadership returns to a preferred replica after it has been in sync for this long, unless its broker is still outside the ISR of more than one partition for every 8 that it should lead.");
   public static final Setting<Integer> FAILBACK_BATCH_SIZE =
       Setting.ofInt(
           "leader.failback.batch.size",
           1250,
           1,
           100_000,
-          "The most leaderships that return to one broker in one step. Steps are 500 ms apart and start at 128 leaderships. They double while the event loop and the disk of that broker have not been over 50 ms late, and pause for 5 to 10 s after a delay of 250 ms.");
+          "The most leaderships that return to one broker in one step. Steps are 500 ms apart and start at 128 leaderships. They double while the event loop and the disk of that broker have not been later than broker.slow.latency.ms, and pause for 5 to 10 s after a delay above broker.session.timeout.ms.");
   public static final Setting<Duration> POSITION_CHECKPOINT_INTERVAL =
       Setting.ofMillis(
           "broker.position.checkpoint.interval.ms",

@@ -119,7 +119,7 @@ final class MaintenanceTasks {
             brokerId ->
                 pipeline.getImage().getSlowBrokerIds().contains(brokerId)
                     ? Failback.Capacity.NONE
-                    : Failback.assessCapacity(healthyHeartbeats.get(brokerId)),
+                    : failback.assessCapacity(healthyHeartbeats.get(brokerId)),
             nowNanos);
     if (!records.isEmpty()) {
       LOG.info(

@@ -1,5 +1,6 @@
 package io.quorumlog.controller.leadership;
 
+import io.quorumlog.controller.leadership.PartitionTracker.LastChange;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import io.quorumlog.metadata.ClusterImage;
@@ -28,8 +29,10 @@ import org.jspecify.annotations.Nullable;
  * @param delayNanos how long a partition must have been unchanged, with its preferred replica in
  *     sync
  * @param maxChangeCount the most leaderships that one step moves to one broker
+ * @param lateWorkNanos the recent delay above which a broker's capacity is limited, or 0 for none
+ * @param stalledWorkNanos the recent delay above which a broker has no capacity
  */
-public record Failback(long delayNanos, int maxChangeCount) {
+public record Failback(long delayNanos, int maxChangeCount, long lateWorkNanos, long stalledWorkNanos) {
 
   /** What a broker's heartbeats show about its capacity for further leaderships. */
   public enum Capacity {
@@ -41,91 +44,100 @@ public record Failback(long delayNanos, int maxChangeCount) {
     AMPLE
   }
 
-  /** A broker whose recent work was delayed by more than this has limited capacity. */
-  private static final long LATE_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-  /** A broker whose recent work was delayed by more than this would stall its new clients. */
-  private static final long STALLED_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
   /** Two topics of the most partitions that placement gives to one leader. */
   private static final int INITIAL_STEP_SIZE = 128;
 
-  /** Keeps the steps of all brokers together below the size limit of an entry. */
-  private static final int MAX_ENTRY_CHANGE_COUNT = 100_000;
+  /**
+   * Bounds the task that plans an entry, and those that apply it. It admits the first steps of a
+   * rack of 64 brokers.
+   */
+  private static final int MAX_ENTRY_CHANGE_COUNT = 64 * INITIAL_STEP_SIZE;
+
+  /** A step is chosen from the broker's oldest candidates, at most this many times its size. */
+  private static final int CANDIDATES_PER_CHANGE = 5;
 
   /**
-   * A broker that is still copying logs would be a slow leader, so its leaderships wait for this
-   * many delays at most.
+   * A broker that is still copying logs would be a slow leader. It may have one replica outside the
+   * ISR for this many leaderships, so that a few that never catch up do not block all others.
    */
-  private static final int MAX_CATCH_UP_DELAY_COUNT = 300;
+  private static final int LEADERSHIPS_PER_LAGGING_REPLICA = 8;
 
   /** Returns whether any partition has been stable for long enough. */
   public boolean isDue(PartitionTracker tracker, long nowNanos) {
-    var candidates = tracker.getFailbackCandidates().values();
-    return !candidates.isEmpty()
-        && nowNanos - candidates.iterator().next().appliedNanos() >= delayNanos;
+    return tracker.getFailbackCandidates().getCandidatesByBrokerId().values().stream()
+        .anyMatch(candidates -> isStable(candidates.firstEntry().getValue(), nowNanos));
   }
 
   /** Returns the capacity of a broker that is not known to be slow. */
-  public static Capacity assessCapacity(@Nullable Heartbeat heartbeat) {
-    if (heartbeat == null || heartbeat.timing().workDelayNanos() > STALLED_WORK_NANOS) {
+  public Capacity assessCapacity(@Nullable Heartbeat heartbeat) {
+    if (heartbeat == null || heartbeat.timing().workDelayNanos() > stalledWorkNanos) {
       return Capacity.NONE;
     }
-    return heartbeat.timing().workDelayNanos() > LATE_WORK_NANOS
+    return lateWorkNanos > 0 && heartbeat.timing().workDelayNanos() > lateWorkNanos
         ? Capacity.LIMITED
         : Capacity.AMPLE;
   }
 
-  /** Plans the next step of every broker. {@code capacities} maps a broker id to its capacity. */
+  /**
+   * Plans the next step of as many brokers as one entry admits. {@code capacities} maps a broker id
+   * to its capacity.
+   */
   public List<MetadataRecord> planBatch(
       ClusterImage image,
       PartitionTracker tracker,
       IntFunction<Capacity> capacities,
       long nowNanos) {
     ChangeBatch batch = new ChangeBatch(image);
-    int changeCount = 0;
-    for (var broker : groupDuePartitions(image, tracker, nowNanos).entrySet()) {
+    int freeCount = MAX_ENTRY_CHANGE_COUNT;
+    for (var broker : tracker.getFailbackCandidates().getCandidatesByBrokerId().entrySet()) {
       int brokerId = broker.getKey();
+      if (isCatchingUp(tracker, brokerId, broker.getValue().size())) {
+        continue;
+      }
       int stepSize =
           switch (capacities.apply(brokerId)) {
             case NONE -> 0;
             case LIMITED -> INITIAL_STEP_SIZE;
             case AMPLE -> Math.max(INITIAL_STEP_SIZE, tracker.getLeaderCount(brokerId));
           };
-      stepSize = Math.min(stepSize, Math.min(maxChangeCount, MAX_ENTRY_CHANGE_COUNT - changeCount));
-      for (PartitionId partitionId : selectStep(broker.getValue().values(), stepSize)) {
+      stepSize = Math.min(stepSize, Math.min(maxChangeCount, freeCount));
+      var topics =
+          groupDuePartitions(image, broker.getValue(), CANDIDATES_PER_CHANGE * stepSize, nowNanos);
+      for (PartitionId partitionId : selectStep(topics, stepSize)) {
         PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
         batch.addIsrChange(partitionId, state, brokerId, state.isrMask());
-        changeCount++;
+        freeCount--;
       }
     }
     return batch.buildRecords();
   }
 
-  /** Returns the partitions that may move now, by preferred broker id and topic id. */
-  private Map<Integer, Map<UUID, List<PartitionId>>> groupDuePartitions(
-      ClusterImage image, PartitionTracker tracker, long nowNanos) {
-    Map<Integer, Map<UUID, List<PartitionId>>> groups = new LinkedHashMap<>();
-    Map<Integer, Boolean> catchUpStates = new HashMap<>();
-    for (var candidate : tracker.getFailbackCandidates().entrySet()) {
-      long ageNanos = nowNanos - candidate.getValue().appliedNanos();
-      if (ageNanos < delayNanos) {
+  private boolean isStable(LastChange lastChange, long nowNanos) {
+    return nowNanos - lastChange.appliedNanos() >= delayNanos;
+  }
+
+  private static boolean isCatchingUp(PartitionTracker tracker, int brokerId, int candidateCount) {
+    return tracker.getFailbackCandidates().getLaggingReplicaCount(brokerId)
+        > Math.ceilDiv(
+            candidateCount + tracker.getLeaderCount(brokerId), LEADERSHIPS_PER_LAGGING_REPLICA);
+  }
+
+  /** Returns those of the first {@code maxCount} candidates that may move now, grouped by topic. */
+  private Collection<List<PartitionId>> groupDuePartitions(
+      ClusterImage image, Map<PartitionId, LastChange> candidates, int maxCount, long nowNanos) {
+    Map<UUID, List<PartitionId>> topics = new LinkedHashMap<>();
+    int visitedCount = 0;
+    for (var candidate : candidates.entrySet()) {
+      if (visitedCount++ == maxCount || !isStable(candidate.getValue(), nowNanos)) {
         break;
       }
       PartitionId partitionId = candidate.getKey();
       PartitionState state = image.getPartition(partitionId);
-      if (state != null
-          && state.partitionEpoch() == candidate.getValue().partitionEpoch()
-          && (ageNanos / MAX_CATCH_UP_DELAY_COUNT >= delayNanos
-              || !catchUpStates.computeIfAbsent(
-                  state.replicas()[0], brokerId -> isCatchingUp(image, brokerId)))) {
-        groups
-            .computeIfAbsent(state.replicas()[0], _ -> new LinkedHashMap<>())
-            .computeIfAbsent(partitionId.topicId(), _ -> new ArrayList<>())
-            .add(partitionId);
+      if (state != null && state.partitionEpoch() == candidate.getValue().partitionEpoch()) {
+        topics.computeIfAbsent(partitionId.topicId(), _ -> new ArrayList<>()).add(partitionId);
       }
     }
-    return groups;
+    return topics.values();
   }
 
   /** Takes whole topics up to {@code stepSize}. Only a topic that is larger by itself is split. */
@@ -138,17 +150,5 @@ public record Failback(long delayNanos, int maxChangeCount) {
       step.addAll(topic);
     }
     return step;
-  }
-
-  /** A reassignment's copies do not count, because they are throttled. */
-  private static boolean isCatchingUp(ClusterImage image, int brokerId) {
-    return image.listPartitionsOfBroker(brokerId).stream()
-        .map(image::getPartition)
-        .anyMatch(
-            state ->
-                state != null
-                    && state.leaderId() != PartitionState.NO_LEADER
-                    && ((state.isrMask() | state.getAddedMask()) & state.getReplicaBit(brokerId))
-                        == 0);
   }
 }

@@ -25,7 +25,7 @@ public final class PartitionTracker {
   private final Int2IntOpenHashMap leaderCounts = new Int2IntOpenHashMap();
   private final Set<PartitionId> leaderlessPartitions = new LinkedHashSet<>();
   private final Set<PartitionId> ledPartitionsWithElr = new LinkedHashSet<>();
-  private final Map<PartitionId, LastChange> failbackCandidates = new LinkedHashMap<>();
+  private final FailbackCandidates failbackCandidates = new FailbackCandidates();
   private final Map<PartitionId, LastChange> partitionsWithFormerMembers = new LinkedHashMap<>();
 
   private final Map<PartitionId, LastChange> completableReassignments = new LinkedHashMap<>();
@@ -72,9 +72,8 @@ public final class PartitionTracker {
     return Collections.unmodifiableSet(ledPartitionsWithElr);
   }
 
-  /** Returns the partitions whose preferred replica is in sync but does not lead. */
-  Map<PartitionId, LastChange> getFailbackCandidates() {
-    return Collections.unmodifiableMap(failbackCandidates);
+  FailbackCandidates getFailbackCandidates() {
+    return failbackCandidates;
   }
 
   /** Returns the led partitions that have former ISR members. */
@@ -106,10 +105,7 @@ public final class PartitionTracker {
     if (state.elrMask() != 0) {
       ledPartitionsWithElr.add(partitionId);
     }
-    int preferredId = state.replicas()[0];
-    if (state.leaderId() != preferredId && state.isInSync(preferredId)) {
-      failbackCandidates.put(partitionId, lastChange);
-    }
+    failbackCandidates.addPartition(partitionId, state, lastChange);
     if (PartitionTransitions.getFormerMemberMask(state) != 0) {
       partitionsWithFormerMembers.put(partitionId, lastChange);
     }
@@ -122,7 +118,7 @@ public final class PartitionTracker {
     }
     leaderCounts.addTo(leaderId, -1);
     ledPartitionsWithElr.remove(partitionId);
-    failbackCandidates.remove(partitionId);
+    failbackCandidates.removePartition(partitionId);
     partitionsWithFormerMembers.remove(partitionId);
     completableReassignments.remove(partitionId);
   }

@@ -1,5 +1,7 @@
 package io.quorumlog.controller.leadership;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.Endpoint;
@@ -31,7 +33,7 @@ class FailbackTest {
     createDisplacedPartitions(500);
 
     List<Integer> batchSizes =
-        returnAllLeaderships(new Failback(DELAY_NANOS, 1250), Capacity.AMPLE);
+        returnAllLeaderships(createFailback(1250), Capacity.AMPLE);
 
     assertThat(batchSizes).containsExactly(128, 128, 244);
     assertThat(tracker.getLeaderCount(RESTARTED_BROKER_ID)).isEqualTo(500);
@@ -41,7 +43,7 @@ class FailbackTest {
   void neverExceedsTheBatchSize() {
     createDisplacedPartitions(500);
 
-    assertThat(Collections.max(returnAllLeaderships(new Failback(DELAY_NANOS, 20), Capacity.AMPLE)))
+    assertThat(Collections.max(returnAllLeaderships(createFailback(20), Capacity.AMPLE)))
         .isEqualTo(20);
     assertThat(tracker.getLeaderCount(RESTARTED_BROKER_ID)).isEqualTo(500);
   }
@@ -50,7 +52,7 @@ class FailbackTest {
   void keepsInitialStepSizeForBrokerThatIsLate() {
     createDisplacedPartitions(400);
 
-    assertThat(returnAllLeaderships(new Failback(DELAY_NANOS, 1250), Capacity.LIMITED))
+    assertThat(returnAllLeaderships(createFailback(1250), Capacity.LIMITED))
         .containsExactly(128, 128, 128, 16);
   }
 
@@ -61,31 +63,68 @@ class FailbackTest {
       createDisplacedTopic(new UUID(4, index), "topic-" + index, 50);
     }
 
-    assertThat(returnAllLeaderships(new Failback(DELAY_NANOS, 1250), Capacity.AMPLE))
+    assertThat(returnAllLeaderships(createFailback(1250), Capacity.AMPLE))
         .containsExactly(100, 100, 200, 100);
   }
 
   @Test
   void movesNothingBeforeTheDelayOrToAnUnhealthyBroker() {
     createDisplacedPartitions(10);
-    Failback failback = new Failback(DELAY_NANOS, 250);
+    Failback failback = createFailback(250);
 
     assertThat(failback.planBatch(image, tracker, _ -> Capacity.AMPLE, DELAY_NANOS - 1)).isEmpty();
     assertThat(failback.planBatch(image, tracker, _ -> Capacity.NONE, DELAY_NANOS)).isEmpty();
   }
 
   @Test
-  void waitsForBoundedTimeWhileBrokerCatchesUpElsewhere() {
-    createDisplacedPartitions(10);
-    var lagging =
-        new NewPartition(new int[] {OTHER_BROKER_ID, RESTARTED_BROKER_ID}, OTHER_BROKER_ID, 0b01);
-    applyRecords(List.of(new MetadataRecord.AddPartitions(new UUID(3, 3), List.of(lagging))));
-    Failback failback = new Failback(DELAY_NANOS, 250);
+  void waitsWhileBrokerCatchesUpInMoreThanAFewPartitions() {
+    createDisplacedPartitions(16);
+    Failback failback = createFailback(250);
+    UUID laggingTopicId = createLaggingTopic("first", 1);
+    createLaggingTopic("second", 2);
+    assertThat(failback.planBatch(image, tracker, _ -> Capacity.AMPLE, DELAY_NANOS)).isEmpty();
 
-    assertThat(failback.planBatch(image, tracker, _ -> Capacity.AMPLE, 299 * DELAY_NANOS))
-        .isEmpty();
-    assertThat(failback.planBatch(image, tracker, _ -> Capacity.AMPLE, 300 * DELAY_NANOS))
-        .isNotEmpty();
+    applyRecords(List.of(new MetadataRecord.DeleteTopic(laggingTopicId)));
+    assertThat(returnAllLeaderships(failback, Capacity.AMPLE)).containsExactly(16);
+  }
+
+  @Test
+  void boundsTheEntryAndThePartitionsThatItVisits() {
+    createDisplacedPartitions(60_000);
+    Failback failback = createFailback(100_000);
+    AtomicInteger lookupCount = new AtomicInteger();
+    ClusterImage countingImage =
+        (ClusterImage)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ClusterImage.class},
+                (_, method, arguments) -> {
+                  lookupCount.incrementAndGet();
+                  return method.invoke(image, arguments);
+                });
+
+    failback.planBatch(countingImage, tracker, _ -> Capacity.NONE, DELAY_NANOS);
+    assertThat(lookupCount).hasValueLessThan(10);
+    failback.planBatch(countingImage, tracker, _ -> Capacity.AMPLE, DELAY_NANOS);
+    assertThat(lookupCount).hasValueLessThan(2_000);
+    assertThat(Collections.max(returnAllLeaderships(failback, Capacity.AMPLE))).isEqualTo(8_192);
+  }
+
+  private static Failback createFailback(int maxChangeCount) {
+    return new Failback(DELAY_NANOS, maxChangeCount, 0, Long.MAX_VALUE);
+  }
+
+  /** Creates a topic in whose ISRs the restarted broker is missing. */
+  private UUID createLaggingTopic(String name, int partitionCount) {
+    var topicId = new UUID(5, partitionCount);
+    var partition =
+        new NewPartition(new int[] {OTHER_BROKER_ID, RESTARTED_BROKER_ID}, OTHER_BROKER_ID, 0b01);
+    applyRecords(
+        List.of(
+            new MetadataRecord.CreateTopic(topicId, name, Map.of()),
+            new MetadataRecord.AddPartitions(
+                topicId, Collections.nCopies(partitionCount, partition))));
+    return topicId;
   }
 
   /** Creates partitions whose preferred replica is in sync but does not lead. */
