@@ -34,8 +34,8 @@ public interface Replicas extends LocalReplicas {
   }
 
   /**
-   * Asks the leaders to remove this stopping broker from their ISRs, and calls back once they have
-   * had time to. Unlike a removal by the controller, that suspends no commits.
+   * Asks the leaders to remove this stopping broker from their ISRs, and calls back once they have,
+   * or after the stall timeout. Unlike a removal by the controller, that suspends no commits.
    */
   void leaveFollowedIsrs(Runnable onComplete);
 

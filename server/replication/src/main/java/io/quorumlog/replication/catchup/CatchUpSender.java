@@ -51,7 +51,7 @@ final class CatchUpSender implements ConnectionHandler {
   CatchUpSender(ReplicationEnvironment environment, Peer peer, CatchUpThrottle throttle) {
     this.environment = environment;
     this.peer = peer;
-    this.window = new CatchUpWindow(environment);
+    this.window = new CatchUpWindow(environment, throttle::invalidateShares);
     this.throttle = throttle;
   }
 
@@ -103,6 +103,9 @@ final class CatchUpSender implements ConnectionHandler {
     if (!unackedChunks.isEmpty()
         && environment.clock().hasElapsed(lastProgressNanos, environment.config().maxLagNanos())) {
       abortUnackedChunks();
+    }
+    if (!throttledSessions.isEmpty()) {
+      window.endSampleIfDue();
     }
     while (!throttledSessions.isEmpty()) {
       readySessions.addFirst(throttledSessions.removeLast());

@@ -24,7 +24,6 @@ import java.util.function.IntSupplier;
  * rates.
  */
 final class CatchUpThrottle {
-  private static final long SHARE_REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int MIN_CHUNK_BYTES = 1024;
 
   private final ReplicationEnvironment environment;
@@ -33,7 +32,7 @@ final class CatchUpThrottle {
   private final Budget leaderBudget = new Budget();
   private final Budget followerBudget = new Budget();
   private final Budget reassignmentBudget = new Budget();
-  private long refreshNanos = PauseAwareClock.NEVER;
+  private boolean areSharesCurrent;
 
   /** A token bucket that may go into debt, because a batch cannot be split. */
   private final class Budget {
@@ -95,6 +94,11 @@ final class CatchUpThrottle {
     }
   }
 
+  /** Makes the next throttled chunk read the rates, and count the streams that share them. */
+  void invalidateShares() {
+    areSharesCurrent = false;
+  }
+
   private List<Budget> listBudgets(CatchUpSession session) {
     PartitionState state = session.getPartitionState();
     TopicImage topic =
@@ -129,11 +133,10 @@ final class CatchUpThrottle {
   }
 
   private void refreshShares() {
-    if (refreshNanos != PauseAwareClock.NEVER
-        && !environment.clock().hasElapsed(refreshNanos, SHARE_REFRESH_NANOS)) {
+    if (areSharesCurrent) {
       return;
     }
-    refreshNanos = environment.clock().getNanos();
+    areSharesCurrent = true;
     int receiverCount = 1 + otherReceiverCount.getAsInt();
     int senderCount = countSenders(environment.metadata().getImage());
     leaderBudget.bytesPerSecond =

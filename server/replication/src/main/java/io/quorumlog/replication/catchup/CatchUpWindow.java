@@ -11,13 +11,16 @@ import io.quorumlog.runtime.PauseAwareClock;
  */
 final class CatchUpWindow {
   private final ReplicationEnvironment environment;
+  private final Runnable onSampleStart;
   private long sizeBytes;
   private long overtakenNanos = PauseAwareClock.NEVER;
   private long sampleStartNanos;
   private long sampledSentBytes;
   private double sampledGrowthBytes;
 
-  CatchUpWindow(ReplicationEnvironment environment) {
+  /** {@code onSampleStart} runs when a backlog appears, and periodically while it is sent. */
+  CatchUpWindow(ReplicationEnvironment environment, Runnable onSampleStart) {
+    this.onSampleStart = onSampleStart;
     this.environment = environment;
   }
 
@@ -44,6 +47,11 @@ final class CatchUpWindow {
   void recordChunk(int chunkBytes, double growthBytes) {
     sampledSentBytes += chunkBytes;
     sampledGrowthBytes += growthBytes;
+    endSampleIfDue();
+  }
+
+  /** Doubles the window if a finished sample shows that the backlogs shrink too slowly. */
+  void endSampleIfDue() {
     if (environment
         .clock()
         .hasElapsed(sampleStartNanos, environment.config().stallTimeoutNanos())) {
@@ -58,6 +66,7 @@ final class CatchUpWindow {
     sampleStartNanos = environment.clock().getNanos();
     sampledSentBytes = 0;
     sampledGrowthBytes = 0;
+    onSampleStart.run();
   }
 
   private void doubleSize() {

@@ -23,11 +23,6 @@ import org.jspecify.annotations.Nullable;
  * handshake.
  */
 public final class Peers {
-  /**
-   * The monitor intervals of a shutdown: a delay, the leaders' next review, and two for the commit.
-   */
-  private static final int SHUTDOWN_INTERVAL_COUNT = 4;
-
   private final ReplicationEnvironment environment;
   private final FlushScheduler scheduler;
   private final TickClock tickClock;
@@ -178,20 +173,17 @@ public final class Peers {
     return stopping;
   }
 
-  /** See {@link Replicas#leaveFollowedIsrs}. */
-  public void leaveFollowedIsrs(Runnable onComplete) {
+  /** Tells the peers that this broker is stopping. Returns false if none is reachable. */
+  public boolean announceShutdown() {
     stopping = true;
-    if (selectIds(peer -> peer.getHealth().isReachable()).length == 0) {
-      onComplete.run();
-      return;
-    }
     // Brokers that stop together must stay in each other's ISRs, so that all of them remain
     // eligible. The delay lets each get its own signal first.
-    long intervalNanos = environment.config().getMonitorIntervalNanos();
     environment
         .loop()
-        .schedule(intervalNanos, () -> peersById.values().forEach(Peer::sendShutdownNotice));
-    environment.loop().schedule(SHUTDOWN_INTERVAL_COUNT * intervalNanos, onComplete);
+        .schedule(
+            environment.config().getMonitorIntervalNanos(),
+            () -> peersById.values().forEach(Peer::sendShutdownNotice));
+    return selectIds(peer -> peer.getHealth().isReachable()).length > 0;
   }
 
   public void disconnectAll() {

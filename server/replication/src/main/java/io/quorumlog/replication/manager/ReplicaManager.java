@@ -75,6 +75,7 @@ public final class ReplicaManager implements Replicas {
   private final SequencedSet<PartitionId> unopenedPartitions = new LinkedHashSet<>();
 
   private boolean sliceScheduled;
+  private @Nullable IsrWithdrawal withdrawal;
 
   /** When the monitor last found a controller quorum reachable. */
   private long lastQuorumNanos;
@@ -182,7 +183,11 @@ public final class ReplicaManager implements Replicas {
 
   @Override
   public void leaveFollowedIsrs(Runnable onComplete) {
-    peers.leaveFollowedIsrs(onComplete);
+    if (peers.announceShutdown()) {
+      withdrawal = new IsrWithdrawal(environment, replicas.values(), onComplete);
+    } else {
+      onComplete.run();
+    }
   }
 
   @Override
@@ -245,6 +250,9 @@ public final class ReplicaManager implements Replicas {
       // Every client of a failed broker is sending requests now.
       peers.flushControls();
       services.proposer().runUrgentReviews();
+    }
+    if (withdrawal != null) {
+      withdrawal.checkIsrs();
     }
     environment.runtime().setReplicaCount(replicas.size() + unopenedPartitions.size());
   }
