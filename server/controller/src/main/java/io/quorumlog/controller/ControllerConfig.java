@@ -28,7 +28,9 @@ record ControllerConfig(
         settings.get(ControllerSettings.SLOW_LATENCY).toNanos(),
         new Failback(
             settings.get(ControllerSettings.FAILBACK_DELAY).toNanos(),
-            settings.get(ControllerSettings.FAILBACK_BATCH_SIZE), settings.get(ControllerSettings.SLOW_LATENCY).toNanos(), sessionNanos),
+            settings.get(ControllerSettings.FAILBACK_BATCH_SIZE),
+            settings.get(ControllerSettings.SLOW_LATENCY).toNanos(),
+            sessionNanos),
         settings.get(ControllerSettings.POSITION_CHECKPOINT_INTERVAL).toNanos(),
         settings.get(ControllerSettings.RECOVERY_WAIT).toNanos(),
         settings.get(ControllerSettings.ADMIN_QUEUE_SIZE),

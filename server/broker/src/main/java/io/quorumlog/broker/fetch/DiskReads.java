@@ -99,8 +99,12 @@ final class DiskReads {
         continue;
       }
       int maxBytes =
-          target.leader().getLog().computeReadLimitBytes(
-              target.partition().fetchOffset, Math.clamp(target.partition().maxBytes, 1, reservationBytes));
+          target
+              .leader()
+              .getLog()
+              .computeReadLimitBytes(
+                  target.partition().fetchOffset,
+                  Math.clamp(target.partition().maxBytes, 1, reservationBytes));
       long freeBytes = reservationBytes - claimedBytes;
       if (2 * freeBytes < maxBytes) {
         break;

@@ -1,20 +1,18 @@
 package io.quorumlog.controller.leadership;
 
-import io.quorumlog.controller.leadership.PartitionTracker.LastChange;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.controller.leadership.PartitionTracker.LastChange;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionState;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param lateWorkNanos the recent delay above which a broker's capacity is limited, or 0 for none
  * @param stalledWorkNanos the recent delay above which a broker has no capacity
  */
-public record Failback(long delayNanos, int maxChangeCount, long lateWorkNanos, long stalledWorkNanos) {
+public record Failback(
+    long delayNanos, int maxChangeCount, long lateWorkNanos, long stalledWorkNanos) {
 
   /** What a broker's heartbeats show about its capacity for further leaderships. */
   public enum Capacity {

@@ -1,7 +1,5 @@
 package io.quorumlog.controller.leadership;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.Endpoint;
@@ -13,11 +11,13 @@ import io.quorumlog.metadata.ClusterImages;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.NewPartition;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class FailbackTest {
@@ -32,8 +32,7 @@ class FailbackTest {
   void growsBatchesWithTheLeadershipsThatTheBrokerHolds() {
     createDisplacedPartitions(500);
 
-    List<Integer> batchSizes =
-        returnAllLeaderships(createFailback(1250), Capacity.AMPLE);
+    List<Integer> batchSizes = returnAllLeaderships(createFailback(1250), Capacity.AMPLE);
 
     assertThat(batchSizes).containsExactly(128, 128, 244);
     assertThat(tracker.getLeaderCount(RESTARTED_BROKER_ID)).isEqualTo(500);

@@ -3,7 +3,6 @@ package io.quorumlog.replication.link;
 import io.quorumlog.common.DelayHistory;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controllerclient.message.PeerObservation;
-import io.quorumlog.replication.Replicas;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.tick.FlushScheduler;
 import io.quorumlog.replication.tick.TickClock;

@@ -36,7 +36,8 @@ final class IsrWithdrawal {
 
   private boolean isSpareFollower(PartitionReplica replica) {
     PartitionState state = replica.getState();
-    TopicImage topic = environment.metadata().getImage().getTopic(replica.getPartitionId().topicId());
+    TopicImage topic =
+        environment.metadata().getImage().getTopic(replica.getPartitionId().topicId());
     return topic != null
         && state.leaderId() != environment.brokerId()
         && state.isInSync(environment.brokerId())

@@ -1,12 +1,12 @@
 package io.quorumlog.storage.engine;
 
-import java.util.function.Supplier;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Passes the tasks of one event loop iteration to a worker together. A read of a few small batches

@@ -84,7 +84,12 @@ public final class WalLogStore implements LogStore {
     wal.applyCheckpoint(recovered.checkpoint().walStart(), recovered.checkpoint().tailFrames());
     Worker readWorker = loop.createWorker("log-read");
     this.coldReader =
-        new ColdReader(new BatchingWorker(loop, readWorker), settings, recovered.disk(), wal, runtime.getMemoryBudget());
+        new ColdReader(
+            new BatchingWorker(loop, readWorker),
+            settings,
+            recovered.disk(),
+            wal,
+            runtime.getMemoryBudget());
     this.producerMemory =
         new ProducerMemory(ProducerLimits.derive(settings, runtime.getMemoryBudget()), clock);
     this.producerLookup =

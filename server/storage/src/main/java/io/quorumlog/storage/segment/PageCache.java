@@ -37,7 +37,8 @@ final class PageCache {
   PageCache(UncachedReader reader, long maxBytes) {
     this.reader = reader;
     this.maxPageCount = Math.max(1, maxBytes / PAGE_BYTES);
-    this.readAheadBytes = PAGE_BYTES * Math.clamp(maxPageCount / MIN_CACHED_MISS_COUNT, 1, MAX_READ_AHEAD_PAGE_COUNT);
+    this.readAheadBytes =
+        PAGE_BYTES * Math.clamp(maxPageCount / MIN_CACHED_MISS_COUNT, 1, MAX_READ_AHEAD_PAGE_COUNT);
   }
 
   /** Fills {@code target} with unverified bytes from {@code fileOffset}. */
@@ -45,7 +46,8 @@ final class PageCache {
     for (long offset = fileOffset; target.hasRemaining(); ) {
       int skippedBytes = Math.floorMod(offset, PAGE_BYTES);
       int length = Math.min(target.remaining(), PAGE_BYTES - skippedBytes);
-      target.put(target.position(), loadPage(segment, offset - skippedBytes, 0), skippedBytes, length);
+      target.put(
+          target.position(), loadPage(segment, offset - skippedBytes, 0), skippedBytes, length);
       target.position(target.position() + length);
       offset += length;
     }
@@ -95,14 +97,16 @@ final class PageCache {
     return pages.containsKey(new PageKey(segment.fileNumber(), fileOffset));
   }
 
-  private ByteBuffer loadPage(Segment segment, long fileOffset, long readAheadOffset) throws IOException {
+  private ByteBuffer loadPage(Segment segment, long fileOffset, long readAheadOffset)
+      throws IOException {
     var key = new PageKey(segment.fileNumber(), fileOffset);
     Page page = pages.get(key);
     if (page == null) {
       if (freePages.isEmpty()) {
         freePages.add(pages.size() < maxPageCount ? new Page() : pages.pollFirstEntry().getValue());
       }
-      reader.readRange(segment.getFileName(), fileOffset, freePages.getFirst().bytes.clear(), readAheadOffset);
+      reader.readRange(
+          segment.getFileName(), fileOffset, freePages.getFirst().bytes.clear(), readAheadOffset);
       page = freePages.removeFirst();
       pages.put(key, page);
     }

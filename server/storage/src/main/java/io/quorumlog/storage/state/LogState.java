@@ -182,7 +182,8 @@ public final class LogState {
 
   public long estimateBytesFrom(long fromOffset) {
     long sizeBytes =
-        tail.sumSizeBytes(tail.findBatch(Math.max(fromOffset, getCheckpointedOffset())), tail.getBatchCount());
+        tail.sumSizeBytes(
+            tail.findBatch(Math.max(fromOffset, getCheckpointedOffset())), tail.getBatchCount());
     for (Extent extent : extents) {
       sizeBytes += extent.estimateBytesFrom(fromOffset);
     }
