@@ -60,7 +60,7 @@ record BacklogPhases(
         (backlog.getSizeBytes() + liveBytes) * workload.replicationFactor() / workload.brokers());
   }
 
-  private StepResult measureRead() throws IOException, InterruptedException, TimeoutException {
+  private StepResult measureRead() throws IOException, InterruptedException {
     for (NodeEntry broker : cluster.readManifest().listNodes(NodeRole.BROKER)) {
       PageCache.evictFiles(cluster.getDataDirectory(broker));
     }

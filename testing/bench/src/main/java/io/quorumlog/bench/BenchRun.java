@@ -7,6 +7,7 @@ import io.quorumlog.bench.cluster.ClusterView;
 import io.quorumlog.bench.cluster.LocalCluster;
 import io.quorumlog.bench.cluster.MessageCounts;
 import io.quorumlog.bench.fault.ClusterMonitor;
+import io.quorumlog.bench.fault.ControllerLogs;
 import io.quorumlog.bench.fault.FaultRunner;
 import io.quorumlog.bench.fault.FaultSchedule;
 import io.quorumlog.bench.fault.PauseNoise;
@@ -46,7 +47,13 @@ import org.slf4j.LoggerFactory;
 /** The phases of one run: topic creation, warm-up, measured steps, faults and the final check. */
 final class BenchRun {
   private static final Logger LOG = LoggerFactory.getLogger(BenchRun.class);
-  private static final Duration STEP_TRANSITION = Duration.ofSeconds(2);
+
+  /** The time between two steps. It is fixed, so that the steps of all shards coincide. */
+  private static final Duration STEP_TRANSITION = Duration.ofSeconds(3);
+
+  /** The part of the transition in which the earlier step's last records may complete. */
+  private static final Duration STEP_DRAIN_TIMEOUT = Duration.ofSeconds(2);
+
   private static final Duration FAULT_INTERVAL = Duration.ofMillis(500);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final double OVERLOAD_P50_MILLIS = 1000;
@@ -139,7 +146,9 @@ final class BenchRun {
         result = measureCluster(stockDriver, client, administrator, creationSeconds);
       }
       // The topics of a failed run stay for inspection, and scattered ones for the other shards.
-      if (clusterOptions.isAttached() && !workload.scattered() && result.violationCount() == 0) {
+      if (clusterOptions.isAttached()
+          && !workload.scattered()
+          && result.countAllViolations() == 0) {
         administrator.deleteCreatedTopics();
       }
       return result;
@@ -178,8 +187,10 @@ final class BenchRun {
       ClusterClient client,
       TopicAdministrator administrator,
       double creationSeconds)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
+    ControllerLogs controllerLogs = new ControllerLogs(cluster, client);
     long startEpochMillis = awaitStartTime();
+    Instant startTime = Instant.ofEpochMilli(startEpochMillis);
     try (Timeline timeline = new Timeline(stock, lean);
         ClusterMonitor _ =
             isFirstShard()
@@ -188,23 +199,13 @@ final class BenchRun {
                 : null) {
       ScheduledFaultObserver observer =
           new ScheduledFaultObserver(
-              bootstrapServers,
-              stock,
-              lean,
-              timeline,
-              Instant.ofEpochMilli(startEpochMillis),
-              isFirstShard());
+              bootstrapServers, stock, lean, timeline, startTime, isFirstShard());
       try {
         runPhases(stockDriver, client, timeline, observer);
-        setRate(0);
-        // A producer thread may be creating one last record.
-        Thread.sleep(POLL_INTERVAL);
-        for (Traffic traffic : List.of(stock, lean)) {
-          RecoveryWaiter.waitForRecords(traffic);
-          administrator.checkEndOffsets(traffic);
-          if (!scheduledFaults.isEmpty() && workload.commitIntervalMs() > 0) {
-            administrator.waitForCommittedOffsets(traffic);
-          }
+        if (hasLoad()) {
+          checkRecords(administrator);
+        } else if (!scheduledFaults.isEmpty() && !controllerLogs.isEmpty()) {
+          scheduledFaults.getLast().awaitEnd(startTime);
         }
       } catch (IOException | TimeoutException | StartupException e) {
         violations.addViolation("the run ended early: " + e.getMessage());
@@ -229,15 +230,36 @@ final class BenchRun {
           cluster == null ? null : cluster.getStartSeconds(),
           creationSeconds,
           stock.produceLatencies.getTotalCount() + lean.produceLatencies.getTotalCount(),
+          stock.shedder.getShedCount() + lean.shedder.getShedCount(),
           violations.getCount(),
           violations.getDescriptions(),
           leaderEpochChanges,
           stock.rebalanceCount.sumThenReset() + lean.rebalanceCount.sumThenReset(),
           steps,
           faults,
+          controllerLogs.readHistory(startTime),
           timeline.getEvents(),
           timeline.getSamples());
     }
+  }
+
+  private void checkRecords(TopicAdministrator administrator)
+      throws InterruptedException, TimeoutException {
+    long startNanos = System.nanoTime();
+    setRate(0);
+    // A producer thread may be creating one last record.
+    Thread.sleep(POLL_INTERVAL);
+    for (Traffic traffic : List.of(stock, lean)) {
+      RecoveryWaiter.drainRecords(traffic);
+      administrator.checkEndOffsets(traffic);
+    }
+    if (!scheduledFaults.isEmpty() && workload.commitIntervalMs() > 0) {
+      administrator.waitForCommittedOffsets(stock);
+      administrator.waitForCommittedOffsets(lean);
+    }
+    LOG.info(
+        "Checked the records in {} ms",
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
   }
 
   private void runPhases(
@@ -256,19 +278,23 @@ final class BenchRun {
           initialView.countColocatedPartitions(),
           initialView.partitions().size());
     }
-    holdLoad(Duration.ofSeconds(workload.warmupSeconds()));
+    holdLoadUntil(timeline, workload.warmupSeconds());
     // The members of one group join one after another, which rebalances it.
     stock.rebalanceCount.reset();
     try (PauseNoise _ =
         cluster == null || options.noiseIntervalMillis == null
             ? null
             : new PauseNoise(cluster, Duration.ofMillis(options.noiseIntervalMillis), random)) {
-      measureSteps();
+      measureSteps(timeline);
     }
     steps.add(steps.removeLast().withMessages(readMessageCounts().subtractCounts(initialCounts)));
     if (cluster != null && backlog != null && violations.getCount() == 0) {
       backlogResult =
           new BacklogPhases(backlog, cluster, client, stock, lean).runPhases(steps.getLast());
+    }
+    if (!options.faultKinds.isEmpty() || !scheduledFaults.isEmpty()) {
+      stock.shedder.disableShedding();
+      lean.shedder.disableShedding();
     }
     if (cluster != null && !options.faultKinds.isEmpty()) {
       injectFaults(
@@ -282,8 +308,10 @@ final class BenchRun {
               ClusterView.fromMetadata(client.fetchMetadata(null)),
               random));
     }
-    for (FaultSchedule.Entry fault : scheduledFaults) {
-      addFault(observer.observeFault(fault));
+    if (hasLoad()) {
+      for (FaultSchedule.Entry fault : scheduledFaults) {
+        addFault(observer.observeFault(fault));
+      }
     }
     leaderEpochChanges = initialView.countLeaderEpochChanges(fetchWholeView(client));
   }
@@ -297,6 +325,10 @@ final class BenchRun {
             .orElse(0));
   }
 
+  private boolean hasLoad() {
+    return options.getShard().number() > 0;
+  }
+
   /** Only the first shard observes the whole cluster, because the others would see the same. */
   private boolean isFirstShard() {
     return options.getShard().number() == 1;
@@ -306,23 +338,38 @@ final class BenchRun {
     return ClusterView.fromMetadata(client.fetchMetadata(isFirstShard() ? null : List.of()));
   }
 
-  private void measureSteps() throws IOException, InterruptedException, TimeoutException {
-    for (int rate :
-        options.rates.isEmpty() ? List.of(workload.recordsPerSecond()) : options.rates) {
+  private void measureSteps(Timeline timeline) throws IOException, InterruptedException {
+    List<Integer> rates =
+        options.rates.isEmpty() ? List.of(workload.recordsPerSecond()) : options.rates;
+    long periodSeconds = workload.durationSeconds() + STEP_TRANSITION.toSeconds();
+    for (int index = 0; index < rates.size(); index++) {
+      int rate = rates.get(index);
       setRate(rate);
-      if (steps.size() == 1 && workload.hotTopicFactor() > 1 && isFirstShard()) {
+      if (index == 1 && workload.hotTopicFactor() > 1 && isFirstShard()) {
         Traffic traffic = lean.producerCount > 0 ? lean : stock;
         LOG.info("Topic {} turns hot", traffic.multiplyTopicRate(workload.hotTopicFactor()));
       }
-      holdLoad(steps.isEmpty() ? Duration.ZERO : STEP_TRANSITION);
+      holdLoadUntil(timeline, workload.warmupSeconds() + index * periodSeconds);
       LOG.info("Measuring {} records/s for {} s", rate, workload.durationSeconds());
+      double startSeconds = timeline.getSeconds();
       StepMeasurement measurement = new StepMeasurement(stock, lean, cluster);
       holdLoad(Duration.ofSeconds(workload.durationSeconds()));
-      StepResult step = measurement.finishStep();
+      boolean isLast = index == rates.size() - 1;
+      StepResult step =
+          measurement.finishStep(
+              startSeconds,
+              isLast && scheduledFaults.isEmpty()
+                  ? StepMeasurement.LAST_DRAIN_TIMEOUT
+                  : STEP_DRAIN_TIMEOUT);
       steps.add(step);
-      if (violations.getCount() > 0
-          || Math.max(step.stock().produce().p50(), step.lean().produce().p50())
-              > OVERLOAD_P50_MILLIS) {
+      // One of several shards cannot stop alone: the others would measure a lower load.
+      boolean endsRisingRates =
+          !isLast
+              && rates.get(index + 1) > rate
+              && options.getShard().count() == 1
+              && Math.max(step.stock().produce().p50(), step.lean().produce().p50())
+                  > OVERLOAD_P50_MILLIS;
+      if (violations.getCount() > 0 || endsRisingRates) {
         return;
       }
     }
@@ -330,7 +377,7 @@ final class BenchRun {
 
   private void injectFaults(FaultRunner runner)
       throws IOException, InterruptedException, TimeoutException {
-    runner.warmUpProbe();
+
     for (int index = 0;
         index < options.repeatCount * options.faultKinds.size() && violations.getCount() == 0;
         index++) {
@@ -369,6 +416,10 @@ final class BenchRun {
     }
     Thread.sleep(startMillis - nowMillis);
     return startMillis;
+  }
+
+  private void holdLoadUntil(Timeline timeline, long seconds) throws InterruptedException {
+    holdLoad(Duration.ofMillis(Math.round(1000 * (seconds - timeline.getSeconds()))));
   }
 
   /** Returns early once the run has failed. */

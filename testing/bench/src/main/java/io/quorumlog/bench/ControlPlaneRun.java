@@ -283,7 +283,7 @@ final class ControlPlaneRun implements Closeable {
     cluster.getProcesses().startCluster(START_TIMEOUT);
     samples.addSample(phase + " servingSeconds", getSecondsSince(startNanos));
     waitUntilStable();
-    new RecoveryWaiter(client).waitUntilWritable(fetchView());
+    RecoveryWaiter.waitUntilWritable(fetchView());
     samples.addSample(phase + " recoverySeconds", getSecondsSince(startNanos));
     samples.addSample(
         phase + " snapshotTransfers", (double) logs.countEvents(NodeEvent.SNAPSHOT_RECEIVED));

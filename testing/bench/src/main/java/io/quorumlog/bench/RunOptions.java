@@ -41,7 +41,7 @@ final class RunOptions {
       paramLabel = "RATE",
       split = ",",
       description =
-          "Overrides recordsPerSecond. Several rates are measured in turn, until one overloads the cluster.")
+          "Overrides recordsPerSecond. Several rates are measured in turn. With one shard, no higher rate follows one that overloads the cluster.")
   List<Integer> rates = new ArrayList<>();
 
   @Option(
@@ -134,12 +134,9 @@ final class RunOptions {
     if (scheduleFile == null) {
       return List.of();
     }
-    if (startEpochSeconds == null
-        || !faultKinds.isEmpty()
-        || rates.size() > 1
-        || getShard().number() == 0) {
+    if (startEpochSeconds == null || !faultKinds.isEmpty() || rates.size() > 1) {
       throw new StartupException(
-          "--schedule needs --start-at, one rate and a shard with load, and cannot be combined with --faults");
+          "--schedule needs --start-at and one rate, and cannot be combined with --faults");
     }
     List<FaultSchedule.Entry> faults =
         JsonFiles.readValue(scheduleFile, FaultSchedule.class).faults();

@@ -12,16 +12,18 @@ import io.quorumlog.bench.report.StepResult;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.node.NodeRole;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The counters of the load and of the processes at the start of a measured step. */
 final class StepMeasurement {
+  static final Duration LAST_DRAIN_TIMEOUT = Duration.ofSeconds(30);
+
   private final Traffic stock;
   private final Traffic lean;
   private final List<NodeEntry> nodes;
@@ -29,8 +31,18 @@ final class StepMeasurement {
   private final MachineUsage initialMachineUsage;
 
   private final long startNanos;
-  private final long initialStockCount;
-  private final long initialLeanCount;
+  private final Counts initialStockCounts;
+  private final Counts initialLeanCounts;
+
+  private record Counts(long acknowledged, long shed) {
+    Counts(Traffic traffic) {
+      this(traffic.produceLatencies.getTotalCount(), traffic.shedder.getShedCount());
+    }
+
+    Counts subtractCounts(Counts other) {
+      return new Counts(acknowledged - other.acknowledged, shed - other.shed);
+    }
+  }
 
   StepMeasurement(Traffic stock, Traffic lean, @Nullable LocalCluster cluster) throws IOException {
 
@@ -40,32 +52,42 @@ final class StepMeasurement {
     initialUsage = readUsage();
     initialMachineUsage = MachineUsage.readUsage();
     startNanos = System.nanoTime();
-    initialStockCount = stock.produceLatencies.getTotalCount();
-    initialLeanCount = lean.produceLatencies.getTotalCount();
+    initialStockCounts = new Counts(stock);
+    initialLeanCounts = new Counts(lean);
     for (Traffic traffic : List.of(stock, lean)) {
       traffic.produceLatencies.closeWindow();
       traffic.endToEndLatencies.closeWindow();
     }
   }
 
+  /** Ends a step that no other follows at a fixed time, and whose start time is not reported. */
+  StepResult finishStep() throws InterruptedException, IOException {
+    return finishStep(0, LAST_DRAIN_TIMEOUT);
+  }
+
   /**
-   * Ends the step. Its latencies include the records that are still outstanding, so that a stall at
-   * its end is not hidden.
+   * Ends the step. Its latencies include the outstanding records that complete within {@code
+   * drainTimeout}, and the result says if others remain, so a stall at its end is not hidden.
    */
-  StepResult finishStep() throws IOException, InterruptedException, TimeoutException {
+  StepResult finishStep(double startSeconds, Duration drainTimeout)
+      throws IOException, InterruptedException {
+    long drainDeadlineNanos = System.nanoTime() + drainTimeout.toNanos();
     Map<Long, ProcessUsage> usage = readUsage();
     double machineBusyFraction = MachineUsage.readUsage().getBusyFractionSince(initialMachineUsage);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
-    double stockRate = (stock.produceLatencies.getTotalCount() - initialStockCount) / seconds;
-    double leanRate = (lean.produceLatencies.getTotalCount() - initialLeanCount) / seconds;
+    Counts stockCounts = new Counts(stock).subtractCounts(initialStockCounts);
+    Counts leanCounts = new Counts(lean).subtractCounts(initialLeanCounts);
     boolean hasBrokers = !listPids(NodeRole.BROKER).isEmpty();
 
-    RecoveryWaiter.waitForRecords(stock);
-    RecoveryWaiter.waitForRecords(lean);
+    var stockRecords = stock.checker.capturePendingRecords();
+    var leanRecords = lean.checker.capturePendingRecords();
+    boolean isStockComplete = RecoveryWaiter.tryWaitForRecords(stockRecords, drainDeadlineNanos);
+    boolean isLeanComplete = RecoveryWaiter.tryWaitForRecords(leanRecords, drainDeadlineNanos);
     return new StepResult(
+        startSeconds,
         seconds,
-        createDriverResult(stock, stockRate),
-        createDriverResult(lean, leanRate),
+        createDriverResult(stock, stockCounts, seconds, isStockComplete),
+        createDriverResult(lean, leanCounts, seconds, isLeanComplete),
         sumUsage(listPids(NodeRole.BROKER), usage, seconds),
         sumUsage(listPids(NodeRole.CONTROLLER), usage, seconds),
         sumUsage(List.of(ProcessHandle.current().pid()), usage, seconds),
@@ -74,12 +96,15 @@ final class StepMeasurement {
         stock.producerCount > 0 ? machineBusyFraction : 0);
   }
 
-  private static StepResult.DriverResult createDriverResult(Traffic traffic, double achievedRate) {
+  private static StepResult.DriverResult createDriverResult(
+      Traffic traffic, Counts counts, double seconds, boolean isComplete) {
     return new StepResult.DriverResult(
         traffic.getRecordsPerSecond(),
-        achievedRate,
+        counts.acknowledged / seconds,
         Latencies.fromHistogram(traffic.produceLatencies.closeWindow().histogram()),
-        Latencies.fromHistogram(traffic.endToEndLatencies.closeWindow().histogram()));
+        Latencies.fromHistogram(traffic.endToEndLatencies.closeWindow().histogram()),
+        counts.shed,
+        !isComplete);
   }
 
   private List<Long> listPids(NodeRole role) {

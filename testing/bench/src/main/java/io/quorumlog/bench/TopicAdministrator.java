@@ -7,10 +7,10 @@ import io.quorumlog.bench.load.Traffic;
 import io.quorumlog.bench.workload.TopicSet;
 import io.quorumlog.bench.workload.Workload;
 import io.quorumlog.common.StartupException;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,8 +25,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicExistsException;
 
@@ -42,6 +44,8 @@ final class TopicAdministrator implements AutoCloseable {
 
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration COMMIT_POLL_INTERVAL = Duration.ofMillis(200);
+
+  private record Group(String topicName, int index) {}
 
   private final Admin admin;
   private final Workload workload;
@@ -99,7 +103,7 @@ final class TopicAdministrator implements AutoCloseable {
 
   /** Returns when every partition has acknowledged a record. */
   static void waitUntilWritable(TopicSet topics, ClusterClient client)
-      throws IOException, InterruptedException, TimeoutException {
+      throws InterruptedException, TimeoutException {
     AtomicReference<ClusterView> view = new AtomicReference<>();
     RecoveryWaiter.waitUntil(
         "every partition had a leader",
@@ -110,7 +114,7 @@ final class TopicAdministrator implements AutoCloseable {
           view.set(led);
           return led.partitions().size() == topics.getPartitionCount();
         });
-    new RecoveryWaiter(client).waitUntilWritable(Objects.requireNonNull(view.get()));
+    RecoveryWaiter.waitUntilWritable(Objects.requireNonNull(view.get()));
   }
 
   void checkEndOffsets(Traffic traffic) throws InterruptedException {
@@ -139,38 +143,56 @@ final class TopicAdministrator implements AutoCloseable {
   void waitForCommittedOffsets(Traffic traffic) throws InterruptedException, TimeoutException {
     long deadlineNanos =
         System.nanoTime() + COMMIT_TIMEOUT.plusMillis(workload.commitIntervalMs()).toNanos();
-    for (int groupIndex = 0; groupIndex < workload.groupsPerTopic(); groupIndex++) {
+    Map<String, Group> unfinished = new LinkedHashMap<>();
+    for (int index = 0; index < workload.groupsPerTopic(); index++) {
       for (TopicSet.Topic topic : traffic.plan.listOwnTopics()) {
-        String topicName = topic.name();
-        Optional<String> mismatch = findWrongCommit(traffic, topicName, groupIndex);
-        while (mismatch.isPresent()) {
-          if (System.nanoTime() - deadlineNanos > 0) {
-            throw new TimeoutException(mismatch.get());
-          }
-          Thread.sleep(COMMIT_POLL_INTERVAL);
-          mismatch = findWrongCommit(traffic, topicName, groupIndex);
+        unfinished.put(traffic.getGroupId(topic.name(), index), new Group(topic.name(), index));
+      }
+    }
+    while (!unfinished.isEmpty()) {
+      var commitsByGroup =
+          awaitResult(
+              "list committed offsets",
+              admin
+                  .listConsumerGroupOffsets(
+                      unfinished.keySet().stream()
+                          .collect(
+                              Collectors.toMap(id -> id, _ -> new ListConsumerGroupOffsetsSpec())))
+                  .all());
+      Optional<String> mismatch = Optional.empty();
+      for (var entry : List.copyOf(unfinished.entrySet())) {
+        Optional<String> wrongCommit =
+            findWrongCommit(
+                traffic, entry.getValue(), commitsByGroup.getOrDefault(entry.getKey(), Map.of()));
+        if (wrongCommit.isEmpty()) {
+          unfinished.remove(entry.getKey());
+        } else {
+          mismatch = wrongCommit;
         }
+      }
+      if (mismatch.isPresent()) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new TimeoutException(mismatch.get());
+        }
+        Thread.sleep(COMMIT_POLL_INTERVAL);
       }
     }
   }
 
-  private Optional<String> findWrongCommit(Traffic traffic, String topicName, int groupIndex)
-      throws InterruptedException {
-    String groupId = traffic.getGroupId(topicName, groupIndex);
-    var commits =
-        awaitResult(
-            "list committed offsets",
-            admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata());
+  private static Optional<String> findWrongCommit(
+      Traffic traffic, Group group, Map<TopicPartition, OffsetAndMetadata> commits) {
+    String topicName = group.topicName;
     for (int partition = 0; partition < traffic.topics.getPartitionCount(topicName); partition++) {
       TopicPartition name = new TopicPartition(topicName, partition);
       var commit = commits.get(name);
       long expectedOffset =
           traffic.checker.getNextOffset(
-              groupIndex, traffic.topics.getPartitionIndex(topicName, partition));
+              group.index, traffic.topics.getPartitionIndex(topicName, partition));
       if (commit == null || commit.offset() != expectedOffset) {
         return Optional.of(
             "group %s committed %s for %s, expected offset=%d"
-                .formatted(groupId, commit, name, expectedOffset));
+                .formatted(
+                    traffic.getGroupId(topicName, group.index), commit, name, expectedOffset));
       }
     }
     return Optional.empty();

@@ -54,8 +54,9 @@ class ShardedBenchTest {
               Commands.runQuorumlog("bench", "inject", cluster, startTime, "--schedule", injected)
                   .output())
           .contains("faults were injected");
-      assertThat(first.get().output()).contains("FAILED");
-      assertThat(second.get().output()).contains("FAILED");
+      // Only the merged result has all partitions, so it decides about controller faults.
+      assertThat(first.get().output()).contains("PASSED");
+      assertThat(second.get().output()).contains("PASSED");
     } finally {
       Commands.runQuorumlog("cluster", "stop", cluster);
     }
@@ -71,9 +72,11 @@ class ShardedBenchTest {
 
     assertThat(merged.exitStatus()).isEqualTo(1);
     assertThat(merged.output())
-        .contains("the controller fault first at 15 s changed the leader epoch of")
+        .containsPattern(
+            "the controller fault first at 15 s changed the leader epoch of [1-9].*FENCING.* fenced brokers \\[1")
+        .containsPattern("fencings that no fault targeted: .*broker 1 at 1[5-9]")
         .containsPattern("\\nsecond x1 +\\d+ ")
-        .containsPattern("FAILED: [1-9]\\d* records acknowledged, 2 violations");
+        .containsPattern("FAILED: [1-9]\\d* records acknowledged, 1 violations");
   }
 
   private static Commands.Result runShard(

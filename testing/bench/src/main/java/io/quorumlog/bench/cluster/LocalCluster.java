@@ -125,6 +125,10 @@ public final class LocalCluster implements Closeable {
     return directory.readManifest();
   }
 
+  public Path getLogFile(int nodeId) {
+    return directory.getLogFile(nodeId);
+  }
+
   public List<Path> listLogFiles() {
     return readManifest().nodes().stream().map(node -> directory.getLogFile(node.id())).toList();
   }

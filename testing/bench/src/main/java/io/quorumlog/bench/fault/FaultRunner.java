@@ -65,17 +65,6 @@ public final class FaultRunner {
     this.random = random;
   }
 
-  /**
-   * Makes one metadata change, so that the first fault does not time the loading of the probe's
-   * classes.
-   */
-  public void warmUpProbe() throws InterruptedException, TimeoutException {
-    try (Probe change = createChangeProbe(List.copyOf(view.brokers().values()))) {
-      change.startProbing();
-      change.awaitRecovery(System.nanoTime());
-    }
-  }
-
   public FaultResult runFault(FaultKind kind, @Nullable Duration minimumOutage)
       throws IOException, InterruptedException, TimeoutException {
     List<NodeEntry> targets;
@@ -90,7 +79,15 @@ public final class FaultRunner {
       fault.injectFault(Objects.requireNonNullElse(minimumOutage, kind.getDefaultOutage()));
       fault.undoFault();
       return new FaultResult(
-          kind.toString(), targets.stream().map(NodeEntry::id).toList(), fault.measurements);
+          kind.toString(),
+          targets.stream().map(NodeEntry::id).toList(),
+          fault.measurements,
+          null,
+          new FaultResult.Span(
+              fault.startSeconds,
+              fault.undoSeconds,
+              timeline.getSeconds(),
+              targets.stream().anyMatch(node -> node.role() == NodeRole.BROKER)));
     } finally {
       cluster.getProcesses().signalNodes(targets, Signal.CONT);
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
@@ -115,6 +112,8 @@ public final class FaultRunner {
     private final ClusterClient client;
     private final Map<FaultMeasure, Double> measurements = new EnumMap<>(FaultMeasure.class);
     private final long initialRebalanceCount = stock.rebalanceCount.sum();
+    private double startSeconds;
+    private double undoSeconds;
 
     Fault(FaultKind kind, List<NodeEntry> targets) {
       this.kind = kind;
@@ -138,23 +137,30 @@ public final class FaultRunner {
           affected.selectPartitions(
               (name, _) -> losesReplicas && name.topic().startsWith(topicPrefix));
       NodeEventLog events = new NodeEventLog(cluster.listLogFiles());
+      // The changes would add their own commits to the failover of a broker.
+      boolean timesChange =
+          !kind.isQuorumLost()
+              && targets.stream().anyMatch(node -> node.role() == NodeRole.CONTROLLER);
       long signalNanos;
       try (Probe writability = new WritabilityProbe(probed, targetIds);
           Probe rerouting = createReroutingProbe();
-          Probe change = createChangeProbe(survivors)) {
+          Probe change = timesChange ? createChangeProbe(survivors) : null) {
+        writability.awaitConnections();
+        if (change != null) {
+          change.awaitConnections();
+        }
         for (Traffic traffic : List.of(stock, lean)) {
           traffic.produceLatencies.closeWindow();
           traffic.endToEndLatencies.closeWindow();
         }
+        startSeconds = timeline.getSeconds();
         timeline.addEvent(Timeline.EventKind.FAULT, kind + " " + targetIds);
         signalNanos = cluster.getProcesses().signalNodes(targets, kind.signal);
         writability.startProbing();
         if (rerouting != null) {
           rerouting.startProbing();
         }
-        // The changes would add their own commits to the failover of a broker.
-        if (!kind.isQuorumLost()
-            && targets.stream().anyMatch(node -> node.role() == NodeRole.CONTROLLER)) {
+        if (change != null) {
           change.startProbing();
           measurements.put(FaultMeasure.METADATA_CHANGE_MS, change.awaitRecovery(signalNanos));
         }
@@ -206,6 +212,7 @@ public final class FaultRunner {
 
     void undoFault() throws IOException, InterruptedException, TimeoutException {
       NodeEventLog events = new NodeEventLog(cluster.listLogFiles());
+      undoSeconds = timeline.getSeconds();
       timeline.addEvent(Timeline.EventKind.UNDO, kind + " " + targetIds);
       long undoNanos = System.nanoTime();
       if (kind.signal == Signal.STOP) {

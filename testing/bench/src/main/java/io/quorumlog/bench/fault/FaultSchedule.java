@@ -3,6 +3,7 @@ package io.quorumlog.bench.fault;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.quorumlog.bench.cluster.ClusterClient;
 import io.quorumlog.bench.cluster.ClusterView;
+import io.quorumlog.bench.report.FaultResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -93,6 +94,19 @@ public record FaultSchedule(List<Entry> faults) {
 
     Instant getEndTime(Instant startTime) {
       return getUndoTime(startTime).plusSeconds(recoverySeconds);
+    }
+
+    FaultResult.Span getSpan() {
+      return new FaultResult.Span(
+          atSeconds,
+          atSeconds + outageSeconds,
+          atSeconds + outageSeconds + recoverySeconds,
+          hasBrokerTarget());
+    }
+
+    /** Sleeps until the observation of the recovery has ended. */
+    public void awaitEnd(Instant startTime) throws InterruptedException {
+      sleepUntil(getEndTime(startTime).plus(PREPARATION_TIME));
     }
 
     /** Sleeps until the preparation begins, and returns the ids of the targets at that time. */

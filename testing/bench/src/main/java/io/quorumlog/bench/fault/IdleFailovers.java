@@ -37,6 +37,7 @@ public final class IdleFailovers {
             ? new WritabilityProbe(view.selectPartitionsOn(targetIds), targetIds)
             : new MetadataChangeProbe(
                 view.listBrokersExcept(targetIds), view.listTopicNames().getFirst())) {
+      probe.awaitConnections();
       signalNanos = cluster.getProcesses().signalNodes(List.of(node), Signal.KILL);
       probe.startProbing();
       recoveryMillis = probe.awaitRecovery(signalNanos);

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -25,9 +26,19 @@ public final class NodeEventLog {
   /** A stage that ends with the first or the last occurrence of {@code event}. */
   record Stage(FaultMeasure measure, BinaryOperator<Double> selector, NodeEvent event) {}
 
-  private record Occurrence(Instant time, String eventName) {
+  record Occurrence(Instant time, String message, String eventName) {
     boolean isOf(NodeEvent event) {
       return eventName.equals(event.getMarker().getName());
+    }
+
+    /** Returns the value of {@code name=VALUE}, which is a word, a number or a list in brackets. */
+    String getField(String name) throws IOException {
+      Matcher field = Pattern.compile("\\b" + name + "=(\\[.*?]|[\\w.]*\\w)").matcher(message);
+      if (!field.find()) {
+        throw new IOException(
+            "the line of event=%s has no field %s: %s".formatted(eventName, name, message));
+      }
+      return field.group(1);
     }
   }
 
@@ -51,7 +62,7 @@ public final class NodeEventLog {
           new Stage(FaultMeasure.FAILBACK_START_MS, Math::min, NodeEvent.FAILBACK_APPENDED));
 
   private static final Pattern LINE =
-      Pattern.compile("^(\\d{4}-\\S+Z) .* event=(\\w+)$", Pattern.MULTILINE);
+      Pattern.compile("^(\\d{4}-\\S+Z) (.*) event=(\\w+)$", Pattern.MULTILINE);
 
   private final Map<Path, Long> initialSizes = new LinkedHashMap<>();
   private final Instant originInstant = Instant.now();
@@ -90,7 +101,7 @@ public final class NodeEventLog {
     return readOccurrences().stream().filter(occurrence -> occurrence.isOf(event)).count();
   }
 
-  private List<Occurrence> readOccurrences() throws IOException {
+  List<Occurrence> readOccurrences() throws IOException {
     List<Occurrence> occurrences = new ArrayList<>();
     for (var entry : initialSizes.entrySet()) {
       try (InputStream input = Files.newInputStream(entry.getKey())) {
@@ -99,7 +110,9 @@ public final class NodeEventLog {
             .results()
             .forEach(
                 line ->
-                    occurrences.add(new Occurrence(Instant.parse(line.group(1)), line.group(2))));
+                    occurrences.add(
+                        new Occurrence(
+                            Instant.parse(line.group(1)), line.group(2), line.group(3))));
       }
     }
     return occurrences;

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
@@ -60,28 +61,44 @@ public final class RecoveryWaiter {
     }
   }
 
+  /** Returns whether {@code records} were acknowledged and delivered by {@code deadlineNanos}. */
+  public static boolean tryWaitForRecords(RecordChecker.PendingRecords records, long deadlineNanos)
+      throws InterruptedException {
+    while (records.findIncompleteRecord().isPresent()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    return true;
+  }
+
+  /**
+   * Like {@link #waitForRecords}, after the load has stopped. The timeout restarts whenever the
+   * first incomplete record completes, because the backlog of an overload may take longer.
+   */
+  public static void drainRecords(Traffic traffic) throws InterruptedException, TimeoutException {
+    RecordChecker.PendingRecords records = traffic.checker.capturePendingRecords();
+    while (traffic.violations.getCount() == 0) {
+      Optional<String> first = records.findIncompleteRecord();
+      if (first.isEmpty()) {
+        return;
+      }
+      waitUntil(
+          "all records were complete: " + first.get(),
+          () -> traffic.violations.getCount() > 0 || !records.findIncompleteRecord().equals(first));
+    }
+  }
+
   /**
    * Returns when a direct client has been acknowledged on every partition of {@code view}. It
    * follows leaders that move meanwhile.
    */
-  public void waitUntilWritable(ClusterView view)
-      throws IOException, InterruptedException, TimeoutException {
-    long deadlineNanos = System.nanoTime() + Probe.TIMEOUT.toNanos();
-    for (ClusterView remaining = view; ; ) {
-      try (WritabilityProbe probe = new WritabilityProbe(remaining, Set.of())) {
-        probe.startProbing();
-        try {
-          probe.awaitRecovery(System.nanoTime(), LEADER_REFRESH_INTERVAL);
-          return;
-        } catch (TimeoutException e) {
-          if (System.nanoTime() - deadlineNanos > 0) {
-            throw probe.createTimeoutException(Probe.TIMEOUT);
-          }
-        }
-        remaining =
-            ClusterView.fromMetadata(client.fetchMetadata(remaining.listTopicNames()))
-                .selectPartitions((name, _) -> probe.isPending(name));
-      }
+  public static void waitUntilWritable(ClusterView view)
+      throws InterruptedException, TimeoutException {
+    try (WritabilityProbe probe = new WritabilityProbe(view, Set.of(), LEADER_REFRESH_INTERVAL)) {
+      probe.startProbing();
+      probe.awaitRecovery(System.nanoTime());
     }
   }
 

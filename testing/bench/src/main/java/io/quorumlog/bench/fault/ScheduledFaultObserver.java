@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
@@ -27,6 +28,9 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePart
 public final class ScheduledFaultObserver {
   /** Allows for clock offsets and a late injector, so that no probe succeeds before its fault. */
   static final Duration PROBE_DELAY = Duration.ofMillis(20);
+
+  /** A later observation may miss the stall, or take a successor for the target. */
+  private static final Duration MAX_START_DELAY = Duration.ofMillis(100);
 
   private static final Duration ISR_POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -66,18 +70,18 @@ public final class ScheduledFaultObserver {
           new Observation(fault, fault.awaitTargetIds(startTime, client), fetchView(client));
     }
     try (ClusterClient client = new ClusterClient(observation.survivors)) {
-      observation.observeOutage(client);
-      observation.observeRecovery(client);
+      observation.observeFault(client);
     }
     return new FaultResult(
         fault.name(),
         List.copyOf(observation.targetIds),
         observation.measurements,
-        fault.atSeconds());
+        fault.atSeconds(),
+        fault.getSpan());
   }
 
   /**
-   * Describes each controller fault that changed a leader epoch. The caller adds them to the run's
+   * Describes each fault whose observation began too late. The caller adds them to the run's
    * violations last, because the first violation ends the check of the records.
    */
   public List<String> listViolations() {
@@ -114,46 +118,86 @@ public final class ScheduledFaultObserver {
       affected = initialView.selectPartitionsOn(targetIds);
       survivors = initialView.listBrokersExcept(targetIds);
       isQuorumLost = fault.isQuorumLost(stock.workload.controllers());
+      recordMaximum(
+          FaultMeasure.DEGRADED,
+          affected.selectPartitions((_, partition) -> !hasFullIsr(partition)).partitions().size());
     }
 
-    void observeOutage(ClusterClient client)
+    void observeFault(ClusterClient client)
         throws IOException, InterruptedException, TimeoutException {
-      try (WritabilityProbe writability = new WritabilityProbe(affected, targetIds);
-          Probe change = createChangeProbe()) {
-        for (Traffic traffic : List.of(stock, lean)) {
-          traffic.produceLatencies.closeWindow();
-          traffic.endToEndLatencies.closeWindow();
+      boolean isExternal = fault.action() == FaultSchedule.Action.EXTERNAL;
+      // A broker that shuts down gracefully still acknowledges writes, so only the stall describes
+      // it.
+      boolean losesReplicas =
+          fault.action() != FaultSchedule.Action.TERMINATE && !affected.partitions().isEmpty();
+      // The changes would add their own commits to the failover of a broker. No client can tell
+      // when an external fault of a controller begins.
+      boolean timesChange =
+          probesMetadata && fault.controllerCount() > 0 && (isQuorumLost || !isExternal);
+      try (Probe writability =
+              losesReplicas && !isExternal ? new WritabilityProbe(affected, targetIds) : null;
+          ExternalFaultProbe external =
+              losesReplicas && isExternal ? new ExternalFaultProbe(affected, targetIds) : null;
+          Probe change =
+              timesChange ? new MetadataChangeProbe(survivors, topicNames.getFirst()) : null) {
+        long faultNanos = beginOutage();
+        if (writability != null) {
+          writability.startProbing();
         }
-        long faultNanos = FaultSchedule.sleepUntil(fault.getFaultTime(startTime));
-        timeline.addEvent(Timeline.EventKind.FAULT, fault.name() + " " + targetIds);
-        FaultSchedule.sleepUntil(fault.getFaultTime(startTime).plus(PROBE_DELAY));
-        boolean timesChange = probesMetadata && !isQuorumLost;
-        if (timesChange) {
+        if (change != null && !isQuorumLost) {
           change.startProbing();
         }
-        if (!affected.partitions().isEmpty()) {
-          measurements.put(
-              FaultMeasure.WRITABLE_MS, awaitWritability(writability, client, faultNanos));
+        Instant isrViewTime = fault.getUndoTime(startTime).minus(ISR_POLL_INTERVAL);
+        OptionalLong externalStartNanos =
+            external == null ? OptionalLong.empty() : external.awaitFaultStart(isrViewTime);
+        FaultSchedule.sleepUntil(isrViewTime);
+        recordMaximum(FaultMeasure.ISR_CHANGES, initialView.countIsrChanges(fetchView(client)));
+
+        long undoNanos = FaultSchedule.sleepUntil(fault.getUndoTime(startTime));
+        if (change != null) {
+          change.startProbing();
         }
-        if (timesChange) {
-          measurements.put(FaultMeasure.METADATA_CHANGE_MS, change.awaitRecovery(faultNanos));
+        observeRecovery(client, undoNanos);
+
+        if (writability != null) {
+          measurements.put(FaultMeasure.WRITABLE_MS, writability.awaitRecovery(faultNanos));
+        }
+        if (external != null && externalStartNanos.isPresent()) {
+          long startNanos = externalStartNanos.getAsLong();
+          measurements.put(FaultMeasure.START_DELAY_MS, (startNanos - faultNanos) / 1e6);
+          measurements.put(FaultMeasure.WRITABLE_MS, external.awaitRecovery(startNanos));
+        }
+        if (change != null) {
+          measurements.put(
+              FaultMeasure.METADATA_CHANGE_MS,
+              change.awaitRecovery(isQuorumLost ? undoNanos : faultNanos));
         }
       }
-      FaultSchedule.sleepUntil(fault.getUndoTime(startTime).minus(ISR_POLL_INTERVAL));
-      recordMaximum(FaultMeasure.ISR_CHANGES, initialView.countIsrChanges(fetchView(client)));
     }
 
-    void observeRecovery(ClusterClient client)
-        throws IOException, InterruptedException, TimeoutException {
-      long undoNanos = FaultSchedule.sleepUntil(fault.getUndoTime(startTime));
+    /** Returns the {@link System#nanoTime} of the fault, once the probes may start. */
+    private long beginOutage() throws InterruptedException {
+      for (Traffic traffic : List.of(stock, lean)) {
+        traffic.produceLatencies.closeWindow();
+        traffic.endToEndLatencies.closeWindow();
+      }
+      Instant probeTime = fault.getFaultTime(startTime).plus(PROBE_DELAY);
+      Duration delay = probeTime.until(Instant.now());
+      if (delay.compareTo(MAX_START_DELAY) > 0) {
+        violations.add(
+            "the observation of %s at %d s began %d ms late, so its figures are invalid"
+                .formatted(fault.name(), fault.atSeconds(), delay.toMillis()));
+      }
+      long faultNanos = FaultSchedule.sleepUntil(fault.getFaultTime(startTime));
+      timeline.addEvent(Timeline.EventKind.FAULT, fault.name() + " " + targetIds);
+      FaultSchedule.sleepUntil(probeTime);
+      return faultNanos;
+    }
+
+    private void observeRecovery(ClusterClient client, long undoNanos)
+        throws IOException, InterruptedException {
       timeline.addEvent(Timeline.EventKind.UNDO, fault.name() + " " + targetIds);
       recordLatencies(FaultMeasure.OUTAGE_STALL_MS, FaultMeasure.LEAN_OUTAGE_STALL_MS);
-      if (probesMetadata && isQuorumLost) {
-        try (Probe change = createChangeProbe()) {
-          change.startProbing();
-          measurements.put(FaultMeasure.METADATA_CHANGE_MS, change.awaitRecovery(undoNanos));
-        }
-      }
       Instant endTime = fault.getEndTime(startTime);
       List<String> unfinishedNames = affected.listTopicNames();
       while (!unfinishedNames.isEmpty() && Instant.now().isBefore(endTime)) {
@@ -169,36 +213,9 @@ public final class ScheduledFaultObserver {
       recordChanges(fetchView(client));
     }
 
-    /** Returns the milliseconds from the fault until every affected partition had acknowledged. */
-    private double awaitWritability(WritabilityProbe probe, ClusterClient client, long faultNanos)
-        throws IOException, InterruptedException, TimeoutException {
-      Instant undoTime = fault.getUndoTime(startTime);
-      // The probe polls every successor, which all shards together would overload.
-      RecoveryWaiter.waitUntil(
-          "the brokers %s were fenced".formatted(targetIds),
-          () ->
-              Instant.now().isAfter(undoTime)
-                  || client.fetchMetadata(List.of()).brokers().stream()
-                      .noneMatch(broker -> targetIds.contains(broker.nodeId())));
-      probe.startProbing();
-      try {
-        return probe.awaitRecovery(faultNanos, Duration.ofSeconds(fault.outageSeconds()));
-      } catch (TimeoutException e) {
-        // The fault has been undone, so a broker that the probe omits may lead again.
-        new RecoveryWaiter(client)
-            .waitUntilWritable(
-                fetchView(client).selectPartitions((name, _) -> probe.isPending(name)));
-        return (System.nanoTime() - faultNanos) / 1e6;
-      }
-    }
-
-    private Probe createChangeProbe() {
-      return new MetadataChangeProbe(survivors, topicNames.getFirst());
-    }
-
     private void recordChanges(ClusterView finalView) {
-      int leaderEpochChanges = initialView.countLeaderEpochChanges(finalView);
-      recordMaximum(FaultMeasure.LEADER_EPOCH_CHANGES, leaderEpochChanges);
+      recordMaximum(
+          FaultMeasure.LEADER_EPOCH_CHANGES, initialView.countLeaderEpochChanges(finalView));
       recordMaximum(FaultMeasure.REBALANCES, (double) (countRebalances() - initialRebalanceCount));
       recordMaximum(
           FaultMeasure.UNRECOVERED,
@@ -209,11 +226,6 @@ public final class ScheduledFaultObserver {
                           || partition.leaderId() != partition.replicaNodes().getFirst())
               .partitions()
               .size());
-      if (!fault.hasBrokerTarget() && leaderEpochChanges > 0) {
-        violations.add(
-            "the controller fault %s at %d s changed the leader epoch of %d partitions"
-                .formatted(fault.name(), fault.atSeconds(), leaderEpochChanges));
-      }
     }
 
     private void recordLatencies(FaultMeasure stockStall, FaultMeasure leanStall) {

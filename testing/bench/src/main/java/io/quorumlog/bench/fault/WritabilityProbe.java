@@ -1,5 +1,6 @@
 package io.quorumlog.bench.fault;
 
+import io.quorumlog.bench.cluster.ClusterClient;
 import io.quorumlog.bench.cluster.ClusterView;
 import io.quorumlog.bench.cluster.ProduceRequests;
 import io.quorumlog.common.Endpoint;
@@ -13,8 +14,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -25,15 +29,16 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
  * Times when every given partition has acknowledged one record. The records have no value, and
  * consumers skip them.
  *
- * <p>A partition whose leader survives gets its record at once. For the others, each surviving
- * replica is asked for one topic's metadata every millisecond, and receives their records when it
- * reports a new leader. So the probe has no client back-off, and adds about one record per
- * partition to the load. If a surviving leader has been replaced meanwhile, as by a failback, the
- * other survivors get the record too.
+ * <p>A partition whose leader survives gets its record at once. For the others, every surviving
+ * replica is offered the record until one accepts it, so the time includes no Metadata request and
+ * no connection setup. If a surviving leader has been replaced meanwhile, as by a failback, the
+ * other survivors are offered the record too.
+ *
+ * <p>No result depends on one request or on the initial view: at each refresh, a new client looks
+ * up the leaders of the remaining partitions and writes to them on new connections.
  */
 final class WritabilityProbe extends Probe {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
-  private static final Duration RETRY_BACKOFF = Duration.ofMillis(2);
+  private static final Duration FAULT_REFRESH_INTERVAL = Duration.ofSeconds(1);
 
   private final Set<TopicPartition> pending = ConcurrentHashMap.newKeySet();
   private final Set<TopicPartition> moved = ConcurrentHashMap.newKeySet();
@@ -44,30 +49,23 @@ final class WritabilityProbe extends Probe {
           Compression.NONE, new SimpleRecord(System.currentTimeMillis(), (byte[]) null));
 
   WritabilityProbe(ClusterView view, Set<Integer> failedBrokerIds) {
+    this(view, failedBrokerIds, FAULT_REFRESH_INTERVAL);
+  }
+
+  WritabilityProbe(ClusterView view, Set<Integer> failedBrokerIds, Duration refreshInterval) {
     this.view = view;
     this.failedBrokerIds = failedBrokerIds;
     pending.addAll(view.partitions().keySet());
-    Map<Integer, List<TopicPartition>> partitionsByLeader = new HashMap<>();
-    Map<Integer, List<TopicPartition>> partitionsByCandidate = new HashMap<>();
-    view.partitions()
-        .forEach(
-            (name, partition) -> {
-              boolean isLeaderLost = failedBrokerIds.contains(partition.leaderId());
-              for (int brokerId :
-                  isLeaderLost ? partition.replicaNodes() : List.of(partition.leaderId())) {
-                (isLeaderLost ? partitionsByCandidate : partitionsByLeader)
-                    .computeIfAbsent(brokerId, _ -> new ArrayList<>())
-                    .add(name);
-              }
-            });
-    view.brokers()
-        .forEach(
-            (brokerId, endpoint) -> {
-              if (!failedBrokerIds.contains(brokerId)) {
-                addWriter(endpoint, partitionsByLeader.getOrDefault(brokerId, List.of()), false);
-                addWriter(endpoint, partitionsByCandidate.getOrDefault(brokerId, List.of()), true);
-              }
-            });
+    // Separate connections, so that the commit of one kind does not delay a retry of the other.
+    groupByBroker(
+        view,
+        partition -> isLeaderLost(partition) ? List.of() : List.of(partition.leaderId()),
+        this::addWriter);
+    groupByBroker(
+        view,
+        partition -> isLeaderLost(partition) ? listSurvivingFollowers(partition) : List.of(),
+        this::addWriter);
+    addTask(() -> refreshLeaders(refreshInterval));
     completeIfWritable();
   }
 
@@ -77,39 +75,62 @@ final class WritabilityProbe extends Probe {
         .formatted(pending.size(), pending.stream().limit(3).toList());
   }
 
-  boolean isPending(TopicPartition name) {
-    return pending.contains(name);
+  private boolean isLeaderLost(MetadataResponsePartition partition) {
+    return partition.leaderId() < 0 || failedBrokerIds.contains(partition.leaderId());
   }
 
-  private void addWriter(Endpoint endpoint, List<TopicPartition> partitions, boolean isLeaderLost) {
-    if (partitions.isEmpty()) {
-      return;
-    }
-    addTask(
-        () -> {
-          try (BrokerConnection connection = new BrokerConnection(endpoint, TIMEOUT)) {
-            while (isLeaderLost && !hasNewLeader(connection, partitions.getFirst())) {
-              Thread.sleep(POLL_INTERVAL);
-            }
-            for (int attemptCount = 1;
-                writePendingPartitions(connection, partitions);
-                attemptCount++) {
-              // Grows with the time spent, so that a slow broker is not flooded.
-              Thread.sleep(RETRY_BACKOFF.plusMillis(attemptCount / 10));
-            }
+  private List<Integer> listSurvivingFollowers(MetadataResponsePartition partition) {
+    return partition.replicaNodes().stream()
+        .filter(id -> id != partition.leaderId() && !failedBrokerIds.contains(id))
+        .toList();
+  }
+
+  /** Passes each live broker of {@code view} the partitions for which it is selected. */
+  private static void groupByBroker(
+      ClusterView view,
+      Function<MetadataResponsePartition, List<Integer>> selector,
+      BiConsumer<Endpoint, List<TopicPartition>> action) {
+    Map<Endpoint, List<TopicPartition>> partitionsByBroker = new HashMap<>();
+    view.partitions()
+        .forEach(
+            (name, partition) ->
+                selector.apply(partition).stream()
+                    .map(view.brokers()::get)
+                    .filter(Objects::nonNull)
+                    .forEach(
+                        endpoint ->
+                            partitionsByBroker
+                                .computeIfAbsent(endpoint, _ -> new ArrayList<>())
+                                .add(name)));
+    partitionsByBroker.forEach(action);
+  }
+
+  private void addWriter(Endpoint endpoint, List<TopicPartition> partitions) {
+    addConnectedTask(
+        endpoint,
+        connection -> {
+          while (writePendingPartitions(connection, partitions)) {
+            sleepUntilNextAttempt();
           }
         });
   }
 
-  private boolean hasNewLeader(BrokerConnection connection, TopicPartition name)
-      throws IOException {
-    var partition =
-        ClusterView.fromMetadata(connection.fetchMetadata(List.of(name.topic())))
-            .partitions()
-            .get(name);
-    return partition != null
-        && partition.leaderId() >= 0
-        && !failedBrokerIds.contains(partition.leaderId());
+  private void refreshLeaders(Duration interval) throws IOException, InterruptedException {
+    List<Endpoint> survivors = view.listBrokersExcept(failedBrokerIds);
+    for (Thread.sleep(interval); !recoveryNanos.isDone(); Thread.sleep(interval)) {
+      List<String> topicNames = pending.stream().map(TopicPartition::topic).distinct().toList();
+      try (ClusterClient client = new ClusterClient(survivors)) {
+        groupByBroker(
+            ClusterView.fromMetadata(client.fetchMetadata(topicNames))
+                .selectPartitions((name, _) -> pending.contains(name)),
+            partition -> List.of(partition.leaderId()),
+            (endpoint, partitions) ->
+                addConnectedTask(
+                    endpoint, connection -> writePendingPartitions(connection, partitions)));
+      } catch (IOException e) {
+        // No broker answers yet, so the next refresh asks again.
+      }
+    }
   }
 
   /** Returns false if none of {@code partitions} was pending. */
@@ -141,16 +162,11 @@ final class WritabilityProbe extends Probe {
 
   private void followMovedLeader(TopicPartition name) {
     var partition = Objects.requireNonNull(view.partitions().get(name));
-    if (failedBrokerIds.contains(partition.leaderId()) || !moved.add(name)) {
-      return;
-    }
-    for (int brokerId : partition.replicaNodes()) {
-      Endpoint endpoint = view.brokers().get(brokerId);
-      if (endpoint != null
-          && brokerId != partition.leaderId()
-          && !failedBrokerIds.contains(brokerId)) {
-        addWriter(endpoint, List.of(name), false);
-      }
+    if (!isLeaderLost(partition) && moved.add(name)) {
+      groupByBroker(
+          new ClusterView(view.brokers(), Map.of(name, partition)),
+          this::listSurvivingFollowers,
+          this::addWriter);
     }
   }
 

@@ -50,6 +50,9 @@ final class LeanProducer {
     /** Whether the partition is queued for a broker, in flight, or waiting for a retry. */
     boolean isActive;
 
+    /** While it is active, the scheduled time of its oldest unacknowledged record. */
+    long oldestScheduledNanos;
+
     Partition(int index) {
       this.index = index;
     }
@@ -104,10 +107,16 @@ final class LeanProducer {
     while (unacknowledgedRecordCount < MAX_UNACKNOWLEDGED_RECORD_COUNT
         && schedule.isRecordDue(nowNanos)) {
       Partition partition = getPartition(chooser.choosePartitionIndex());
-      partition.scheduledNanos.enqueue(schedule.takeScheduledNanos());
+      long scheduledNanos = schedule.takeScheduledNanos();
+      if (traffic.shedder.shedRecord(
+          nowNanos - (partition.isActive ? partition.oldestScheduledNanos : scheduledNanos))) {
+        continue;
+      }
+      partition.scheduledNanos.enqueue(scheduledNanos);
       traffic.checker.assignSequence(producerIndex, partition.index);
       unacknowledgedRecordCount++;
       if (!partition.isActive) {
+        partition.oldestScheduledNanos = scheduledNanos;
         enqueuePartition(partition, nowNanos);
       }
     }
@@ -253,6 +262,7 @@ final class LeanProducer {
     partition.unacknowledged = null;
     partition.isActive = false;
     if (!partition.scheduledNanos.isEmpty()) {
+      partition.oldestScheduledNanos = partition.scheduledNanos.firstLong();
       enqueuePartition(partition, nowNanos);
     }
   }

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -145,8 +146,16 @@ public final class StockDriver implements Closeable {
     SplittableRandom random = traffic.splitRandom();
     LatencySeries.Meter meter = traffic.produceLatencies.createMeter();
     PartitionChooser chooser = traffic.createPartitionChooser(producerIndex);
+    // For each partition, a scheduled time no later than that of its oldest unacknowledged record.
+    AtomicLongArray waitStartNanos = new AtomicLongArray(traffic.topics.getPartitionCount());
     return (loop, scheduledNanos) -> {
       int partitionIndex = chooser.choosePartitionIndex();
+      if (!traffic.checker.hasUnacknowledgedRecords(producerIndex, partitionIndex)) {
+        waitStartNanos.setRelease(partitionIndex, scheduledNanos);
+      }
+      if (traffic.shedder.shedRecord(System.nanoTime() - waitStartNanos.get(partitionIndex))) {
+        return;
+      }
       int sequence = traffic.checker.assignSequence(producerIndex, partitionIndex);
       byte[] value =
           traffic.values.createValue(
@@ -159,6 +168,7 @@ public final class StockDriver implements Closeable {
               value),
           () -> {
             meter.recordLatency(partitionIndex, System.nanoTime() - scheduledNanos);
+            waitStartNanos.setRelease(partitionIndex, scheduledNanos);
             traffic.checker.countAcknowledged(producerIndex, partitionIndex, 1);
           });
     };

@@ -28,6 +28,7 @@ public final class Traffic {
   public final Violations violations;
   public final LatencySeries produceLatencies;
   public final LatencySeries endToEndLatencies;
+  public final LoadShedder shedder = new LoadShedder();
   public final LongAdder rebalanceCount = new LongAdder();
 
   /** Counts the group members that have not received their first assignment. */

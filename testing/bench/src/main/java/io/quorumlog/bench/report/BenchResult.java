@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * The contents of {@code result.json}.
  *
  * @param startEpochMillis when the warm-up, and with it the timeline, began
+ * @param violations those that a shard found by itself; see {@link #getControllerFaultViolations}
+ * @param shedCount the records that overloaded producers dropped instead of sending them
  * @param leaderEpochChanges the partitions whose leader epoch changed during the run
  */
 public record BenchResult(
@@ -33,12 +36,14 @@ public record BenchResult(
     @Nullable Double clusterStartSeconds,
     double topicCreationSeconds,
     long acknowledgedCount,
+    long shedCount,
     long violationCount,
     List<String> violations,
     long leaderEpochChanges,
     long rebalanceCount,
     List<StepResult> steps,
     List<FaultResult> faults,
+    ControllerHistory controllerHistory,
     List<Timeline.Event> events,
     List<Timeline.Sample> timeline) {
   public static final int FORMAT_VERSION = 2;
@@ -52,22 +57,47 @@ public record BenchResult(
           "formatVersion is %d, but this release reads version %d"
               .formatted(formatVersion, FORMAT_VERSION));
     }
+    controllerHistory = Objects.requireNonNullElse(controllerHistory, ControllerHistory.NONE);
   }
 
   @JsonProperty(access = JsonProperty.Access.READ_ONLY)
   public Map<String, Map<FaultMeasure, FaultResult.Summary>> getFaultSummary() {
-    return FaultResult.summarizeFaults(faults);
+    return FaultResult.summarizeFaults(createAttribution().attributeFaults());
+  }
+
+  /**
+   * Returns the violations that need the controllers' logs and the partitions of all shards, so the
+   * result of one shard among several has none.
+   */
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public List<String> getControllerFaultViolations() {
+    return hasAllShards() ? createAttribution().listViolations() : List.of();
+  }
+
+  public long countAllViolations() {
+    return violationCount + getControllerFaultViolations().size();
+  }
+
+  ChangeAttribution createAttribution() {
+    return new ChangeAttribution(controllerHistory, faults, events);
+  }
+
+  boolean hasAllShards() {
+    return listShardNumbers()
+        .equals(IntStream.rangeClosed(1, shards.getFirst().count()).boxed().toList());
+  }
+
+  private List<Integer> listShardNumbers() {
+    return shards.stream().map(Shard::number).filter(number -> number > 0).sorted().toList();
   }
 
   /** Combines the results of all shards of one run. */
   public static BenchResult mergeResults(List<BenchResult> results) {
     BenchResult merged = results.stream().reduce(BenchResult::mergeWith).orElseThrow();
-    List<Integer> numbers =
-        merged.shards.stream().map(Shard::number).filter(number -> number > 0).sorted().toList();
-    int shardCount = merged.shards.getFirst().count();
-    if (!numbers.equals(IntStream.rangeClosed(1, shardCount).boxed().toList())) {
+    if (!merged.hasAllShards()) {
       throw new StartupException(
-          "expected each of the shards 1 to %d once, got %s".formatted(shardCount, numbers));
+          "expected each of the shards 1 to %d once, got %s"
+              .formatted(merged.shards.getFirst().count(), merged.listShardNumbers()));
     }
     return merged;
   }
@@ -82,7 +112,7 @@ public record BenchResult(
     Files.writeString(directory.resolve("timeline.svg"), new TimelinePlot(this).renderPlot());
     System.out.println("Wrote result.json and timeline.svg to " + directory);
     System.out.print(new ResultTable(this).renderTable());
-    return violationCount == 0 ? 0 : 1;
+    return countAllViolations() == 0 ? 0 : 1;
   }
 
   private BenchResult mergeWith(BenchResult other) {
@@ -115,12 +145,14 @@ public record BenchResult(
         clusterStartSeconds,
         Math.max(topicCreationSeconds, other.topicCreationSeconds),
         acknowledgedCount + other.acknowledgedCount,
+        shedCount + other.shedCount,
         violationCount + other.violationCount,
         concatenateLists(violations, other.violations),
         Math.max(leaderEpochChanges, other.leaderEpochChanges),
         rebalanceCount + other.rebalanceCount,
         mergeLists(steps, other.steps, StepResult::mergeWith),
         FaultResult.mergeFaults(concatenateLists(faults, other.faults)),
+        controllerHistory.mergeWith(other.controllerHistory),
         concatenateLists(events, newEvents).stream()
             .sorted(Comparator.comparingDouble(Timeline.Event::seconds))
             .toList(),

@@ -16,6 +16,7 @@ public enum FaultMeasure {
   FULL_ISR_MS,
   RECOVERY_MS,
   LEADER_EPOCH_CHANGES,
+  PLANNED_EPOCH_CHANGES,
   ISR_CHANGES,
   REBALANCES,
   SOCKETS_CLOSED_MS,
@@ -26,6 +27,9 @@ public enum FaultMeasure {
   CONFIRMED_MS,
   RECONCILED_MS,
   SPREAD_MS,
+  PEER_SPREAD_MS,
+  FULL_SPREAD_MS,
+  START_DELAY_MS,
   REROUTED_MS,
   STARTED_MS,
   REPLAYED_MS,
@@ -35,6 +39,7 @@ public enum FaultMeasure {
   LEAN_RECOVERY_STALL_MS,
   LEAN_PRODUCE_P99_MS,
   LEAN_CONSUMER_STALL_MS,
+  DEGRADED,
   UNRECOVERED;
 
   /** Combines two shards' values for one fault: the longer time, or the sum of two counts. */
@@ -54,6 +59,10 @@ public enum FaultMeasure {
       case METADATA_CHANGE_MS -> "metadata";
       case FULL_ISR_MS -> "fullIsr";
       case LEADER_EPOCH_CHANGES -> "epochs";
+      case PLANNED_EPOCH_CHANGES -> "planned";
+      case PEER_SPREAD_MS -> "peersApplied";
+      case FULL_SPREAD_MS -> "allApplied";
+      case START_DELAY_MS -> "startDelay";
       case ISR_CHANGES -> "isrs";
       case REBALANCES -> "rebal";
       case SOCKETS_CLOSED_MS -> "closed";

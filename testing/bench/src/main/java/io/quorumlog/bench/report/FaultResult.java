@@ -19,10 +19,11 @@ public record FaultResult(
     String kind,
     List<Integer> nodeIds,
     Map<FaultMeasure, Double> measurements,
-    @Nullable Integer atSeconds) {
-  public FaultResult(String kind, List<Integer> nodeIds, Map<FaultMeasure, Double> measurements) {
-    this(kind, nodeIds, measurements, null);
-  }
+    @Nullable Integer atSeconds,
+    @Nullable Span span) {
+  /** The fault, its undo and the end of its recovery, in seconds since the start of the load. */
+  public record Span(
+      double startSeconds, double undoSeconds, double endSeconds, boolean hasBrokerTarget) {}
 
   /** The median and the worst of {@code count} values. */
   public record Summary(int count, double median, double worst) {}
@@ -50,7 +51,8 @@ public record FaultResult(
         kind,
         Stream.concat(nodeIds.stream(), other.nodeIds.stream()).distinct().toList(),
         merged,
-        atSeconds);
+        atSeconds,
+        span);
   }
 
   /** Summarizes each measure for each kind, in the order of first injection. */

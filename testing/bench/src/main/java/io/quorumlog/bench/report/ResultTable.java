@@ -1,10 +1,13 @@
 package io.quorumlog.bench.report;
 
+import io.quorumlog.bench.report.ControllerHistory.Change;
 import io.quorumlog.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ResultTable {
   private static final int MAX_THREAD_NAME_COUNT = 5;
   private static final int MAX_VIOLATION_COUNT = 3;
+  private static final int MAX_FENCING_COUNT = 20;
   private static final double P99_LIMIT_MILLIS = 100;
   private static final double MIN_ACHIEVED_FRACTION = 0.97;
   private static final List<FaultMeasure> SUMMARY_COLUMNS =
@@ -26,6 +30,7 @@ final class ResultTable {
           FaultMeasure.METADATA_CHANGE_MS,
           FaultMeasure.FULL_ISR_MS,
           FaultMeasure.LEADER_EPOCH_CHANGES,
+          FaultMeasure.PLANNED_EPOCH_CHANGES,
           FaultMeasure.ISR_CHANGES,
           FaultMeasure.REBALANCES);
   private static final List<FaultMeasure> FAILOVER_COLUMNS =
@@ -56,6 +61,7 @@ final class ResultTable {
           FaultMeasure.LEAN_RECOVERY_STALL_MS,
           FaultMeasure.LEAN_PRODUCE_P99_MS,
           FaultMeasure.LEAN_CONSUMER_STALL_MS,
+          FaultMeasure.DEGRADED,
           FaultMeasure.UNRECOVERED);
 
   private final BenchResult result;
@@ -87,30 +93,110 @@ final class ResultTable {
                 result.topicCreationSeconds()));
     if (!result.steps().isEmpty()) {
       appendSteps();
+      appendStepChanges();
       appendMinutes(result.steps().getFirst());
       appendUsage(result.steps().getLast());
     }
     appendFaults("median/worst ms", FaultMeasure.STALL_MS, SUMMARY_COLUMNS);
     appendFaults("after the signal", FaultMeasure.APPENDED_MS, FAILOVER_COLUMNS);
     appendFaults("after the undo", FaultMeasure.SERVING_MS, RETURN_COLUMNS);
+    appendFaults(
+        "after the commit",
+        FaultMeasure.PEER_SPREAD_MS,
+        List.of(FaultMeasure.PEER_SPREAD_MS, FaultMeasure.FULL_SPREAD_MS));
+    appendFaults(
+        "external faults", FaultMeasure.START_DELAY_MS, List.of(FaultMeasure.START_DELAY_MS));
     appendFaults("lean driver", FaultMeasure.LEAN_OUTAGE_STALL_MS, LEAN_COLUMNS);
     appendLine(
         "whole run: %d elections, %d fencings, %d partitions changed leader epoch, %d rebalances"
             .formatted(
                 countEvents(Timeline.EventKind.ELECTION),
-                countEvents(Timeline.EventKind.FENCING),
+                result.createAttribution().listFencings().size(),
                 result.leaderEpochChanges(),
                 result.rebalanceCount()));
-    result.violations().stream()
-        .limit(MAX_VIOLATION_COUNT)
+    appendUntargetedFencings();
+    Stream.concat(
+            result.violations().stream().limit(MAX_VIOLATION_COUNT),
+            result.getControllerFaultViolations().stream())
         .forEach(violation -> appendLine("  %s".formatted(violation)));
     appendLine(
-        "%s: %d records acknowledged, %d violations"
+        "%s: %d records acknowledged, %s%d violations"
             .formatted(
-                result.violationCount() == 0 ? "PASSED" : "FAILED",
+                result.countAllViolations() == 0 ? "PASSED" : "FAILED",
                 result.acknowledgedCount(),
-                result.violationCount()));
+                result.shedCount() == 0 ? "" : result.shedCount() + " shed under overload, ",
+                result.countAllViolations()));
     return text.toString();
+  }
+
+  private void appendUntargetedFencings() {
+    // A shard that only reads the controllers' logs does not know the faults' targets.
+    var fencings = result.createAttribution().listUntargetedFencings();
+    if (result.hasAllShards() && !fencings.isEmpty()) {
+      appendLine(
+          "%d fencings that no fault targeted: %s%s"
+              .formatted(
+                  fencings.size(),
+                  fencings.stream()
+                      .limit(MAX_FENCING_COUNT)
+                      .map(
+                          fencing ->
+                              "broker %d at %.1f s"
+                                  .formatted(fencing.brokerId(), fencing.seconds()))
+                      .collect(Collectors.joining(", ")),
+                  fencings.size() > MAX_FENCING_COUNT ? ", ..." : ""));
+    }
+  }
+
+  /** Each row covers the time from its own start to the next row's, so no change is omitted. */
+  private void appendStepChanges() {
+    ControllerHistory history = result.controllerHistory();
+    if (!history.coversAllVoters() || history.changes().isEmpty()) {
+      return;
+    }
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(
+        List.of(
+            "changes",
+            "seconds",
+            "fencings",
+            "isrShrinks",
+            "isrExpansions",
+            "leaderMoves",
+            "plannedLeaderMoves",
+            "plannedEpochs"));
+    List<StepResult> steps = result.steps();
+    rows.add(formatChanges("warm-up", 0, steps.getFirst().startSeconds()));
+    for (int index = 0; index < steps.size(); index++) {
+      StepResult step = steps.get(index);
+      rows.add(
+          formatChanges(
+              "step " + (index + 1),
+              step.startSeconds(),
+              index + 1 < steps.size()
+                  ? steps.get(index + 1).startSeconds()
+                  : step.startSeconds() + step.seconds()));
+    }
+    appendRows(rows);
+  }
+
+  private List<String> formatChanges(String name, double startSeconds, double endSeconds) {
+    List<Change> changes = result.controllerHistory().listChanges(startSeconds, endSeconds);
+    Predicate<Change> isUnplanned = change -> !change.isPlanned();
+    return List.of(
+        name,
+        "%.0f-%.0f".formatted(startSeconds, endSeconds),
+        sumChanges(changes, isUnplanned, change -> change.fencedIds().size()),
+        sumChanges(changes, isUnplanned, Change::isrShrinks),
+        sumChanges(changes, isUnplanned, Change::isrExpansions),
+        sumChanges(changes, isUnplanned, Change::leaders),
+        sumChanges(changes, Change::isPlanned, Change::leaders),
+        sumChanges(changes, Change::isPlanned, Change::leaderEpochs));
+  }
+
+  private static String sumChanges(
+      List<Change> changes, Predicate<Change> condition, ToIntFunction<Change> count) {
+    return Integer.toString(changes.stream().filter(condition).mapToInt(count).sum());
   }
 
   private void appendSteps() {
@@ -123,7 +209,8 @@ final class ResultTable {
             "produce p50/p99/p99.9/max ms",
             "end-to-end p50/p99/max",
             "cores",
-            "records/CPU-s"));
+            "records/CPU-s",
+            result.shedCount() == 0 ? "" : "shed"));
     for (StepResult step : result.steps()) {
       rows.add(
           formatDriver(
@@ -171,6 +258,7 @@ final class ResultTable {
 
   private static boolean isSustained(StepResult.DriverResult driver) {
     return driver.produce().p99() < P99_LIMIT_MILLIS
+        && driver.shedCount() == 0
         && driver.achievedRate() >= MIN_ACHIEVED_FRACTION * driver.offeredRate();
   }
 
@@ -184,9 +272,15 @@ final class ResultTable {
         "%.0f".formatted(driver.achievedRate()),
         "%.1f/%.1f/%.0f/%.0f"
             .formatted(produce.p50(), produce.p99(), produce.p999(), produce.max()),
-        "%.1f/%.1f/%.0f".formatted(endToEnd.p50(), endToEnd.p99(), endToEnd.max()),
+        "%.1f/%.1f/%.0f%s"
+            .formatted(
+                endToEnd.p50(),
+                endToEnd.p99(),
+                endToEnd.max(),
+                driver.hasOutstandingRecords() ? "+" : ""),
         cores,
-        recordsPerCpuSecond);
+        recordsPerCpuSecond,
+        driver.shedCount() == 0 ? "" : Long.toString(driver.shedCount()));
   }
 
   private void appendUsage(StepResult step) {

@@ -6,12 +6,14 @@ import io.quorumlog.bench.cluster.MessageCounts;
 /**
  * One measured interval at a constant rate, without injected faults.
  *
+ * @param startSeconds the time since the start of the load
  * @param messages in the last step, the counts since the warm-up began
  * @param machineBusyFraction the CPU utilization of the busiest machine with brokers, by all its
  *     processes
  * @param generatorBusyFraction the same for the machines that generate load
  */
 public record StepResult(
+    double startSeconds,
     double seconds,
     DriverResult stock,
     DriverResult lean,
@@ -21,15 +23,27 @@ public record StepResult(
     MessageCounts messages,
     double machineBusyFraction,
     double generatorBusyFraction) {
-  /** Rates are in records per second. */
+  /**
+   * Rates are in records per second.
+   *
+   * @param shedCount the records that the producers dropped instead of sending them
+   * @param hasOutstandingRecords whether the latencies omit records that were still on their way
+   */
   public record DriverResult(
-      double offeredRate, double achievedRate, Latencies produce, Latencies endToEnd) {
+      double offeredRate,
+      double achievedRate,
+      Latencies produce,
+      Latencies endToEnd,
+      long shedCount,
+      boolean hasOutstandingRecords) {
     DriverResult mergeWith(DriverResult other) {
       return new DriverResult(
           offeredRate + other.offeredRate,
           achievedRate + other.achievedRate,
           produce.mergeWith(other.produce),
-          endToEnd.mergeWith(other.endToEnd));
+          endToEnd.mergeWith(other.endToEnd),
+          shedCount + other.shedCount,
+          hasOutstandingRecords || other.hasOutstandingRecords);
     }
   }
 
@@ -45,6 +59,7 @@ public record StepResult(
 
   public StepResult withMessages(MessageCounts counts) {
     return new StepResult(
+        startSeconds,
         seconds,
         stock,
         lean,
@@ -58,6 +73,7 @@ public record StepResult(
 
   StepResult mergeWith(StepResult other) {
     return new StepResult(
+        Math.min(startSeconds, other.startSeconds),
         Math.max(seconds, other.seconds),
         stock.mergeWith(other.stock),
         lean.mergeWith(other.lean),

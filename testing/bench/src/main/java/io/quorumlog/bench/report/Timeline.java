@@ -48,9 +48,13 @@ public final class Timeline implements Closeable {
     thread = Thread.ofPlatform().name("timeline").daemon().start(() -> takeSamples(stock, lean));
   }
 
+  /** Returns the time since the start of the load. */
+  public double getSeconds() {
+    return Math.rint((System.nanoTime() - startNanos) / 1e6) / 1e3;
+  }
+
   public synchronized void addEvent(EventKind kind, String description) {
-    events.add(
-        new Event(Math.rint((System.nanoTime() - startNanos) / 1e6) / 1e3, kind, description));
+    events.add(new Event(getSeconds(), kind, description));
   }
 
   public synchronized List<Event> getEvents() {

@@ -32,6 +32,7 @@ class FaultResultTest {
             writableMillis,
             FaultMeasure.LEADER_EPOCH_CHANGES,
             leaderEpochChanges),
-        atSeconds);
+        atSeconds,
+        null);
   }
 }

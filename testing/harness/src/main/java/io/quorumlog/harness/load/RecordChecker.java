@@ -67,6 +67,11 @@ public final class RecordChecker {
     return sentCounts.getAndIncrement(getStreamIndex(producerIndex, partitionIndex));
   }
 
+  public boolean hasUnacknowledgedRecords(int producerIndex, int partitionIndex) {
+    int streamIndex = getStreamIndex(producerIndex, partitionIndex);
+    return acknowledgedCounts.get(streamIndex) < sentCounts.get(streamIndex);
+  }
+
   public void countAcknowledged(int producerIndex, int partitionIndex, int recordCount) {
     acknowledgedCounts.addAndGet(getStreamIndex(producerIndex, partitionIndex), recordCount);
   }
