@@ -67,10 +67,4 @@ public interface ClusterImage {
    * decodes the changes of other brokers' partitions only when their topic is read.
    */
   MetadataDelta applyBatch(long endOffset, byte[] payload);
-
-  /**
-   * Returns a hash of the contents, which is equal on all nodes at equal offsets. Reads every
-   * partition.
-   */
-  long computeHash();
 }

@@ -164,14 +164,4 @@ final class ColumnarImage implements ClusterImage {
   public MetadataDelta applyBatch(long endOffset, byte[] payload) {
     return applyRecords(endOffset, MetadataBatches.decode(payload));
   }
-
-  /** The snapshot encoding is canonical, so its FNV-1a hash covers exactly the contents. */
-  @Override
-  public long computeHash() {
-    long hash = 0xcbf29ce484222325L;
-    for (byte value : MetadataSnapshots.encode(this)) {
-      hash = (hash ^ Byte.toUnsignedInt(value)) * 0x100000001b3L;
-    }
-    return hash;
-  }
 }

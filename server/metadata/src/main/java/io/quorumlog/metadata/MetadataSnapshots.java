@@ -5,6 +5,7 @@ import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
 import io.quorumlog.metadata.MetadataRecord.SetBrokerConfig;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,18 +64,7 @@ public final class MetadataSnapshots {
 
   public static byte[] encode(ClusterImage image) {
     var output = new PayloadWriter(TYPICAL_PARTITION_BYTES * image.getPartitionCount());
-    output.writeValue(
-        HEADER_CODEC,
-        new HeaderV3(
-            image.getFeatures(),
-            image.getLastBrokerEpoch(),
-            List.copyOf(image.getBrokers()),
-            image.getBrokerConfigs().overridesByBrokerId().entrySet().stream()
-                .map(entry -> new SetBrokerConfig(entry.getKey(), entry.getValue()))
-                .toList(),
-            image.getRecoveryStates().listStates(),
-            List.copyOf(image.getSlowBrokerIds()),
-            image.getTopics().size()));
+    output.writeValue(HEADER_CODEC, createHeader(image));
     for (TopicImage topic : image.getTopics()) {
       output.writeValue(
           TOPIC_CODEC,
@@ -89,6 +79,21 @@ public final class MetadataSnapshots {
     return output.copyBytes();
   }
 
+  /** Returns whether two images agree in everything that a snapshot stores. */
+  public static boolean haveSameContents(ClusterImage first, ClusterImage second) {
+    if (!createHeader(first).equals(createHeader(second))) {
+      return false;
+    }
+    for (TopicImage topic : first.getTopics()) {
+      TopicImage other = second.getTopic(topic.getId());
+      if (other == null || !haveSameContents(topic, other)) {
+        return false;
+      }
+    }
+    // Credentials contain arrays, which records compare by identity.
+    return Arrays.equals(encodeSecurity(first), encodeSecurity(second));
+  }
+
   /**
    * Returns the image that {@code snapshot} holds.
    *
@@ -101,6 +106,35 @@ public final class MetadataSnapshots {
     } catch (IndexOutOfBoundsException e) {
       throw new MalformedMessageException("truncated snapshot at endOffset=" + endOffset, e);
     }
+  }
+
+  private static boolean haveSameContents(TopicImage first, TopicImage second) {
+    boolean isSame =
+        first.getName().equals(second.getName())
+            && first.getConfig().overrides().equals(second.getConfig().overrides())
+            && first.isPinned() == second.isPinned()
+            && first.getPartitionCount() == second.getPartitionCount();
+    for (int index = 0; isSame && index < first.getPartitionCount(); index++) {
+      isSame = first.getPartition(index).equals(second.getPartition(index));
+    }
+    return isSame;
+  }
+
+  private static byte[] encodeSecurity(ClusterImage image) {
+    return SECURITY_CODEC.encodeToBytes(image.getSecurity().convertToStored());
+  }
+
+  private static Header createHeader(ClusterImage image) {
+    return new HeaderV3(
+        image.getFeatures(),
+        image.getLastBrokerEpoch(),
+        List.copyOf(image.getBrokers()),
+        image.getBrokerConfigs().overridesByBrokerId().entrySet().stream()
+            .map(entry -> new SetBrokerConfig(entry.getKey(), entry.getValue()))
+            .toList(),
+        image.getRecoveryStates().listStates(),
+        List.copyOf(image.getSlowBrokerIds()),
+        image.getTopics().size());
   }
 
   private static ClusterImage readImage(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.WireCodec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -113,7 +114,8 @@ class ClusterImagePropertiesTest {
           .isEqualTo(
               new MetadataDelta(expected, image, List.of(), List.of(), List.of(), List.of()));
       assertThat(image.getLastBrokerEpoch()).isEqualTo(expected.getLastBrokerEpoch());
-      assertThat(image.computeHash()).isEqualTo(expected.computeHash());
+      assertThat(MetadataSnapshots.encode(image)).isEqualTo(MetadataSnapshots.encode(expected));
+      assertThat(MetadataSnapshots.haveSameContents(image, expected)).isTrue();
       assertThat(image.listPartitionsOfBroker(1)).isEqualTo(expected.listPartitionsOfBroker(1));
     }
   }
@@ -123,14 +125,16 @@ class ClusterImagePropertiesTest {
     var history = new RandomHistory(seed);
     ClusterImage image = ClusterImages.createEmpty();
     for (int offset = 0; offset < BATCH_COUNT; offset++) {
-      long previousHash = image.computeHash();
+      byte[] previousSnapshot = MetadataSnapshots.encode(image);
       MetadataDelta delta = applyPayload(image, MetadataBatches.encode(history.generateBatch()));
 
       assertThat(ClusterImages.compareImages(image, delta.image())).isEqualTo(delta);
-      assertThat(image.computeHash()).isEqualTo(previousHash);
+      assertThat(MetadataSnapshots.encode(image)).isEqualTo(previousSnapshot);
+      assertThat(MetadataSnapshots.haveSameContents(image, delta.image()))
+          .isEqualTo(Arrays.equals(MetadataSnapshots.encode(delta.image()), previousSnapshot));
       if (!delta.equals(
           new MetadataDelta(image, delta.image(), List.of(), List.of(), List.of(), List.of()))) {
-        assertThat(delta.image().computeHash()).isNotEqualTo(previousHash);
+        assertThat(MetadataSnapshots.encode(delta.image())).isNotEqualTo(previousSnapshot);
       }
       image = delta.image();
     }

@@ -57,7 +57,7 @@ class MetadataLoaderTest {
   @Test
   void invalidBatchLeavesNothingApplied() {
     createTopic(loader, FIRST_ID, "orders");
-    long previousHash = loader.getImage().computeHash();
+    byte[] previousSnapshot = MetadataSnapshots.encode(loader.getImage());
     var validChange = new PartitionChange(0, 2, true, 0b10, 0, 0);
     var changeWithoutEpoch = new PartitionChange(0, 1, false, 0b01, 0, 0);
 
@@ -67,7 +67,7 @@ class MetadataLoaderTest {
                     loader,
                     new ChangePartitions(FIRST_ID, List.of(validChange, changeWithoutEpoch))))
         .isInstanceOf(InvariantViolationException.class);
-    assertThat(loader.getImage().computeHash()).isEqualTo(previousHash);
+    assertThat(MetadataSnapshots.encode(loader.getImage())).isEqualTo(previousSnapshot);
   }
 
   /** A snapshot replaces everything: it removes what it lacks, and restores the epoch counter. */

@@ -8,6 +8,7 @@ import io.quorumlog.metadata.MetadataBatches;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataSnapshots;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -38,7 +39,7 @@ final class MetadataTarget implements Target {
       ClusterImage restored =
           MetadataSnapshots.decode(
               image.getEndOffset(), MetadataSnapshots.encode(image), ClusterImages.createEmpty());
-      if (restored.computeHash() != image.computeHash()) {
+      if (!Arrays.equals(MetadataSnapshots.encode(restored), MetadataSnapshots.encode(image))) {
         throw new AssertionError(
             "the snapshot at endOffset=%d restores another image".formatted(image.getEndOffset()));
       }

@@ -51,15 +51,15 @@ final class FileContents {
       setSize(position + source.remaining());
     }
     flippedBits.subMap(position, position + source.remaining()).clear();
-    byte[] chunk = new byte[SECTOR_BYTES];
     while (source.hasRemaining()) {
       int index = getSectorIndex(position);
       int offset = (int) (position % SECTOR_BYTES);
       int length = Math.min(source.remaining(), SECTOR_BYTES - offset);
-      source.get(chunk, 0, length);
       boolean isHole = cachedSectors[index] == null && durableSectors[index] == null;
-      if (!isHole || !Arrays.equals(chunk, 0, length, ZERO_SECTOR, 0, length)) {
-        System.arraycopy(chunk, 0, makeSectorDirty(index), offset, length);
+      if (isHole && startsWithZeros(source, length)) {
+        source.position(source.position() + length);
+      } else {
+        source.get(makeSectorDirty(index), offset, length);
       }
       position += length;
     }
@@ -201,6 +201,10 @@ final class FileContents {
       dirtySectors.set(index);
     }
     return sector;
+  }
+
+  private static boolean startsWithZeros(ByteBuffer source, int length) {
+    return source.slice(source.position(), length).equals(ByteBuffer.wrap(ZERO_SECTOR, 0, length));
   }
 
   private static byte[] copySector(byte @Nullable [] sector) {

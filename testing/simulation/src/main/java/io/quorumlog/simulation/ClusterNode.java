@@ -17,6 +17,7 @@ import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulation.check.DurableMetadataLog;
 import io.quorumlog.simulation.check.History;
+import io.quorumlog.simulation.check.MetadataLogParser;
 import io.quorumlog.simulation.check.Observation;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -33,6 +34,7 @@ public final class ClusterNode {
   private final SimulatedMachine machine;
 
   private final History history;
+  private final MetadataLogParser logParser = new MetadataLogParser();
   private Settings settings;
   private @Nullable Node node;
   private OptionalInt activeEpoch = OptionalInt.empty();
@@ -103,8 +105,7 @@ public final class ClusterNode {
 
   /** Parses what the node has synced of its metadata log. */
   public DurableMetadataLog readMetadataLog() {
-    return DurableMetadataLog.parseFile(
-        machine.getDisk().readDurableBytes(DurableMetadataLog.PATH));
+    return logParser.parseFile(machine.getDisk().readDurableBytes(DurableMetadataLog.PATH));
   }
 
   /** Returns whether this is a running controller that considers itself active. */
@@ -145,9 +146,7 @@ public final class ClusterNode {
   }
 
   private void recordDelta(MetadataDelta delta) {
-    ClusterImage image = delta.image();
-    history.recordObservation(
-        new Observation.MetadataApplied(nodeId, image.getEndOffset(), image.computeHash()));
+    history.recordObservation(new Observation.MetadataApplied(nodeId, delta.image()));
     if (isRegisteredBroker()) {
       recordLeaders(delta);
     }

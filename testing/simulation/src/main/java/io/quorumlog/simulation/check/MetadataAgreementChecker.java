@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.check;
 
+import io.quorumlog.metadata.MetadataSnapshots;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -11,10 +12,12 @@ final class MetadataAgreementChecker implements Checker {
   public void checkObservation(Observation observation) {
     if (observation instanceof Observation.MetadataApplied applied) {
       Observation.MetadataApplied first =
-          firstByEndOffset.computeIfAbsent(applied.endOffset(), _ -> applied);
+          firstByEndOffset.computeIfAbsent(applied.image().getEndOffset(), _ -> applied);
       require(
-          first.imageHash() == applied.imageHash(),
-          () -> "%s differs from %s".formatted(applied, first));
+          MetadataSnapshots.haveSameContents(first.image(), applied.image()),
+          () ->
+              "the image of node %d at endOffset=%d differs from that of node %d"
+                  .formatted(applied.nodeId(), applied.image().getEndOffset(), first.nodeId()));
     }
   }
 }

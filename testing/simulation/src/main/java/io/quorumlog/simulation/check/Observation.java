@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.check;
 
+import io.quorumlog.metadata.ClusterImage;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -131,7 +132,7 @@ public sealed interface Observation {
   /** An answer to OffsetFetch, which is -1 for no offset. */
   record CommittedOffsetRead(String groupId, long offset) implements Observation {}
 
-  record MetadataApplied(int nodeId, long endOffset, long imageHash) implements Observation {}
+  record MetadataApplied(int nodeId, ClusterImage image) implements Observation {}
 
   record LeaderAssigned(TopicPartition partition, int leaderEpoch, int leaderId)
       implements Observation {}

@@ -7,9 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /** Recovers the values that {@link ProducerBatch} has encoded. */
 public final class RecordDecoder {
+  private static final ThreadLocal<BufferSupplier> DECOMPRESSION_BUFFERS =
+      ThreadLocal.withInitial(BufferSupplier::create);
+
   private RecordDecoder() {}
 
   /** Returns the records of {@code batches}, whose checksums must be valid. */
@@ -17,11 +21,13 @@ public final class RecordDecoder {
     List<StoredRecord> records = new ArrayList<>();
     for (var batch : batches.batches()) {
       batch.ensureValid();
-      batch.forEach(
-          stored ->
-              records.add(
-                  new StoredRecord(
-                      stored.offset(), batch.partitionLeaderEpoch(), decodeValue(stored))));
+      try (var iterator = batch.streamingIterator(DECOMPRESSION_BUFFERS.get())) {
+        iterator.forEachRemaining(
+            stored ->
+                records.add(
+                    new StoredRecord(
+                        stored.offset(), batch.partitionLeaderEpoch(), decodeValue(stored))));
+      }
     }
     return records;
   }

@@ -140,7 +140,7 @@ final class MetadataDurabilityMonitor {
   private static final class NodeState {
     final ClusterNode node;
     final SimulatedDisk disk;
-    DurableMetadataLog log = DurableMetadataLog.parseFile(new byte[0]);
+    DurableMetadataLog log = DurableMetadataLog.EMPTY;
     DurableMetadataLog logBeforeLastChange = log;
     int verifiedReplacementCount;
     private long parsedSyncCount;
@@ -171,7 +171,7 @@ final class MetadataDurabilityMonitor {
         return false;
       }
       parsedSyncCount = disk.getSyncCount();
-      log = DurableMetadataLog.parseFile(disk.readDurableBytes(DurableMetadataLog.PATH));
+      log = node.readMetadataLog();
       return true;
     }
   }

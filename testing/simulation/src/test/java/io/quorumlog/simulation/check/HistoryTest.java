@@ -2,6 +2,10 @@ package io.quorumlog.simulation.check;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorumlog.metadata.BrokerConfigs;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.ClusterImages;
+import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.simulation.check.Observation.Acknowledged;
 import io.quorumlog.simulation.check.Observation.CommittedOffsetRead;
 import io.quorumlog.simulation.check.Observation.ControllerActivated;
@@ -123,17 +127,17 @@ class HistoryTest {
   void rejectsDifferentMetadataAtOneOffset() {
     expectViolation(
         MetadataAgreementChecker.class,
-        new MetadataApplied(1, 5, 42),
-        new MetadataApplied(2, 5, 42),
-        new MetadataApplied(3, 5, 43));
+        new MetadataApplied(1, createImage(42)),
+        new MetadataApplied(2, createImage(42)),
+        new MetadataApplied(3, createImage(43)));
   }
 
   @Test
   void rejectsDeferredObservationWhenCheckingResumes() {
     History history = new History();
-    history.recordObservation(new MetadataApplied(1, 5, 42));
+    history.recordObservation(new MetadataApplied(1, createImage(42)));
     history.deferChecking();
-    history.recordObservation(new MetadataApplied(2, 5, 43));
+    history.recordObservation(new MetadataApplied(2, createImage(43)));
 
     assertThatThrownBy(history::resumeChecking)
         .hasMessageStartingWith(MetadataAgreementChecker.class.getSimpleName());
@@ -236,5 +240,13 @@ class HistoryTest {
 
   private static StoredRecord createRecord(long offset, String value) {
     return new StoredRecord(offset, 0, value);
+  }
+
+  private static ClusterImage createImage(int retentionMillis) {
+    var config =
+        new MetadataRecord.SetBrokerConfig(
+            BrokerConfigs.CLUSTER_DEFAULT,
+            Map.of("log.retention.ms", Integer.toString(retentionMillis)));
+    return ClusterImages.createEmpty().applyRecords(5, List.of(config)).image();
   }
 }

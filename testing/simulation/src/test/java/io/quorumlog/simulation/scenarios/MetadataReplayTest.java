@@ -2,6 +2,7 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.metadata.MetadataSnapshots;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.client.AdminRequests;
@@ -72,8 +73,8 @@ class MetadataReplayTest {
       scenario.waitUntilConverged();
 
       assertThat(victims)
-          .extracting(victim -> victim.getImage().computeHash())
-          .containsOnly(scenario.cluster.getBroker(1).getImage().computeHash());
+          .extracting(victim -> MetadataSnapshots.encode(victim.getImage()))
+          .containsOnly(MetadataSnapshots.encode(scenario.cluster.getBroker(1).getImage()));
     }
     assertThat(scenario.getEventCount("raft.snapshot_written")).isPositive();
     assertThat(scenario.getEventCount("raft.log_damaged")).isZero();

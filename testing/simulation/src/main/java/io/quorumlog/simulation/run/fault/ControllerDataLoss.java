@@ -6,6 +6,7 @@ import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.DurableMetadataLog;
+import io.quorumlog.simulation.check.MetadataLogParser;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -85,7 +86,7 @@ public final class ControllerDataLoss {
   }
 
   private static DurableMetadataLog readLog(ClusterNode controller) {
-    return DurableMetadataLog.parseFile(
-        controller.getMachine().getDisk().readDurableBytes(DurableMetadataLog.PATH));
+    return new MetadataLogParser()
+        .parseFile(controller.getMachine().getDisk().readDurableBytes(DurableMetadataLog.PATH));
   }
 }
