@@ -45,8 +45,11 @@ final class RewritePolicy {
   private final int mergeThreshold;
   private final long checkpointBytes;
 
-  /** What merges may still write. */
-  private long creditBytes;
+  /** What {@link #MAX_WRITE_AMPLIFICATION} leaves for merges, after the rewrites that free space. */
+private long creditBytes;
+
+/** What is left of the idle allowance. Only merges use it, so that rewrites cannot starve them. */
+private long allowanceBytes;
 
   RewritePolicy(Settings settings, SegmentUsage usage) {
     this.usage = usage;
@@ -59,7 +62,8 @@ final class RewritePolicy {
   void recordCheckpoint(CheckpointCost cost) {
     long unusedBytes = (long) (MAX_WRITE_AMPLIFICATION * cost.storedBytes()) - cost.writtenBytes();
     long idleBytes = checkpointBytes * cost.elapsedMillis() / IDLE_ALLOWANCE_PERIOD_MILLIS;
-    creditBytes = Math.min(2L * segmentBytes, creditBytes + Math.max(0, unusedBytes) + idleBytes);
+    creditBytes = Math.min(2L * segmentBytes, creditBytes + Math.max(0, unusedBytes));
+allowanceBytes = Math.min(2L * segmentBytes, allowanceBytes + idleBytes);
   }
 
   /**
@@ -82,6 +86,7 @@ final class RewritePolicy {
         selectSparseSegments(segments, excludedIndexes, availableBytes, isSpaceLow);
     if (inputs.isEmpty()) {
       inputs = selectMerge(segments, excludedIndexes, availableBytes);
+allowanceBytes -= Math.max(0, sumOutputBytes(inputs) - creditBytes);
     }
     creditBytes = Math.max(0, creditBytes - sumOutputBytes(inputs));
     return inputs;
@@ -96,7 +101,7 @@ final class RewritePolicy {
             : Math.min(segmentBytes, storeBytes) / SMALL_SEGMENT_DIVISOR;
     List<Segment> inputs =
         selectSmallSegments(segments, excludedIndexes, Math.min(maxMergedBytes, availableBytes));
-    return sumOutputBytes(inputs) <= creditBytes ? inputs : List.of();
+    return sumOutputBytes(inputs) <= creditBytes + allowanceBytes ? inputs : List.of();
   }
 
   private long sumOutputBytes(List<Segment> inputs) {
