@@ -20,7 +20,7 @@ public record ApiStatistics(
     this(new DurationHistogram(), new AtomicLong(), new AtomicLong(), new ConcurrentHashMap<>());
   }
 
-  void countError(Errors error) {
-    errorCounts.computeIfAbsent(error, _ -> new AtomicLong()).incrementAndGet();
+  void countErrors(Errors error, int count) {
+    errorCounts.computeIfAbsent(error, _ -> new AtomicLong()).addAndGet(count);
   }
 }

@@ -83,8 +83,8 @@ final class ClientRequest implements RequestContext {
   }
 
   @Override
-  public void countError(Errors error) {
-    statistics.countError(error);
+  public void countErrors(Errors error, int count) {
+    statistics.countErrors(error, count);
   }
 
   @Override
@@ -136,7 +136,7 @@ final class ClientRequest implements RequestContext {
 
   @Override
   public void sendResponse(ApiMessage response) {
-    ResponseErrors.forEachError(response, statistics::countError);
+    ResponseErrors.forEachError(response, this::countError);
     sendEncodedResponse(output -> ByteBufWriter.writeMessage(output, response, header.version()));
   }
 

@@ -24,10 +24,14 @@ public interface RequestContext {
   }
 
   /**
-   * Counts an error code for the metrics. {@link #sendResponse} counts those of its argument, so
-   * only a handler that encodes its response calls this. Thread-safe.
+   * Counts {@code count} occurrences of an error code for the metrics. {@link #sendResponse} counts
+   * those of its argument, so only a handler that encodes its response calls this. Thread-safe.
    */
-  default void countError(Errors error) {}
+  default void countErrors(Errors error, int count) {}
+
+  default void countError(Errors error) {
+    countErrors(error, 1);
+  }
 
   /**
    * Returns when the broker accepted the connection, on its event loop's clock. A later connection

@@ -60,6 +60,6 @@ final class ResponseErrors {
 
   private static boolean isErrorCode(Method getter) {
     return getter.getReturnType() == short.class
-        && (getter.getName().equals("errorCode") || getter.getName().equals("partitionErrorCode"));
+        && (getter.getName().equals("errorCode") || getter.getName().endsWith("ErrorCode"));
   }
 }

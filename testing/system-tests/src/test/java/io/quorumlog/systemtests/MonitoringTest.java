@@ -23,8 +23,11 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidTimestampException;
+import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -92,6 +95,13 @@ class MonitoringTest {
                       .get())
           .hasCauseInstanceOf(InvalidTimestampException.class);
       leaderId = Clients.fetchLeaderId(admin, "measured");
+      assertThatThrownBy(
+              () ->
+                  admin
+                      .describeTopics(TopicCollection.ofTopicIds(List.of(new Uuid(7, 7))))
+                      .allTopicIds()
+                      .get())
+          .hasCauseInstanceOf(UnknownTopicIdException.class);
     }
     Clients.waitUntil(
         "the write is reported",
@@ -110,6 +120,9 @@ class MonitoringTest {
         .containsPattern("quorumlog_request_duration_seconds_count\\{api=\"Produce\"} [1-9]")
         .contains("quorumlog_request_errors_total{api=\"Produce\",error=\"INVALID_TIMESTAMP\"} 1.0")
         .doesNotContain(TOPIC);
+    assertThat(fetchText(1, "/metrics") + fetchText(2, "/metrics") + fetchText(3, "/metrics"))
+        .contains(
+            "quorumlog_request_errors_total{api=\"Metadata\",error=\"UNKNOWN_TOPIC_ID\"} 1.0");
     assertThat(controller)
         .contains(
             "quorumlog_controller_active 1.0", "quorumlog_cluster_brokers{state=\"active\"} 3.0");

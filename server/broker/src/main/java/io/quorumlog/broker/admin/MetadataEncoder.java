@@ -1,5 +1,6 @@
 package io.quorumlog.broker.admin;
 
+import io.quorumlog.broker.admin.MetadataWriter.TopicBytes;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
@@ -47,7 +48,11 @@ final class MetadataEncoder {
 
   /** A topic as encoded for {@code liveBrokerIds}, of which only {@code replicaIds} matter. */
   private record EncodedTopic(
-      TopicImage topic, int[] replicaIds, IntSet liveBrokerIds, byte[] bytes) {
+      TopicImage topic, int[] replicaIds, IntSet liveBrokerIds, TopicBytes content) {
+    int getSizeBytes() {
+      return content.bytes().length;
+    }
+
     @SuppressWarnings("ReferenceEquality")
     boolean isValidFor(TopicImage currentTopic, IntSet currentLiveIds) {
       return topic.equals(currentTopic)
@@ -62,8 +67,9 @@ final class MetadataEncoder {
    *
    * @param parts its consecutive pieces, which must not be modified
    * @param encodedBytes how much of it was encoded for this response, and not taken from the cache
+   * @param leaderlessCount the partitions that it reports with {@code LEADER_NOT_AVAILABLE}
    */
-  record Response(List<byte[]> parts, long encodedBytes) {}
+  record Response(List<byte[]> parts, long encodedBytes, int leaderlessCount) {}
 
   /** A requested topic that the response reports with an error. */
   record TopicError(Errors error, @Nullable String name, UUID topicId) {}
@@ -83,15 +89,18 @@ final class MetadataEncoder {
       int clusterOperations) {
     List<byte[]> parts = new ArrayList<>();
     encodedBytes = 0;
+    int leaderlessCount = 0;
     parts.add(encodePrefix(version, cluster));
     parts.add(MetadataWriter.encodeTopicCount(version, topics.size() + errors.size()));
     for (TopicImage topic : topics) {
       IntSet withheldIndexes = withheldLeaders.get(topic.getId());
-      byte[] encoded =
+      TopicBytes content =
           withheldIndexes == null
               ? encodeTopic(version, topic, cluster.liveBrokerIds())
               : MetadataWriter.encodeTopic(
                   version, topic, cluster.liveBrokerIds(), withheldIndexes, new IntOpenHashSet());
+      byte[] encoded = content.bytes();
+      leaderlessCount += content.leaderlessCount();
       encodedBytes += reportedTopicAccess == null && withheldIndexes == null ? 0 : encoded.length;
       parts.add(
           reportedTopicAccess == null
@@ -109,9 +118,9 @@ final class MetadataEncoder {
     parts.add(MetadataWriter.encodeSuffix(version, clusterOperations));
     long capacityBytes = capacityBytesSupplier.getAsLong();
     while (sizeBytes > capacityBytes) {
-      sizeBytes -= ENTRY_OVERHEAD_BYTES + cache.pollFirstEntry().getValue().bytes.length;
+      sizeBytes -= ENTRY_OVERHEAD_BYTES + cache.pollFirstEntry().getValue().getSizeBytes();
     }
-    return new Response(parts, encodedBytes);
+    return new Response(parts, encodedBytes, leaderlessCount);
   }
 
   /**
@@ -125,7 +134,7 @@ final class MetadataEncoder {
       retainedEntryCount = cache.size();
       sizeBytes =
           cache.values().stream()
-              .mapToLong(entry -> ENTRY_OVERHEAD_BYTES + entry.bytes.length)
+              .mapToLong(entry -> ENTRY_OVERHEAD_BYTES + entry.getSizeBytes())
               .sum();
     }
   }
@@ -145,20 +154,21 @@ final class MetadataEncoder {
         .bytes;
   }
 
-  private byte[] encodeTopic(short version, TopicImage topic, IntSet liveBrokerIds) {
+  private TopicBytes encodeTopic(short version, TopicImage topic, IntSet liveBrokerIds) {
     var key =
         new CacheKey(
             topic.getId(), (short) Math.min(version, MetadataWriter.LAST_TOPIC_LAYOUT_VERSION));
     EncodedTopic entry = cache.get(key);
     if (entry == null || !entry.isValidFor(topic, liveBrokerIds)) {
       IntSet replicaIds = new IntOpenHashSet();
-      byte[] bytes =
+      TopicBytes content =
           MetadataWriter.encodeTopic(version, topic, liveBrokerIds, IntSet.of(), replicaIds);
-      sizeBytes += bytes.length + (entry == null ? ENTRY_OVERHEAD_BYTES : -entry.bytes.length);
-      encodedBytes += bytes.length;
-      entry = new EncodedTopic(topic, replicaIds.toIntArray(), liveBrokerIds, bytes);
+      sizeBytes +=
+          content.bytes().length + (entry == null ? ENTRY_OVERHEAD_BYTES : -entry.getSizeBytes());
+      encodedBytes += content.bytes().length;
+      entry = new EncodedTopic(topic, replicaIds.toIntArray(), liveBrokerIds, content);
     }
     cache.putLast(key, entry);
-    return entry.bytes;
+    return entry.content;
   }
 }

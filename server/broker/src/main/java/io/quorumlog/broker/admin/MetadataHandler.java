@@ -224,6 +224,7 @@ final class MetadataHandler {
     ClusterImage image = view.getImage();
     Function<MetadataEncoder, MetadataEncoder.Response> encoding =
         encoder -> {
+          selection.errors().forEach(topic -> context.countError(topic.error()));
           encoder.removeStaleEntries(image);
           return encoder.encodeResponse(
               version,
@@ -243,6 +244,9 @@ final class MetadataHandler {
   }
 
   private static void sendParts(RequestContext context, MetadataEncoder.Response response) {
+    if (response.leaderlessCount() > 0) {
+      context.countErrors(Errors.LEADER_NOT_AVAILABLE, response.leaderlessCount());
+    }
     context.sendSharedResponse(response.parts(), response.encodedBytes());
   }
 }

@@ -27,6 +27,11 @@ final class MetadataWriter {
   private final short version;
   private final ResponseWriter fields;
 
+  private int leaderlessCount;
+
+  /** A topic in encoded form, and how many of its partitions have {@code LEADER_NOT_AVAILABLE}. */
+  record TopicBytes(byte[] bytes, int leaderlessCount) {}
+
   private MetadataWriter(short version) {
     this.version = version;
     fields = new ResponseWriter(output, version >= 9);
@@ -49,7 +54,7 @@ final class MetadataWriter {
    * Reports no leader for {@code withheldIndexes}, and adds the brokers that hold the topic's
    * replicas to {@code replicaIds}.
    */
-  static byte[] encodeTopic(
+  static TopicBytes encodeTopic(
       short version,
       TopicImage topic,
       IntSet liveBrokerIds,
@@ -65,7 +70,7 @@ final class MetadataWriter {
       writer.writePartition(index, partition, liveBrokerIds, withheldIndexes.contains(index));
     }
     writer.writeTopicEnd();
-    return ByteBufUtil.getBytes(writer.output);
+    return new TopicBytes(ByteBufUtil.getBytes(writer.output), writer.leaderlessCount);
   }
 
   static byte[] encodeTopicError(short version, Errors error, @Nullable String name, UUID topicId) {
@@ -148,6 +153,7 @@ final class MetadataWriter {
       int partitionIndex, PartitionState partition, IntSet liveBrokerIds, boolean withholdsLeader) {
     int[] replicas = partition.replicas();
     boolean hasLeader = !withholdsLeader && liveBrokerIds.contains(partition.leaderId());
+    leaderlessCount += hasLeader ? 0 : 1;
     output.writeShort((hasLeader ? Errors.NONE : Errors.LEADER_NOT_AVAILABLE).code());
     output.writeInt(partitionIndex);
     output.writeInt(hasLeader ? partition.leaderId() : PartitionState.NO_LEADER);

@@ -57,6 +57,23 @@ class MetadataEncoderTest {
     assertThat(countEncodedBytes(encoder, topics, liveIds)).isPositive();
   }
 
+  @Test
+  void countsLeaderlessPartitionsOfCachedTopic() {
+    var broker = new AdminApisFixture(Map.of());
+    var topicId = new UUID(99, 1);
+    broker.createTopic(topicId, "cached", 7);
+    List<TopicImage> topics = List.of(broker.getImage().getTopic(topicId));
+    var encoder = new MetadataEncoder(() -> Long.MAX_VALUE);
+    var cluster = new ClusterDescription("PLAINTEXT", "cluster", 1, List.of(), IntSet.of());
+
+    var first = encoder.encodeResponse((short) 13, cluster, topics, Map.of(), List.of(), null, 0);
+    var second = encoder.encodeResponse((short) 13, cluster, topics, Map.of(), List.of(), null, 0);
+
+    assertThat(first.leaderlessCount()).isEqualTo(7);
+    assertThat(second.encodedBytes()).isZero();
+    assertThat(second.leaderlessCount()).isEqualTo(7);
+  }
+
   private static long countEncodedBytes(
       MetadataEncoder encoder, List<TopicImage> topics, IntSet liveIds) {
     var cluster =

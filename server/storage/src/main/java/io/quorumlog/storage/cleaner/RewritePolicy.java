@@ -45,11 +45,15 @@ final class RewritePolicy {
   private final int mergeThreshold;
   private final long checkpointBytes;
 
-  /** What {@link #MAX_WRITE_AMPLIFICATION} leaves for merges, after the rewrites that free space. */
-private long creditBytes;
+  /**
+   * What {@link #MAX_WRITE_AMPLIFICATION} leaves for merges, after the rewrites that free space.
+   */
+  private long creditBytes;
 
-/** What is left of the idle allowance. Only merges use it, so that rewrites cannot starve them. */
-private long allowanceBytes;
+  /**
+   * What is left of the idle allowance. Only merges use it, so that rewrites cannot starve them.
+   */
+  private long allowanceBytes;
 
   RewritePolicy(Settings settings, SegmentUsage usage) {
     this.usage = usage;
@@ -63,7 +67,7 @@ private long allowanceBytes;
     long unusedBytes = (long) (MAX_WRITE_AMPLIFICATION * cost.storedBytes()) - cost.writtenBytes();
     long idleBytes = checkpointBytes * cost.elapsedMillis() / IDLE_ALLOWANCE_PERIOD_MILLIS;
     creditBytes = Math.min(2L * segmentBytes, creditBytes + Math.max(0, unusedBytes));
-allowanceBytes = Math.min(2L * segmentBytes, allowanceBytes + idleBytes);
+    allowanceBytes = Math.min(2L * segmentBytes, allowanceBytes + idleBytes);
   }
 
   /**
@@ -86,7 +90,7 @@ allowanceBytes = Math.min(2L * segmentBytes, allowanceBytes + idleBytes);
         selectSparseSegments(segments, excludedIndexes, availableBytes, isSpaceLow);
     if (inputs.isEmpty()) {
       inputs = selectMerge(segments, excludedIndexes, availableBytes);
-allowanceBytes -= Math.max(0, sumOutputBytes(inputs) - creditBytes);
+      allowanceBytes -= Math.max(0, sumOutputBytes(inputs) - creditBytes);
     }
     creditBytes = Math.max(0, creditBytes - sumOutputBytes(inputs));
     return inputs;

@@ -84,29 +84,30 @@ class SegmentCleanerTest {
   }
 
   @Test
-void mergesRemaindersWhileRewritesUseAllCredit() {
- // The hourly allowance covers one remainder per round, but never two.
- harness.setValue(StorageSettings.CHECKPOINT_BYTES, 2 << 20);
- harness.startStore();
- harness.appendCheckpointed(2, 1, 1 << 20);
- harness.restartAfterPowerLoss();
- int roundCount = 60;
+  void mergesRemaindersWhileRewritesUseAllCredit() {
+    // The hourly allowance covers one remainder per round, but never two.
+    harness.setValue(StorageSettings.CHECKPOINT_BYTES, 2 << 20);
+    harness.startStore();
+    harness.appendCheckpointed(2, 1, 1 << 20);
+    harness.restartAfterPowerLoss();
+    int roundCount = 60;
 
- for (int round = 0; round < roundCount; round++) {
-   retainedBatches.addAll(harness.appendSynced(0, 1, VALUE_BYTES));
-   harness.openLog(0).advanceHighWatermark(Long.MAX_VALUE);
-   // Each sync is padded, so these batches exceed the limit on write amplification.
-   harness.appendCheckpointed(1, 150, 1_000);
-   harness.store.deleteLog(StoreHarness.getPartitionId(1));
- }
- harness.waitForCheckpoint();
- harness.waitForCheckpoint();
+    for (int round = 0; round < roundCount; round++) {
+      retainedBatches.addAll(harness.appendSynced(0, 1, VALUE_BYTES));
+      harness.openLog(0).advanceHighWatermark(Long.MAX_VALUE);
+      // Each sync is padded, so these batches exceed the limit on write amplification.
+      harness.appendCheckpointed(1, 150, 1_000);
+      harness.store.deleteLog(StoreHarness.getPartitionId(1));
+    }
+    harness.waitForCheckpoint();
+    harness.waitForCheckpoint();
 
- assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX)).hasSizeLessThan(roundCount / 3);
- harness.assertContents(0, retainedBatches);
-}
+    assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX)).hasSizeLessThan(roundCount / 3);
+    harness.assertContents(0, retainedBatches);
+  }
 
-@Test void keepsDamagedBlockUnreadableAfterRewrite() {
+  @Test
+  void keepsDamagedBlockUnreadableAfterRewrite() {
     harness.startStore();
     appendToBothLogs(1);
     harness.disk.flipBit(harness.listPaths(FileNames.SEGMENT_PREFIX).getFirst(), 100);
