@@ -49,10 +49,10 @@ public final class RequestSettings {
   public static final Setting<Integer> MAX_FETCH_BYTES =
       Setting.ofInt(
           "fetch.max.bytes",
-          8 << 20,
+          2_000_000,
           1024,
           1 << 30,
-          "The most record bytes in one Fetch response. The first batch is returned even if it is larger.");
+          "The most record bytes in one Fetch response, which other clients wait for while it is copied. The first batch is returned even if it is larger.");
   public static final Setting<Integer> MAX_DISK_READ_BYTES =
       Setting.ofInt(
           "fetch.max.disk.read.bytes",

@@ -109,6 +109,7 @@ final class Acceptor {
             channel ->
                 binding.loop.runFailStop(
                     () -> {
+                      Transport.limitUnsentBytes(channel);
                       // The handler comes first, so that a connection above its limits costs no TLS
                       // engine.
                       SystemConnection connection = binding.adoptChannel(channel);
@@ -117,6 +118,7 @@ final class Acceptor {
                             .secureAcceptedChannel(channel, loop.runtime.getClientTlsExecutor());
                       }
                     }));
+    listener.pipeline().addFirst(new AcceptPacer(binding.loop));
     listener.config().setAutoRead(true);
     return () -> {
       if (listener.isOpen() && !loop.runtime.isStopped()) {

@@ -121,7 +121,9 @@ final class SystemConnection implements Connection {
     reader.append(input, readEnabled);
     if (!isClient) {
       loop.runFailStop(deliveryTask);
-    } else if (!deliveryPostponed && !loop.tryDeliverClientInput(deliveryTask, deliveryCost)) {
+    } else if (deliveryPostponed) {
+      updateReadRequested();
+    } else if (!loop.tryDeliverClientInput(deliveryTask, deliveryCost)) {
       deliveryPostponed = true;
       loop.postponeDelivery(postponedDeliveryTask, deliveryCost);
       reader.trim();
@@ -155,8 +157,7 @@ final class SystemConnection implements Connection {
     if (open && channel != null) {
       channel.setReadRequested(
           !inputDeferred
-              && !deliveryPostponed
-              && (readEnabled || reader.getBufferedBytes() < READ_BUFFER_BYTES));
+              && ((readEnabled && !deliveryPostponed) || reader.getBufferedBytes() < READ_BUFFER_BYTES));
     }
   }
 
@@ -350,6 +351,14 @@ final class SystemConnection implements Connection {
   }
 
   private void flushOutput() {
+    if (isClient && getUnsentBytes() > READ_BUFFER_BYTES) {
+      loop.scheduleLargeWrite(this::writeOutput);
+    } else {
+      writeOutput();
+    }
+  }
+
+  private void writeOutput() {
     flushScheduled = false;
     if (open && channel != null && !channel.isMoving()) {
       queueOutput(channel);

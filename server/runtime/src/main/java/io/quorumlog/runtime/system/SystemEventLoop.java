@@ -22,7 +22,7 @@ import java.util.random.RandomGenerator;
  * process that was paused sees the waiting heartbeats before its timeouts.
  *
  * <p>Nodes go before clients: their input is always handled at once and their output is flushed
- * first, while the input of clients gets a limited time in each iteration.
+ * first, while the input of clients and their large responses each get a limited time in each iteration.
  */
 final class SystemEventLoop implements EventLoop {
   private static final long MAX_DELAY_NANOS = 1L << 60;
@@ -33,7 +33,7 @@ final class SystemEventLoop implements EventLoop {
    */
   private static final int MAX_BUSY_LOOP_COUNT = 4;
 
-  /** The time per iteration after which further client input waits for the next one. */
+  /** The time per iteration after which further client input, or large output, waits for the next one. */
   private static final long CLIENT_INPUT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   /** Bounds the time per iteration for shared frames. */
@@ -58,6 +58,7 @@ final class SystemEventLoop implements EventLoop {
   private final PostponedDeliveries postponedDeliveries = new PostponedDeliveries();
   private final ArrayDeque<Runnable> nodeFlushes = new ArrayDeque<>();
   private final ArrayDeque<Runnable> clientFlushes = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> largeClientWrites = new ArrayDeque<>();
   private final ArrayDeque<Runnable> sharedChunkWrites = new ArrayDeque<>();
   private final AtomicBoolean started = new AtomicBoolean();
 
@@ -93,6 +94,7 @@ final class SystemEventLoop implements EventLoop {
                 && nodeFlushes.isEmpty()
                 && clientFlushes.isEmpty()
                 && postponedDeliveries.isEmpty()
+                && largeClientWrites.isEmpty()
                 && sharedChunkWrites.isEmpty();
           }
         };
@@ -191,6 +193,11 @@ final class SystemEventLoop implements EventLoop {
 
   ByteBufAllocator getAllocator() {
     return allocator;
+  }
+
+  /** Runs {@code write} after the flushes of this iteration, or of a later one that has time. */
+  void scheduleLargeWrite(Runnable write) {
+    largeClientWrites.add(write);
   }
 
   /** Runs {@code flush} at the end of this iteration. */
@@ -294,6 +301,9 @@ final class SystemEventLoop implements EventLoop {
       clientInputNanos += runFailStop(postponedDeliveries.removeDelivery());
     }
     runFlushes(clientFlushes);
+    for (long writeNanos = 0; writeNanos < CLIENT_INPUT_NANOS && !largeClientWrites.isEmpty(); ) {
+      writeNanos += runFailStop(largeClientWrites.remove());
+    }
     for (int count = 0;
         count < MAX_SHARED_CHUNKS_PER_ITERATION && !sharedChunkWrites.isEmpty();
         count++) {

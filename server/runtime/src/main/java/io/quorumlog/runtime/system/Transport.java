@@ -1,5 +1,6 @@
 package io.quorumlog.runtime.system;
 
+import io.netty.channel.Channel;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -15,6 +16,18 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 enum Transport {
   EPOLL,
   NIO;
+
+  private static final long MAX_UNSENT_KERNEL_BYTES = 256 << 10;
+
+  /**
+   * Keeps the kernel from buffering megabytes for a peer that does not read them. That memory is
+   * outside the budget, and filling it takes milliseconds per write. Bytes in flight do not count.
+   */
+  static void limitUnsentBytes(Channel channel) {
+    if (channel instanceof EpollSocketChannel socket && socket.isOpen()) {
+      socket.config().setTcpNotSentLowAt(MAX_UNSENT_KERNEL_BYTES);
+    }
+  }
 
   static Transport selectFastest() {
     return Epoll.isAvailable() ? EPOLL : NIO;

@@ -1,5 +1,6 @@
 package io.quorumlog.runtime.system;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static io.quorumlog.runtime.system.SystemRuntimeTest.connect;
 import static io.quorumlog.runtime.system.SystemRuntimeTest.findFreeEndpoint;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,6 +30,8 @@ class ClientInputTest {
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
   private final List<Socket> sockets = new ArrayList<>();
   private volatile Consumer<Connection> frameAction = _ -> {};
+  private final AtomicInteger maxAcceptedPerIteration = new AtomicInteger();
+  private int acceptedInIteration;
   private SystemRuntime runtime;
   private EventLoop loop;
   private Endpoint endpoint;
@@ -43,8 +46,9 @@ class ClientInputTest {
         .listenForClients(
             endpoint,
             1024,
-            connection ->
-                new ConnectionHandler() {
+            connection -> {
+                countAcceptedConnection();
+                return new ConnectionHandler() {
                   @Override
                   public void handleFrame(ByteBuf frame) {
                     frameAction.accept(connection);
@@ -53,7 +57,7 @@ class ClientInputTest {
 
                   @Override
                   public void handleClose(CloseReason reason) {}
-                });
+                };});
     runtime.startLoops();
   }
 
@@ -114,6 +118,44 @@ class ClientInputTest {
 
     assertThat(String.join(" ", takeEvents(2 * clientCount)))
         .isEqualTo("frame task ".repeat(clientCount).strip());
+  }
+
+  @Test
+  void acceptsFewOfManyNewClientsPerIteration() throws Exception {
+    int clientCount = 100;
+    var allSent = new CompletableFuture<Void>();
+    loop.execute(allSent::join);
+    for (int index = 0; index < clientCount; index++) {
+      sockets.add(connect(endpoint));
+      sendFrame(sockets.getLast());
+    }
+    allSent.complete(null);
+
+    assertThat(takeEvents(clientCount)).containsOnly("frame");
+    assertThat(maxAcceptedPerIteration).hasValueBetween(1, 48);
+  }
+
+  @Test
+  void leavesMostOfAnUnreadResponseOutsideTheKernel() throws Exception {
+    Socket socket = connectClient();
+    int responseBytes = 2 << 20;
+    var unsentBytes = new CompletableFuture<Long>();
+    frameAction =
+        connection -> {
+          connection.sendFrame(output -> output.writeZero(responseBytes));
+          // The second task runs after the iteration that flushes.
+          loop.execute(
+              () -> loop.execute(() -> unsentBytes.complete(connection.getUnsentBytes())));
+        };
+    sendFrame(socket);
+
+    assertThat(unsentBytes.join()).isPositive();
+    socket.getInputStream().skipNBytes(Integer.BYTES + responseBytes);
+  }
+
+  private void countAcceptedConnection() {
+    maxAcceptedPerIteration.accumulateAndGet(++acceptedInIteration, Math::max);
+    loop.execute(() -> acceptedInIteration = 0);
   }
 
   /** Returns a connection that the loop has accepted. */
