@@ -39,9 +39,9 @@ final class AdminForwarder {
    * fenced. A request is therefore forwarded in slices of about this many partitions, one at a
    * time. A topic is never split.
    */
-  private static final int SLICE_PARTITION_COUNT = 5_000;
+  private static final int SLICE_PARTITION_COUNT = 2_000;
 
-  private static final int SLICE_TOPIC_COUNT = 500;
+  private static final int SLICE_TOPIC_COUNT = 200;
 
   private static final TopicResult TIMED_OUT =
       TopicResult.createFailure(

@@ -29,6 +29,9 @@ public final class ConsumerGroupApis {
   private static final int MEMBER_ENTRY_COUNT = 5;
   private static final int PARTITIONS_PER_ENTRY = 10;
 
+  /** Each record of a member repeats its names, and every replica applies it in one task. */
+  private static final int MAX_SUBSCRIBED_TOPIC_COUNT = 25_000;
+
   private final GroupRouter router;
   private final BatchRunner batches;
 
@@ -68,6 +71,12 @@ public final class ConsumerGroupApis {
       return refusal;
     }
     request.setSubscribedTopicNames(List.copyOf(new TreeSet<>(request.subscribedTopicNames())));
+    if (request.subscribedTopicNames().size() > MAX_SUBSCRIBED_TOPIC_COUNT) {
+      return ConsumerMessages.createError(
+          Errors.INVALID_REQUEST,
+          "the member names %d topics, and the limit is %d: subscribe by pattern"
+              .formatted(request.subscribedTopicNames().size(), MAX_SUBSCRIBED_TOPIC_COUNT));
+    }
     return canDescribeAll(access, request.subscribedTopicNames().stream())
         ? null
         : ConsumerMessages.createError(

@@ -157,7 +157,8 @@ final class SystemConnection implements Connection {
     if (open && channel != null) {
       channel.setReadRequested(
           !inputDeferred
-              && ((readEnabled && !deliveryPostponed) || reader.getBufferedBytes() < READ_BUFFER_BYTES));
+              && ((readEnabled && !deliveryPostponed)
+                  || reader.getBufferedBytes() < READ_BUFFER_BYTES));
     }
   }
 

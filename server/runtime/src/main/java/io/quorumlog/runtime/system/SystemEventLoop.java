@@ -22,7 +22,8 @@ import java.util.random.RandomGenerator;
  * process that was paused sees the waiting heartbeats before its timeouts.
  *
  * <p>Nodes go before clients: their input is always handled at once and their output is flushed
- * first, while the input of clients and their large responses each get a limited time in each iteration.
+ * first, while the input of clients and their large responses each get a limited time in each
+ * iteration.
  */
 final class SystemEventLoop implements EventLoop {
   private static final long MAX_DELAY_NANOS = 1L << 60;
@@ -33,7 +34,10 @@ final class SystemEventLoop implements EventLoop {
    */
   private static final int MAX_BUSY_LOOP_COUNT = 4;
 
-  /** The time per iteration after which further client input, or large output, waits for the next one. */
+  /**
+   * The time per iteration after which further client input, or large output, waits for the next
+   * one.
+   */
   private static final long CLIENT_INPUT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   /** Bounds the time per iteration for shared frames. */

@@ -1,6 +1,5 @@
 package io.quorumlog.runtime.system;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static io.quorumlog.runtime.system.SystemRuntimeTest.connect;
 import static io.quorumlog.runtime.system.SystemRuntimeTest.findFreeEndpoint;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +18,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,17 +47,18 @@ class ClientInputTest {
             endpoint,
             1024,
             connection -> {
-                countAcceptedConnection();
-                return new ConnectionHandler() {
-                  @Override
-                  public void handleFrame(ByteBuf frame) {
-                    frameAction.accept(connection);
-                    events.add("frame");
-                  }
+              countAcceptedConnection();
+              return new ConnectionHandler() {
+                @Override
+                public void handleFrame(ByteBuf frame) {
+                  frameAction.accept(connection);
+                  events.add("frame");
+                }
 
-                  @Override
-                  public void handleClose(CloseReason reason) {}
-                };});
+                @Override
+                public void handleClose(CloseReason reason) {}
+              };
+            });
     runtime.startLoops();
   }
 
@@ -144,8 +145,7 @@ class ClientInputTest {
         connection -> {
           connection.sendFrame(output -> output.writeZero(responseBytes));
           // The second task runs after the iteration that flushes.
-          loop.execute(
-              () -> loop.execute(() -> unsentBytes.complete(connection.getUnsentBytes())));
+          loop.execute(() -> loop.execute(() -> unsentBytes.complete(connection.getUnsentBytes())));
         };
     sendFrame(socket);
 

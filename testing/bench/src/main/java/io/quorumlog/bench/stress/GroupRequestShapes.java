@@ -4,6 +4,7 @@ import static io.quorumlog.bench.stress.RequestEntries.createTable;
 
 import io.quorumlog.bench.stress.LargestRequests.Shape;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -136,7 +137,7 @@ final class GroupRequestShapes {
                       .setGroupId(RequestEntries.GROUP_ID)
                       .setMemberId("member")
                       .setRebalanceTimeoutMs(6000)
-                      .setSubscribedTopicNames(entries.streamTopicNames().toList())),
+                      .setSubscribedTopicNames(repeatMostTopicNames(entries))),
           new Shape(
               ApiKeys.CONSUMER_GROUP_DESCRIBE,
               1,
@@ -173,4 +174,12 @@ final class GroupRequestShapes {
                       .setStateFilters(entries.streamNewNames().toList())));
 
   private GroupRequestShapes() {}
+
+  /** The broker refuses more than 25,000 distinct names, so further entries repeat them. */
+  private static List<String> repeatMostTopicNames(RequestEntries entries) {
+    List<String> names = entries.streamTopicNames().limit(25_000).toList();
+    return IntStream.range(0, entries.count())
+        .mapToObj(index -> names.get(index % names.size()))
+        .toList();
+  }
 }

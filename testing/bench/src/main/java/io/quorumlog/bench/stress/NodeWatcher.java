@@ -68,6 +68,8 @@ public final class NodeWatcher {
                         match.group(2),
                         Long.parseLong(match.group(3)),
                         Long.parseLong(match.group(4))))
+            // The balancer's loop serves no client, and would hide the tasks that do.
+            .filter(task -> !task.loopName().equals("balancer"))
             .max(Comparator.comparingLong(LongTask::cpuMillis))
             .orElse(null));
   }
