@@ -139,7 +139,7 @@ public final class ByteBufReader implements Readable {
     return copiedBytes;
   }
 
-  private void countField() {
+  void countField() {
     if (++fieldCount == KeyCollisionGuard.MAX_UNCHECKED_FIELD_COUNT) {
       largeInputCheck.run();
     }

@@ -140,6 +140,7 @@ final class KeyCollisionGuard {
     } else if (type.toString().endsWith("BYTES") || type.toString().endsWith("RECORDS")) {
       body.skipBytes(readLength(reader));
     } else {
+      reader.countField();
       body.skipBytes(type.sizeOf(0));
     }
   }

@@ -1,5 +1,7 @@
 package io.quorumlog.protocol;
 
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -58,6 +60,21 @@ class KeyCollisionGuardTest {
     new KeyCollisionGuard(ApiKeys.CREATE_TOPICS, (short) 7, BodyDecoder.MAX_PROBE_COUNT)
         .checkBody(body, Integer.MAX_VALUE);
     assertThat(body.readableBytes()).isZero();
+  }
+
+  @Test
+  void stopsAtTheFieldLimitAmongFieldsOfFixedSize() {
+    var topic = new OffsetDeleteRequestData.OffsetDeleteRequestTopic().setName("a");
+    topic.setPartitions(
+        Collections.nCopies(100_000, new OffsetDeleteRequestData.OffsetDeleteRequestPartition()));
+    var request = new OffsetDeleteRequestData();
+    request.topics().add(topic);
+    ByteBuf body = Unpooled.buffer();
+    ByteBufWriter.writeMessage(body, request, (short) 0);
+    var guard = new KeyCollisionGuard(ApiKeys.OFFSET_DELETE, (short) 0, BodyDecoder.MAX_PROBE_COUNT);
+
+    assertThatThrownBy(() -> guard.checkBody(body, 1000)).isInstanceOf(WorkLimitException.class);
+    assertThat(body.readerIndex()).isLessThan(5000);
   }
 
   @Test
