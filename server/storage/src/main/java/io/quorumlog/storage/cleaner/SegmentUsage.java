@@ -76,10 +76,15 @@ final class SegmentUsage {
           }
         });
     staleIndexes.stream().mapToObj(segments::get).forEach(staleSegments::add);
-    snapshots.clear();
+    // An idle log keeps its snapshot, so that a checkpoint creates few long-lived objects.
+    snapshots.keySet().retainAll(state.logs.keySet());
     state.logs.forEach(
-        (partitionId, log) ->
-            snapshots.put(partitionId, new LogSnapshot(log.tail, log.startOffset, log.extents)));
+        (partitionId, log) -> {
+          var snapshot = new LogSnapshot(log.tail, log.startOffset, log.extents);
+          if (!snapshot.equals(snapshots.get(partitionId))) {
+            snapshots.put(partitionId, snapshot);
+          }
+        });
     deadBytesBySegment.keySet().removeIf(segment -> !segmentSet.containsSegment(segment));
     unreadableSegments.removeIf(segment -> !segmentSet.containsSegment(segment));
   }

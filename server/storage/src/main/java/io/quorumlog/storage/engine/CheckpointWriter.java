@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import java.util.AbstractList;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
@@ -191,19 +192,16 @@ final class CheckpointWriter {
     disk.syncDirectory();
 
     List<LogResult> logResults = new ArrayList<>(logs.size());
-    List<LogState.Stored> storedLogs = new ArrayList<>(logs.size());
     logs.forEach(
-        (partitionId, log) -> {
-          logResults.add(
-              new LogResult(
-                  partitionId,
-                  log.extents,
-                  log.tombstones,
-                  log.spill,
-                  log.damage,
-                  partitionsWithExpiry.contains(partitionId)));
-          storedLogs.add(log.toStored(partitionId));
-        });
+        (partitionId, log) ->
+            logResults.add(
+                new LogResult(
+                    partitionId,
+                    log.extents,
+                    log.tombstones,
+                    log.spill,
+                    log.damage,
+                    partitionsWithExpiry.contains(partitionId))));
     segmentSet.removeUncoveredSegments(state.logs.values());
     Checkpoint checkpoint =
         new Checkpoint(
@@ -214,7 +212,7 @@ final class CheckpointWriter {
             List.copyOf(segmentSet.getSegments()),
             producerFiles.toStored(),
             tailFrames,
-            storedLogs);
+            viewStoredLogs(logs));
     int checkpointFileBytes = checkpoint.writeCopies(disk);
     writtenBytes += (long) Checkpoint.FILE_NAMES.size() * checkpointFileBytes;
 
@@ -232,6 +230,25 @@ final class CheckpointWriter {
                 .toList());
     previous = result.checkpoint();
     return result;
+  }
+
+  /**
+   * Returns a view that converts each log as it is encoded. Copies of all logs would survive the
+   * collections during the encoding, and lengthen their pauses.
+   */
+  private static List<LogState.Stored> viewStoredLogs(SortedMap<PartitionId, LogState> logs) {
+    List<Map.Entry<PartitionId, LogState>> entries = List.copyOf(logs.entrySet());
+    return new AbstractList<>() {
+      @Override
+      public LogState.Stored get(int index) {
+        return entries.get(index).getValue().toStored(entries.get(index).getKey());
+      }
+
+      @Override
+      public int size() {
+        return entries.size();
+      }
+    };
   }
 
   /**
