@@ -54,7 +54,11 @@ public final class GroupCoordinator {
       MetadataView metadata,
       Replicas replicas,
       Authorizer authorizer) {
-    var background = new BackgroundWork(new SliceScheduler(loop), loop.createWorker("groups"));
+    var background =
+        new BackgroundWork(
+            new SliceScheduler(loop),
+            loop.createWorker("groups"),
+            loop.createWorker("offsets-log"));
     var memory = new GroupMemory(runtime, loop);
     var environment =
         new CoordinatorEnvironment(

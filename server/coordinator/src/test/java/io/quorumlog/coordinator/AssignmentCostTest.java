@@ -62,6 +62,31 @@ class AssignmentCostTest {
   }
 
   @Test
+  void refusesMemberThatNamesTooManyTopics() {
+    ConsumerClient member = new ConsumerClient(fixture, "member");
+    member.topicNames = IntStream.rangeClosed(0, 25_000).mapToObj(index -> "t" + index).toList();
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.INVALID_REQUEST);
+
+    member.topicNames = member.topicNames.subList(0, 25_000);
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void keepsAssignmentWhoseRecordAWorkerDecodesAcrossFailover() {
+    fixture.createTopic("large", 100_000);
+    ConsumerClient member = new ConsumerClient(fixture, "member");
+    member.topicNames = List.of("large");
+    runHeartbeatRounds(List.of(member), 3);
+    int memberEpoch = member.memberEpoch;
+
+    fixture.failOver();
+    runHeartbeatRounds(List.of(member), 2);
+
+    assertThat(member.countPartitions()).isEqualTo(100_000);
+    assertThat(member.memberEpoch).isEqualTo(memberEpoch);
+  }
+
+  @Test
   void resolvesPatternsOnlyAfterTopicsChange() {
     List<ConsumerClient> members = new ArrayList<>();
     for (int index = 0; index < 60; index++) {

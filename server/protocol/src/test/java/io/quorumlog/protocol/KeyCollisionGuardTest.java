@@ -1,7 +1,5 @@
 package io.quorumlog.protocol;
 
-import org.apache.kafka.common.message.OffsetDeleteRequestData;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.Locale;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,7 +71,8 @@ class KeyCollisionGuardTest {
     request.topics().add(topic);
     ByteBuf body = Unpooled.buffer();
     ByteBufWriter.writeMessage(body, request, (short) 0);
-    var guard = new KeyCollisionGuard(ApiKeys.OFFSET_DELETE, (short) 0, BodyDecoder.MAX_PROBE_COUNT);
+    var guard =
+        new KeyCollisionGuard(ApiKeys.OFFSET_DELETE, (short) 0, BodyDecoder.MAX_PROBE_COUNT);
 
     assertThatThrownBy(() -> guard.checkBody(body, 1000)).isInstanceOf(WorkLimitException.class);
     assertThat(body.readerIndex()).isLessThan(5000);

@@ -6,7 +6,6 @@ import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.coordinator.state.OffsetsLogRecord;
 import io.quorumlog.storage.BatchHeader;
-import io.quorumlog.storage.LogSlice;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
@@ -30,13 +29,11 @@ record LogEntry(long offset, int sizeBytes, OffsetsLogRecord record) {
   }
 
   /**
-   * Decodes every record of {@code slice}.
+   * Decodes every record of {@code batches}.
    *
    * @throws MalformedMessageException if a record is not in a format that this version knows
    */
-  static List<LogEntry> decodeEntries(LogSlice slice) {
-    ByteBuf batches = Unpooled.buffer(slice.getSizeBytes());
-    slice.writeTo(batches);
+  static List<LogEntry> decodeEntries(ByteBuf batches) {
     List<LogEntry> entries = new ArrayList<>();
     for (Record stored : MemoryRecords.readableRecords(batches.nioBuffer()).records()) {
       if (!stored.hasValue()) {

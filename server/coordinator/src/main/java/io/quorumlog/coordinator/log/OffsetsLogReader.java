@@ -1,13 +1,18 @@
 package io.quorumlog.coordinator.log;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.quorumlog.common.Timing;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.coordinator.state.GroupStore;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.Worker;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,22 +22,35 @@ public final class OffsetsLogReader {
   private static final Logger LOG = LoggerFactory.getLogger(OffsetsLogReader.class);
   private static final int MAX_READ_BYTES = 1 << 20;
 
+  /** A larger read is decoded on the worker. One record can hold a whole group. */
+  private static final int MAX_INLINE_BYTES = 128 << 10;
+
   private final NodeRuntime runtime;
   private final EventLoop loop;
+  private final Worker worker;
   private final Replica replica;
   private final Runnable progressListener;
   private LogReplay replay;
   private long appliedOffset;
-  private boolean diskReadPending;
+
+  /** Whether the next records are being read from disk, or decoded on the worker. */
+  private boolean readPending;
+
   private boolean stopped;
 
   /**
-   * Creates a reader that calls {@code progressListener} whenever a read from disk has advanced it.
+   * Creates a reader that calls {@code progressListener} whenever a read from disk or the worker
+   * has advanced it.
    */
   public OffsetsLogReader(
-      NodeRuntime runtime, EventLoop loop, Replica replica, Runnable progressListener) {
+      NodeRuntime runtime,
+      EventLoop loop,
+      Worker worker,
+      Replica replica,
+      Runnable progressListener) {
     this.runtime = runtime;
     this.loop = loop;
+    this.worker = worker;
     this.replica = replica;
     this.progressListener = progressListener;
     appliedOffset = replica.getLog().getStartOffset();
@@ -64,12 +82,14 @@ public final class OffsetsLogReader {
       appliedOffset = log.getStartOffset();
       replay = new LogReplay(appliedOffset);
     }
-    while (!stopped && !diskReadPending && appliedOffset < log.getHighWatermark()) {
+    while (!stopped && !readPending && appliedOffset < log.getHighWatermark()) {
       LogSlice slice = log.readFromMemory(appliedOffset, log.getHighWatermark(), MAX_READ_BYTES);
       if (slice == null || slice.getEndOffset() <= appliedOffset) {
         readFromDisk(log);
+      } else if (slice.getSizeBytes() > MAX_INLINE_BYTES) {
+        decodeOnWorker(slice);
       } else {
-        applySlice(slice);
+        applyEntries(decodeEntries(copyBatches(slice)), slice.getEndOffset());
       }
     }
   }
@@ -79,7 +99,7 @@ public final class OffsetsLogReader {
   }
 
   private void readFromDisk(ReadableLog log) {
-    diskReadPending = true;
+    readPending = true;
     LogReplay requester = replay;
     log.readFromDisk(
         appliedOffset,
@@ -90,8 +110,7 @@ public final class OffsetsLogReader {
             return;
           }
           if (slice != null && requester.equals(replay) && slice.getEndOffset() > appliedOffset) {
-            applySlice(slice);
-            resumeReading();
+            decodeOnWorker(slice);
           } else {
             runtime.countEvent("coordinator.read_retried");
             loop.schedule(Timing.RETRY_BACKOFF_NANOS, this::resumeReading);
@@ -100,16 +119,49 @@ public final class OffsetsLogReader {
   }
 
   private void resumeReading() {
-    diskReadPending = false;
+    readPending = false;
     if (!stopped) {
       progressListener.run();
     }
   }
 
-  private void applySlice(LogSlice slice) {
+  private void decodeOnWorker(LogSlice slice) {
+    readPending = true;
+    LogReplay requester = replay;
+    ByteBuf batches = copyBatches(slice);
+    long endOffset = slice.getEndOffset();
+    worker.computeResult(
+        () -> decodeEntries(batches),
+        entries -> {
+          if (!stopped && requester.equals(replay)) {
+            applyEntries(entries, endOffset);
+          }
+          resumeReading();
+        });
+  }
+
+  private static ByteBuf copyBatches(LogSlice slice) {
+    ByteBuf batches = Unpooled.buffer(slice.getSizeBytes());
+    slice.writeTo(batches);
+    return batches;
+  }
+
+  /** Returns a supplier of the entries, which throws if they are malformed. */
+  private static Supplier<List<LogEntry>> decodeEntries(ByteBuf batches) {
     try {
-      LogEntry.decodeEntries(slice).forEach(replay::applyEntry);
-      appliedOffset = slice.getEndOffset();
+      List<LogEntry> entries = LogEntry.decodeEntries(batches);
+      return () -> entries;
+    } catch (MalformedMessageException e) {
+      return () -> {
+        throw e;
+      };
+    }
+  }
+
+  private void applyEntries(Supplier<List<LogEntry>> entries, long endOffset) {
+    try {
+      entries.get().forEach(replay::applyEntry);
+      appliedOffset = endOffset;
     } catch (MalformedMessageException e) {
       // Skipping the record would serve wrong offsets. Halting would stop every replica's broker.
       LOG.error(

@@ -29,7 +29,11 @@ final class OffsetsPartition implements Replica.Listener {
     this.replica = replica;
     reader =
         new OffsetsLogReader(
-            environment.runtime(), environment.loop(), replica, this::followReplica);
+            environment.runtime(),
+            environment.loop(),
+            environment.background().logWorker(),
+            replica,
+            this::followReplica);
   }
 
   static OffsetsPartition attachReplica(CoordinatorEnvironment environment, Replica replica) {

@@ -1,6 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import java.util.AbstractList;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
@@ -34,6 +33,7 @@ import io.quorumlog.storage.wal.WalScanner;
 import io.quorumlog.storage.wal.WalSector;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
