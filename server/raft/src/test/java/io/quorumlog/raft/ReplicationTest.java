@@ -174,6 +174,23 @@ class ReplicationTest {
     assertThat(quorum.getEventCount("snapshot_installed")).isLessThanOrEqualTo(2);
   }
 
+  /** Waiting observers change their source, and leave a fetch behind at each former one. */
+  @Test
+  void reservesNoTransferForObserverThatHasChangedItsSource() {
+    var quorum = startQuorum(1, 5, 40, SMALL_LIMITS);
+    quorum.observers.forEach(node -> node.machine.crash());
+    quorum.commitEntries(100);
+    quorum.simulator.getNetwork().setDelay(Duration.ofMillis(10), Duration.ofMillis(10));
+    long startNanos = quorum.simulator.getNanos();
+
+    quorum.observers.forEach(SimulatedNode::startProcess);
+    quorum.waitForConvergence();
+
+    assertThat(quorum.getEventCount("source_changed")).isGreaterThan(2 * 40);
+    assertThat(Duration.ofNanos(quorum.simulator.getNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(5));
+  }
+
   @Test
   void followsLogAfterTransferLongerThanSnapshotInterval() {
     assertThat(countSnapshotsInstalledUnderLoad(1024 * 1024, 1)).isEqualTo(1);

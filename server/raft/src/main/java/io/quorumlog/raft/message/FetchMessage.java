@@ -90,6 +90,10 @@ public sealed interface FetchMessage {
   @WireTag(11)
   record PrioritizeFetch() implements FetchMessage {}
 
+  /** Answers a {@link Chunk} from a former source, which can then serve another observer. */
+  @WireTag(12)
+  record CancelTransfer() implements FetchMessage {}
+
   /**
    * The latest voter set that the controller knows, which may be uncommitted. Sent before the first
    * status and after each change.

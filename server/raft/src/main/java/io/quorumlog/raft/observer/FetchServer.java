@@ -253,6 +253,10 @@ public final class FetchServer implements CommitListener {
             waitingSessions.addFirst(this);
           }
         }
+        case FetchMessage.CancelTransfer _ -> {
+          endTransfer();
+          answerFetches();
+        }
         case FetchMessage.WitnessVoteResponse response when isSameCluster() ->
             notifyListener(witnessId -> listener.handleWitnessVote(witnessId, response));
         case FetchMessage.WitnessAppendResponse response when isSameCluster() ->

@@ -118,6 +118,8 @@ final class MetadataFetcher {
         runtime.countEvent("raft.snapshot_chunk_buffered");
       }
       selector.handleProgress(snapshot != null);
+    } else if (links.findLink(voterId) instanceof VoterLink<FetchMessage> link) {
+      link.sendMessage(new FetchMessage.CancelTransfer());
     }
     sendFetch();
   }
