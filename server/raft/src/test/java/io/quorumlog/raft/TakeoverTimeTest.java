@@ -48,6 +48,29 @@ class TakeoverTimeTest {
     assertThat(quorum.findLeader()).isNotNull().isNotSameAs(leader);
   }
 
+  /** The two have the longest logs, because only they have the entries that start their epochs. */
+  @Test
+  void electsOtherVoterWhenTwoLoseTheirLinksAfterEachElection() {
+    var quorum = SimulatedQuorum.startQuorum(1, 5, 3);
+    SimulatedNetwork network = quorum.simulator.getNetwork();
+    network.setMaxRetransmissionDelay(Duration.ofMillis(1));
+    SimulatedNode leader = quorum.waitForLeader();
+    List<SimulatedMachine> unstable =
+        List.of(leader.machine, quorum.getFollowers(leader).getFirst().machine);
+    quorum.simulator.addEventListener(
+        eventName -> {
+          SimulatedMachine machine = quorum.simulator.getCurrentMachine();
+          if (eventName.startsWith("raft.elected_by_") && unstable.contains(machine)) {
+            network.heal();
+            network.isolate(machine);
+          }
+        });
+    network.isolate(leader.machine);
+    leader.appendEntry(quorum.createPayload());
+
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
+  }
+
   @Test
   void electsLeaderAfterStalledVotes() {
     var quorum = SimulatedQuorum.startQuorum(1, 3, 3);

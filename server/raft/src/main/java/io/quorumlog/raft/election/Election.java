@@ -363,6 +363,7 @@ public final class Election {
           "leader_superseded",
           "Stepping down from epoch=%d: a voter or a witness has reached epoch=%d"
               .formatted(epoch, highestPeerEpoch));
+      suspendIsolatedNewLeader();
       becomeUnattached(view.timing().getStaggerNanos());
     }
   }
@@ -370,6 +371,7 @@ public final class Election {
   private void handleResignation(int successorId) {
     if (role instanceof Leader) {
       suspendCandidacy(view.nowNanos() + view.timing().electionTimeoutNanos());
+      suspendIsolatedNewLeader();
     }
     if (successorId == view.nodeId()) {
       startPreVote(true);
@@ -387,6 +389,16 @@ public final class Election {
       report(
           "leader_crash_detected",
           "The connection to leaderId=" + peerId + " was closed and then refused");
+    }
+  }
+
+  /**
+   * A leader that has lost its links right after its election has the longest log. Two such voters
+   * could succeed each other for ever, so each waits until its successor may have failed too.
+   */
+  private void suspendIsolatedNewLeader() {
+    if (view.isIsolatedNewLeader()) {
+      suspendCandidacy(view.nowNanos() + view.timing().getConnectionTimeoutNanos());
     }
   }
 

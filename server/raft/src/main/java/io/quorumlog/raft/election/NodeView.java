@@ -16,6 +16,8 @@ import io.quorumlog.raft.log.LogPosition;
  * @param canStoreVote whether the disk completes writes. A candidate must not count on a vote that
  *     is never stored.
  * @param mayBeCandidate whether this is a voter whose disk and application are ready to lead
+ * @param isIsolatedNewLeader whether this voter leads an epoch in which it has committed nothing,
+ *     and no majority responds to it
  * @param silenceTimeoutNanos how long the current epoch's leader may be silent
  * @param voteTimeoutNanos how long the votes for the current epoch's candidate may take
  */
@@ -31,6 +33,7 @@ public record NodeView(
     boolean mayVoteForGenesis,
     boolean canStoreVote,
     boolean mayBeCandidate,
+    boolean isIsolatedNewLeader,
     VoterTiming timing,
     long silenceTimeoutNanos,
     long voteTimeoutNanos) {

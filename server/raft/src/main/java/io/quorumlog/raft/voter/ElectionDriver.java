@@ -46,6 +46,7 @@ final class ElectionDriver {
   private final FetchServer fetchServer;
   private final GenesisGuard genesisGuard;
   private final BooleanSupplier isApplicationLoading;
+  private final BooleanSupplier isMajoritySilent;
   private final Runnable onLeaderChange;
 
   private ElectionState state;
@@ -65,7 +66,9 @@ final class ElectionDriver {
       FetchServer fetchServer,
       GenesisGuard genesisGuard,
       BooleanSupplier isApplicationLoading,
+      BooleanSupplier isMajoritySilent,
       Runnable onLeaderChange) {
+    this.isMajoritySilent = isMajoritySilent;
     this.isApplicationLoading = isApplicationLoading;
     this.context = context;
     this.log = context.log();
@@ -246,6 +249,7 @@ final class ElectionDriver {
         genesisGuard.mayVoteForGenesis(),
         canStoreVote,
         canStoreVote && mayBeCandidate(),
+        isMajoritySilent.getAsBoolean() && !context.isEpochEstablished(),
         context.timing(),
         context.timeouts().getSilenceTimeoutNanos(),
         context.timeouts().getVoteTimeoutNanos());

@@ -152,6 +152,10 @@ final class Leadership {
         .mapToLong(Replicator::getRetainedOffset);
   }
 
+  boolean isMajoritySilent() {
+    return health.getMajoritySilenceNanos() > context.timing().getResponseTimeoutNanos();
+  }
+
   /**
    * While no majority responds, sends nothing behind an unanswered request. A leader that has lost
    * its inbound packets would otherwise postpone the election until TCP's window is full, and could
@@ -159,8 +163,7 @@ final class Leadership {
    */
   void sendRequests() {
     if (!hasEnded && log.getSyncedEndOffset() >= syncBeforeSendOffset) {
-      boolean isMajoritySilent =
-          health.getMajoritySilenceNanos() > context.timing().getResponseTimeoutNanos();
+      boolean isMajoritySilent = isMajoritySilent();
       for (Replicator replicator : followers.getVoters()) {
         if (!isMajoritySilent || !replicator.hasUnansweredRequest()) {
           replicator.sendRequests();

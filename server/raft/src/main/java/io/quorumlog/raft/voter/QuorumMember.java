@@ -96,6 +96,7 @@ public final class QuorumMember {
             fetchServer,
             genesisGuard,
             publisher::isApplicationLoading,
+            () -> leadership != null && leadership.isMajoritySilent(),
             this::handleLeaderChange);
     leaderListener = listener;
     log.setSyncListener(this::handleSync);
