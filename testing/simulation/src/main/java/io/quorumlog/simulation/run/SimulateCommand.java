@@ -126,7 +126,7 @@ public final class SimulateCommand implements Callable<Integer> {
       for (int index = 0; index < runs.size(); index++) {
         runs.get(index).join();
         if ((index + 1) % SEEDS_PER_PROGRESS_LINE == 0) {
-          System.err.printf(
+          System.out.printf(
               "seeds %d..%d have ended; %.1f s of CPU time so far%n",
               firstSeed, firstSeed + index, cpuNanos.sum() / 1e9);
         }
