@@ -151,6 +151,7 @@ final class MaintenanceTasks {
         context.adminOperations().planRepairs(pipeline.getImage(), loop.getNanos());
     if (!records.isEmpty()) {
       context.runtime().countEvent("controller.repair_started");
+      pipeline.appendRecords(records);
     }
   }
 
