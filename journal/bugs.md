@@ -54,6 +54,7 @@ All are fixed unless the last section lists them.
 | The empty controllers of an outdated voter list created a second cluster, and a broker halted on its id (`GenesisTest`). | Seed 12881370 at d28c662 |
 | A broker that was cut off from the controllers only, and deposed by its peers, kept naming itself as the leader in Metadata responses. | Review of a multi-machine run |
 | A leader that was the only ISR member and reached no follower [kept its partition](leader-authority.md#a-leader-without-followers-kept-its-partition), although an ELR member reached another replica. | Simulator, seeds 3002579, 3003731, 3004199 and 3005555 at ed4417fe |
+| After a network cut, an abandoned connection could deliver its heartbeat after its successor. The standby then no longer requested that broker's heartbeats, so a later fencing took up to 1.1 s instead of 0.4 s (`ReactionTimeChecksTest`, two of four seeds before the fix). | `FencingTimeCheck`, 19 of its first 120 seeds; none afterwards |
 | A follower whose syncs took over 350 ms left an ISR that needed it for its minimum, so a delay became failed writes. | Seeded simulation |
 | Each coordinator change restarted the session of a dead member, so a partition had no owner for 138 s. | Independent check |
 | Faults of several controllers got a healthy leader fenced while its peers heard it. | Simulator, 2 of 102,400 seeds |

@@ -142,7 +142,7 @@ final class MaintenanceTasks {
           "Replacing leaders that reach too few replicas for the min ISR: {}",
           BatchSummary.summarizeRecords(records));
       context.runtime().countEvent("controller.disconnected_leader_replaced");
-      pipeline.appendRecords(records);
+      pipeline.appendRecords(ChangeCause.DISCONNECTED_LEADER, records);
     }
   }
 

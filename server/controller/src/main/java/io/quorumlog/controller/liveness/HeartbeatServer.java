@@ -49,7 +49,11 @@ final class HeartbeatServer {
   private final Listener listener;
   private final Set<InboundLink> links = new LinkedHashSet<>();
 
-  /** The latest connection of each process. */
+  /**
+   * The connection of each process's latest heartbeat. An abandoned connection can deliver its
+   * first heartbeat after its successor, so the order of connecting does not show which one is in
+   * use.
+   */
   private final Map<UUID, InboundLink> linksByIncarnationId = new HashMap<>();
 
   private int leaderEpoch;
@@ -165,13 +169,13 @@ final class HeartbeatServer {
       Heartbeat previous = lastHeartbeat;
       if (previous == null) {
         table.recordConnect(heartbeat);
-        linksByIncarnationId.put(heartbeat.incarnationId(), this);
       } else if (!previous.incarnationId().equals(heartbeat.incarnationId())) {
         throw new MalformedMessageException(
             "incarnationId changed from %s to %s on one connection"
                 .formatted(previous.incarnationId(), heartbeat.incarnationId()));
       }
       lastHeartbeat = heartbeat;
+      linksByIncarnationId.put(heartbeat.incarnationId(), this);
       table.recordHeartbeat(heartbeat, previous);
       listener.handleHeartbeat(heartbeat, previous);
       isSparse = heartbeat.timing().intervalNanos() > timeouts.getIdleQueryIntervalNanos();

@@ -189,6 +189,9 @@ final class SeededRun {
       workloads.stopChanges();
       cluster.waitUntilConverged();
     }
+    new FencingTimeCheck(cluster).checkFencingTime();
+    cluster.waitUntilConverged();
+    ControllerCutCheck.checkChangeTime(cluster);
   }
 
   private SimulatedCluster startCluster(RunPlan plan, boolean cleansUp, boolean runsBalancer) {
