@@ -25,16 +25,8 @@ final class HeartbeatSender {
   /** A controller counts as responsive for this many heartbeat intervals after an answer. */
   private static final int RESPONSIVE_INTERVAL_COUNT = 5;
 
-  /** The active controller answers every second heartbeat, so this is one interval late. */
-  private static final int LATE_ANSWER_INTERVAL_COUNT = 3;
-
+  /** A standby gets a heartbeat, or an attempt to connect, once in this many intervals. */
   private static final int STANDBY_INTERVAL_COUNT = 10;
-
-  /**
-   * While most controllers are connected, a closed link waits this many intervals. A refused
-   * connection costs as much CPU as dozens of heartbeats, on every broker at once.
-   */
-  private static final int RECONNECT_INTERVAL_COUNT = 2;
 
   private final EventLoop loop;
   private final Runnable routeListener;
@@ -52,7 +44,10 @@ final class HeartbeatSender {
   private @Nullable Timer sampleTimer;
   private long lastIntervalNanos;
 
-  /** Counted in timeouts, so that a pause of the whole process is not blamed on the main loop. */
+  /**
+   * Counted in timeouts, so that a pause of the whole process does not count as a stall of the main
+   * loop.
+   */
   private long missedSampleCount;
 
   /** {@code routeListener} runs when the route in {@link #getView} has changed. */
@@ -105,17 +100,31 @@ final class HeartbeatSender {
     measureDelays();
     updateView();
     long nowNanos = loop.getNanos();
-    boolean isMajorityConnected = 2 * view.connectedEndpoints().size() > links.size();
     for (HeartbeatLink link : links) {
       boolean isSparse = isSparse(link);
-      if (isMajorityConnected
-          && link.hasClosedSince(nowNanos - RECONNECT_INTERVAL_COUNT * intervalNanos)) {
+      if (defersReconnection(link)) {
         continue;
       }
       if (!isSparse || link.isDueBefore(nowNanos + intervalNanos / 2)) {
         link.sendHeartbeat(createHeartbeat(isSparse));
       }
     }
+  }
+
+  /**
+   * Returns whether {@code link} is a closed one that the quorum can spare for now. A refused
+   * connection costs as much CPU time as dozens of heartbeats, on every broker at once.
+   */
+  private boolean defersReconnection(HeartbeatLink link) {
+    ControllerRoute route = view.route();
+    return route != null
+        && route.leaderId() != link.getHop().controllerId()
+        && isMajorityConnected()
+        && link.hasClosedSince(loop.getNanos() - STANDBY_INTERVAL_COUNT * intervalNanos);
+  }
+
+  private boolean isMajorityConnected() {
+    return 2 * view.connectedEndpoints().size() > links.size();
   }
 
   /** Returns whether {@code link} is an open one to a standby, while the active one answers. */
@@ -126,7 +135,7 @@ final class HeartbeatSender {
         || !link.reportsLeader(route.leaderId(), route.leaderEpoch())) {
       return false;
     }
-    long sinceNanos = loop.getNanos() - LATE_ANSWER_INTERVAL_COUNT * intervalNanos;
+    long sinceNanos = loop.getNanos() - RESPONSIVE_INTERVAL_COUNT * intervalNanos;
     for (HeartbeatLink other : links) {
       if (other.getHop().controllerId() == route.leaderId()) {
         return other.getStatus() != null && other.hasAnsweredSince(sinceNanos);
@@ -150,18 +159,19 @@ final class HeartbeatSender {
         count > 0;
         count--) {
       latency.recordSample(
-          getRoundTripNanos() + delays.syncNanos(),
+          getRoundTripNanos(),
+          delays.syncNanos(),
           Math.max(delays.queueingNanos(), missedSampleCount * sampleTimeoutNanos),
           pauseNanos);
     }
   }
 
   /**
-   * Returns the shortest round trip to a controller, so that a slow controller is not held against
-   * this broker. With less than a majority connected the two cannot be told apart, and it is 0.
+   * Returns the shortest round trip to a controller, so that a slow controller does not make this
+   * broker slow. With less than a majority connected the two cannot be told apart, and it is 0.
    */
   private long getRoundTripNanos() {
-    long roundTripNanos = 2 * view.connectedEndpoints().size() > links.size() ? Long.MAX_VALUE : 0;
+    long roundTripNanos = isMajorityConnected() ? Long.MAX_VALUE : 0;
     for (HeartbeatLink link : links) {
       if (link.getStatus() != null) {
         roundTripNanos = Math.min(roundTripNanos, link.getRoundTripNanos());

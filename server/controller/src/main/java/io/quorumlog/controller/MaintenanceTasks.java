@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class MaintenanceTasks {
   private static final Logger LOG = LoggerFactory.getLogger(MaintenanceTasks.class);
-  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final ControllerContext context;
   private final EventLoop loop;

@@ -20,7 +20,6 @@ import org.slf4j.LoggerFactory;
 /** Records in the metadata log which brokers are slow, and keeps leaderships away from them. */
 final class SlowBrokerMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(SlowBrokerMaintenance.class);
-  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final ControllerContext context;
   private final DecisionPipeline pipeline;
@@ -29,14 +28,18 @@ final class SlowBrokerMaintenance {
   SlowBrokerMaintenance(ControllerContext context, DecisionPipeline pipeline) {
     this.context = context;
     this.pipeline = pipeline;
-    this.detector = new SlowBrokerDetector(context.config().slowLatencyNanos());
+    this.detector =
+        new SlowBrokerDetector(
+            context.config().slowLatencyNanos(), context.config().livenessTimeouts());
   }
 
   /** Runs until the pipeline closes. A round waits for the previous one to commit. */
   void scheduleRound() {
     context
         .loop()
-        .schedule(INTERVAL_NANOS, () -> context.liveness().collectContacts(this::runRound));
+        .schedule(
+            MaintenanceTasks.INTERVAL_NANOS,
+            () -> context.liveness().collectContacts(this::runRound));
   }
 
   private void runRound(Map<Integer, BrokerContact> contacts) {

@@ -12,7 +12,6 @@ import io.quorumlog.raft.Voter;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.EventLoop;
-import io.quorumlog.runtime.PauseAwareClock;
 import io.quorumlog.runtime.Service;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,7 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * the active controller's queries with this controller's observations.
  */
 final class HeartbeatServer {
-  private static final long IDLE_CONNECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
-
   /** Learns of the events that should not wait for the next tick. */
   interface Listener {
     /** Reports {@code heartbeat}, and the one before it on the same connection. */
@@ -43,7 +39,6 @@ final class HeartbeatServer {
   }
 
   private final EventLoop loop;
-  private final PauseAwareClock clock;
   private final LivenessTimeouts timeouts;
   private final HeartbeatTable table;
   private final Listener listener;
@@ -61,14 +56,9 @@ final class HeartbeatServer {
   private long commitOffset;
 
   HeartbeatServer(
-      EventLoop loop,
-      PauseAwareClock clock,
-      LivenessTimeouts timeouts,
-      HeartbeatTable table,
-      Listener listener) {
+      EventLoop loop, LivenessTimeouts timeouts, HeartbeatTable table, Listener listener) {
     this.loop = loop;
     this.timeouts = timeouts;
-    this.clock = clock;
     this.table = table;
     this.listener = listener;
   }
@@ -110,13 +100,14 @@ final class HeartbeatServer {
     }
   }
 
-  /** Closes the connections whose peer has vanished. */
+  /** Closes the connections that have carried no frame since the previous call. */
   void closeIdleConnections() {
     for (InboundLink link : List.copyOf(links)) {
-      if (clock.hasElapsed(link.lastFrameNanos, IDLE_CONNECTION_TIMEOUT_NANOS)) {
+      if (link.isIdle) {
         link.connection.close();
         link.handleClose(ConnectionHandler.CloseReason.ERROR);
       }
+      link.isIdle = true;
     }
   }
 
@@ -135,7 +126,7 @@ final class HeartbeatServer {
     private long sentCommitOffset = -1;
     private boolean hasSkippedAnswer;
     private boolean isSparse;
-    private long lastFrameNanos = clock.getNanos();
+    private boolean isIdle;
 
     InboundLink(Connection connection) {
       this.connection = connection;
@@ -143,7 +134,7 @@ final class HeartbeatServer {
 
     @Override
     public void handleFrame(ByteBuf frame) {
-      lastFrameNanos = clock.getNanos();
+      isIdle = false;
       switch (LivenessMessage.CODEC.decodeFully(frame)) {
         case Heartbeat heartbeat -> recordHeartbeat(heartbeat);
         case Query query -> {

@@ -30,7 +30,8 @@ public final class LivenessMonitor {
   /** How long a metadata barrier waits for the decision on a disconnected broker. */
   private static final int CRASH_WAIT_TICK_COUNT = 4;
 
-  private static final int TICKS_PER_CLEANUP = 200;
+  /** The period, of 30 s by default, after which a connection without frames is closed. */
+  private static final int TICKS_PER_CLEANUP = 1200;
 
   /** The controller's side. */
   public interface Listener {
@@ -87,7 +88,7 @@ public final class LivenessMonitor {
     Network network = loop.getNetwork();
     this.clock = new PauseAwareClock(loop, timeouts.getTickNanos());
     this.table = new HeartbeatTable(clock, timeouts);
-    this.server = new HeartbeatServer(loop, clock, timeouts, table, new HeartbeatEvents());
+    this.server = new HeartbeatServer(loop, timeouts, table, new HeartbeatEvents());
     this.standbys = new Standbys(network, clock, timeouts, table, this::scheduleEvaluation);
     this.crashDetector = new CrashDetector(loop, timeouts, this::scheduleEvaluation);
     this.detector = new FailureDetector(clock, timeouts, table, standbys, crashDetector, image);

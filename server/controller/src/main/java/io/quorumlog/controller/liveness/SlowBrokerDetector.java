@@ -17,18 +17,11 @@ import java.util.stream.Stream;
  * serves one leadership. docs/failure-detection.md states the same rule for operators.
  */
 public final class SlowBrokerDetector {
-  /** A broker is slow at this multiple of the typical latency. */
-  private static final int SLOW_PER_TYPICAL_LATENCY = 4;
-
-  private static final long ONSET_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
-
-  /** Quadruples each time that a broker becomes slow again within {@link #MAX_RECOVERY_NANOS}. */
-  private static final long MIN_RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
-
+  /**
+   * The recovery time starts at {@link DelayHistory#WINDOW_NANOS}, and quadruples up to this each
+   * time that a broker becomes slow again within this.
+   */
   private static final long MAX_RECOVERY_NANOS = TimeUnit.MINUTES.toNanos(5);
-
-  /** A process that has just started is slow until its code is compiled. */
-  private static final long WARMUP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final class History {
     final DelayHistory latencies = new DelayHistory();
@@ -36,7 +29,7 @@ public final class SlowBrokerDetector {
     /** The last time at which the latency agreed with the broker's state. */
     long lastConfirmedNanos;
 
-    long recoveryNanos = MIN_RECOVERY_NANOS;
+    long recoveryNanos = DelayHistory.WINDOW_NANOS;
 
     /** Until when becoming slow counts as a repetition. */
     long repetitionEndNanos = Long.MIN_VALUE;
@@ -47,10 +40,13 @@ public final class SlowBrokerDetector {
   }
 
   private final long minLatencyNanos;
+  private final long onsetNanos;
   private final Map<Integer, History> histories = new HashMap<>();
 
   /** No broker with less than {@code minLatencyNanos} is slow, and with 0 none is. */
-  public SlowBrokerDetector(long minLatencyNanos) {
+  public SlowBrokerDetector(long minLatencyNanos, LivenessTimeouts timeouts) {
+    // A broker that stops is fenced before it can become slow.
+    this.onsetNanos = 2 * timeouts.sessionNanos();
     this.minLatencyNanos = minLatencyNanos == 0 ? Long.MAX_VALUE : minLatencyNanos;
   }
 
@@ -80,8 +76,8 @@ public final class SlowBrokerDetector {
       if (exceedsLimit == isSlow) {
         history.lastConfirmedNanos = nowNanos;
       } else if (!isSlow
-          && nowNanos - history.lastConfirmedNanos >= ONSET_NANOS
-          && heartbeat.timing().registeredNanos() >= WARMUP_NANOS) {
+          && nowNanos - history.lastConfirmedNanos >= onsetNanos
+          && isWarm(heartbeat)) {
         candidateIds.add(heartbeat.brokerId());
       } else if (isSlow && nowNanos - history.lastConfirmedNanos >= history.recoveryNanos) {
         updatedIds.remove(heartbeat.brokerId());
@@ -97,7 +93,7 @@ public final class SlowBrokerDetector {
         history.recoveryNanos =
             nowNanos < history.repetitionEndNanos
                 ? Math.min(4 * history.recoveryNanos, MAX_RECOVERY_NANOS)
-                : MIN_RECOVERY_NANOS;
+                : DelayHistory.WINDOW_NANOS;
         updatedIds.add(brokerId);
       }
     }
@@ -122,6 +118,11 @@ public final class SlowBrokerDetector {
     return latencies;
   }
 
+  /** Returns whether the delays of the broker's start have left every {@link DelayHistory}. */
+  private static boolean isWarm(Heartbeat heartbeat) {
+    return heartbeat.timing().registeredNanos() >= 2 * DelayHistory.WINDOW_NANOS;
+  }
+
   /** Idle brokers measure no syncs, so the broker's peers, which share its traffic, count too. */
   private boolean exceedsLimit(
       Heartbeat heartbeat, long fleetLatencyNanos, Map<Integer, Long> referenceLatencies) {
@@ -135,7 +136,8 @@ public final class SlowBrokerDetector {
                 .map(PeerObservation::brokerId)
                 .filter(referenceLatencies::containsKey)
                 .map(peerId -> Objects.requireNonNull(referenceLatencies.get(peerId))));
-    return latencyNanos >= SLOW_PER_TYPICAL_LATENCY * Math.max(fleetLatencyNanos, peerLatencyNanos);
+    return latencyNanos
+        >= DelayHistory.TIMEOUT_PER_DELAY * Math.max(fleetLatencyNanos, peerLatencyNanos);
   }
 
   private static long computeMedian(Stream<Long> latencies) {

@@ -1,8 +1,9 @@
 /**
- * Other brokers and the live connection to each. A {@code Peer} judges one broker's health. Its
- * {@code PeerLink} has a {@code PushStream} for the partitions that this broker leads and a {@code
- * ReceiveStream} for those that it follows. Partitions are known only through {@code SendSession},
- * {@code ReceiveSession} and {@code PeerReplica}.
+ * Other brokers and the live connection to each. A {@code Peer} stands for one broker, and {@code
+ * PeerHealth} holds its state and timeouts. Its {@code PeerLink} has a {@code PushStream} for the
+ * partitions that this broker leads and a {@code ReceiveStream} for those that it follows.
+ * Partitions are known only through {@code SendSession}, {@code ReceiveSession} and {@code
+ * PeerReplica}.
  */
 @NullMarked
 package io.quorumlog.replication.link;

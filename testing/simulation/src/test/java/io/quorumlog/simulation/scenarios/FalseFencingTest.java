@@ -88,7 +88,7 @@ class FalseFencingTest {
 
   /** Faults of several controllers can silence one broker's heartbeats on all its links. */
   @Test
-  void fencesBrokerThatItsPeersHearOnlyAfterLongerTimeoutWhileControllerIsDown() {
+  void fencesBrokerThatOnlyPeersReachAfterLongerTimeoutWhileControllerIsDown() {
     scenario.runForMillis(4000);
     scenario.getControllerMachines().stream()
         .filter(machine -> !machine.equals(active.getMachine()))

@@ -105,6 +105,26 @@ class SlowMachineTest {
     assertThat(scenario.getEventCount("controller.broker_slow")).isZero();
   }
 
+  /**
+   * On a saturated machine the main event loop is late by tens of milliseconds, while the heartbeat
+   * loop's round trips are not.
+   */
+  @Test
+  void avoidsBrokerWithSlowNetworkAndOverloadedEventLoop() {
+    setLatency(Cause.NETWORK, ADDED_LATENCY, 1);
+
+    for (int count = 0; count < 300; count++) {
+      scenario.getMachine(1).stallEventLoop("broker", Duration.ofMillis(70));
+      scenario.startProduce(scenario.getState().leaderId(), "value-" + count);
+      scenario.runForMillis(71);
+      if (count >= 50) {
+        assertThat(getSlowBrokerIds()).containsExactly(1);
+      }
+    }
+
+    assertThat(scenario.getState().isInSync(1)).isFalse();
+  }
+
   @Test
   void readmitsSlowBrokerThatMinimumIsrNeeds() {
     setLatency(Cause.NETWORK, ADDED_LATENCY, 2);
@@ -121,7 +141,7 @@ class SlowMachineTest {
   }
 
   @Test
-  void waitsLongerBeforeItTrustsBrokerThatIsSlowRepeatedly() {
+  void extendsRecoveryTimeOfBrokerThatIsSlowRepeatedly() {
     for (int round = 0; round < 12; round++) {
       setLatency(Cause.NETWORK, ADDED_LATENCY, 1);
       produceForMillis(3000);
