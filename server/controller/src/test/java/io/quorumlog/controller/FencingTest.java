@@ -66,9 +66,10 @@ class FencingTest {
     cluster.waitForState(1, State.FENCED, 120);
     assertThat(cluster.getPartition(partitionId).leaderId()).isIn(2, 3);
 
+    cluster.runForMillis(100);
     cluster.getBroker(1).machine.resume();
     cluster.waitForState(1, State.ACTIVE, 200);
-    // The pause was a delay of over 250 ms, which suspends the failback for 5 to 10 s.
+    // The pause was a delay above the session timeout, which suspends the failback for 5 to 10 s.
     cluster.runForMillis(4500);
     assertThat(cluster.getPartition(partitionId).isInSync(1)).isTrue();
     assertThat(cluster.getPartition(partitionId).leaderId()).isIn(2, 3);
