@@ -74,8 +74,11 @@ public record Decommission(
   }
 
   /** Lets the brokers receive replicas again. */
-  public void removeCordons() throws InterruptedException {
-    changeCordons(ClusterState.readBrokers(admin), AlterConfigOp.OpType.DELETE);
+  /** Returns the brokers that keep their cordon, because they are down. */
+  public List<Integer> removeCordons() throws InterruptedException {
+    ClusterState state = ClusterState.readBrokers(admin);
+    changeCordons(state, AlterConfigOp.OpType.DELETE);
+    return brokerIds.stream().filter(brokerId -> !state.isRunning(brokerId)).toList();
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.quorumlog.operations;
 
+import io.quorumlog.common.StartupException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +43,15 @@ public final class DecommissionCommand implements Callable<Integer> {
       MoveExecutor executor = options.createExecutor(admin);
       if (isCancellation) {
         if (!options.isDryRun()) {
-          decommission.removeCordons();
+          List<Integer> skippedIds = decommission.removeCordons();
+          if (!skippedIds.isEmpty()) {
+            throw new StartupException(
+                "cannot lift the cordon of brokers %s, which are not running: start them, and repeat this command"
+                    .formatted(skippedIds));
+          }
+          executor
+              .progress()
+              .reportStep("Brokers %s may receive replicas again.".formatted(brokerIds));
         }
         return 0;
       }
