@@ -46,6 +46,10 @@ final class HeartbeatLink implements ConnectionHandler {
   /** Sends {@code heartbeat}, on a new connection if the last one closed or timed out. */
   void sendHeartbeat(Heartbeat heartbeat) {
     long nowNanos = loop.getNanos();
+    if (connection != null && connection.isQueuedAtPeer()) {
+      unansweredSinceNanos = nowNanos;
+      return;
+    }
     if (connection != null
         && unansweredSinceNanos != 0
         && nowNanos - unansweredSinceNanos > responseTimeoutNanos) {

@@ -252,6 +252,19 @@ class ElectionTest {
   }
 
   @Test
+  void startsElectionWithoutWaitingForRefusedConnection() {
+    var quorum = startQuorum(14, 5, 0);
+    SimulatedNode leader = quorum.waitForLeader();
+    quorum
+        .getFollowers(leader)
+        .forEach(peer -> quorum.simulator.getNetwork().block(peer.machine, leader.machine));
+
+    leader.machine.crash();
+
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(100));
+  }
+
+  @Test
   void electsOtherVoterWhileFirstCandidateAppliesMissedEntries() {
     var quorum = startQuorum(14, 5, 0);
     SimulatedNode leader = quorum.waitForLeader();

@@ -1,6 +1,7 @@
 package io.quorumlog.runtime;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.Timing;
 import io.quorumlog.common.wire.WireCodec;
 import java.util.List;
 import java.util.function.Consumer;
@@ -63,6 +64,16 @@ public interface Connection {
   void close();
 
   boolean isOpen();
+
+  /**
+   * Returns whether the peer's kernel has just accepted this outbound connection, and its process
+   * has not answered yet. The caller should suspend its timeout: a new connection would only wait
+   * at the end of the same queue. It turns false after {@link Timing#QUERY_TIMEOUT_NANOS} at the
+   * latest.
+   */
+  default boolean isQueuedAtPeer() {
+    return false;
+  }
 
   /** Returns the peer's host address. */
   String getRemoteHost();

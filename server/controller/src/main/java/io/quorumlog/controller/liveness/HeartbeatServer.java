@@ -53,6 +53,7 @@ final class HeartbeatServer {
 
   private int leaderEpoch;
   private int leaderId = Voter.NO_LEADER;
+  private boolean isActive;
   private long commitOffset;
 
   HeartbeatServer(
@@ -70,17 +71,21 @@ final class HeartbeatServer {
   }
 
   /**
-   * Pushes the new leader to every broker, so that none has to poll for it. A controller that
-   * becomes active also requests their heartbeats, of which it has had few as a standby.
+   * Pushes the start and the end of this controller's own leadership to every broker. One that
+   * becomes active also requests their heartbeats, of which it has had few as a standby. A standby
+   * only answers the next heartbeat: its pushes would compete with the election's messages.
    */
   void setLeader(int newLeaderEpoch, int newLeaderId, boolean becomesActive) {
     if (newLeaderEpoch == leaderEpoch && newLeaderId == leaderId) {
       return;
     }
+    boolean isOwnChange = isActive || becomesActive;
+    isActive = becomesActive;
     leaderEpoch = newLeaderEpoch;
     leaderId = newLeaderId;
     for (InboundLink link : links) {
-      if (link.lastHeartbeat != null) {
+      link.hasSkippedAnswer = true;
+      if (isOwnChange && link.lastHeartbeat != null) {
         link.sendStatus(
             becomesActive && table.expectHeartbeat(link.lastHeartbeat.incarnationId()), 0);
       }

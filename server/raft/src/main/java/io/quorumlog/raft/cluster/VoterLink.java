@@ -66,7 +66,7 @@ public final class VoterLink<M> {
   private final Listener<M> listener;
   private @Nullable Connection connection;
   private boolean isConnected;
-  private boolean isRefused;
+  private boolean isClosedByVoter;
   private boolean isClosed;
   private int failureCount;
 
@@ -98,9 +98,12 @@ public final class VoterLink<M> {
     return isConnected;
   }
 
-  /** Returns whether the last attempt to connect found no process at the voter's address. */
-  public boolean isRefused() {
-    return isRefused;
+  /**
+   * Returns whether the voter's host has closed or refused the last connection that ended, and the
+   * voter has not answered since.
+   */
+  public boolean isClosedByVoter() {
+    return isClosedByVoter;
   }
 
   public boolean isWritable() {
@@ -122,7 +125,7 @@ public final class VoterLink<M> {
   /** Connects without waiting for the backoff, unless a connection exists. */
   public void openConnection() {
     if (connection == null && !isClosed) {
-      isRefused = false;
+
       lastEventNanos = clock.getNanos();
       connection = network.connect(endpoint, protocol.service(), new Handler());
       sendKeepalive();
@@ -133,6 +136,7 @@ public final class VoterLink<M> {
   public void reopenConnection() {
     if (connection != null) {
       connection.close();
+      isClosedByVoter = false;
       discardConnection();
       openConnection();
     }
@@ -157,6 +161,8 @@ public final class VoterLink<M> {
           >= Math.max(protocol.reconnectBackoffNanos(), listener.getReconnectDelayNanos())) {
         openConnection();
       }
+    } else if (connection.isQueuedAtPeer()) {
+      lastEventNanos = nowNanos;
     } else if (nowNanos - lastEventNanos
         >= (isConnected ? connectedTimeoutNanos : protocol.timeoutNanos())) {
       if (isConnected) {
@@ -191,6 +197,7 @@ public final class VoterLink<M> {
         failureCount = 0;
       } else {
         isConnected = true;
+        isClosedByVoter = false;
         listener.handleConnect(voterId);
       }
       listener.handleMessage(voterId, message);
@@ -203,7 +210,7 @@ public final class VoterLink<M> {
 
     @Override
     public void handleClose(CloseReason reason) {
-      isRefused = reason == CloseReason.REFUSED;
+      isClosedByVoter = reason == CloseReason.REFUSED || reason == CloseReason.CLOSED_BY_PEER;
       discardConnection();
       if (reason == CloseReason.CLOSED_BY_PEER
           && failureCount < MAX_IMMEDIATE_RECONNECTS

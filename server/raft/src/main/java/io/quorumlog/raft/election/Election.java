@@ -388,7 +388,7 @@ public final class Election {
       }
       report(
           "leader_crash_detected",
-          "The connection to leaderId=" + peerId + " was closed and then refused");
+          "The connections to and from leaderId=" + peerId + " have closed");
     }
   }
 

@@ -67,7 +67,10 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
     /** The outbound connection has ended, and the next one may reach another process. */
     void handleDisconnect(int peerId);
 
-    /** The peer has no connection to this node, and its port refuses new ones. */
+    /**
+     * The peer has closed its connections in both directions, which a running one does not do. If
+     * that misleads, it costs only a pre-vote, which the other voters refuse.
+     */
     void handleCrash(int peerId);
   }
 
@@ -274,7 +277,7 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
 
   private void detectCrash(int peerId) {
     VoterLink<Envelope> link = links.findLink(peerId);
-    if (link != null && link.isRefused() && !inboundHandlers.containsKey(peerId)) {
+    if (link != null && link.isClosedByVoter() && !inboundHandlers.containsKey(peerId)) {
       listener.handleCrash(peerId);
     }
   }

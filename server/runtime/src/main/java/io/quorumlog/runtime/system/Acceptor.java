@@ -15,10 +15,11 @@ import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.Network;
 import io.quorumlog.runtime.Service;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -67,7 +68,6 @@ final class Acceptor {
   private final LinkedHashSet<Channel> unauthenticatedChannels = new LinkedHashSet<>();
 
   private final DescriptorLimit descriptorLimit;
-  private @Nullable Channel internalListener;
 
   Acceptor(SystemEventLoop loop, Transport transport) {
     this.loop = loop;
@@ -75,14 +75,26 @@ final class Acceptor {
     descriptorLimit = new DescriptorLimit(loop.runtime);
   }
 
-  /** Binds the port. Connections wait in its backlog until {@link #startAcceptingNodes}. */
-  void bindInternalPort(Endpoint endpoint) {
-    internalListener =
-        bind(endpoint, new ChannelInboundHandlerAdapter(), loop, this::startHandshake);
+  /**
+   * Fails if {@link #startAcceptingNodes} would, so that a node does not recover its data in vain.
+   */
+  static void checkInternalPort(Endpoint endpoint) {
+    try (Socket socket = new Socket()) {
+      socket.setReuseAddress(true);
+      socket.bind(resolveAddress(endpoint));
+    } catch (IOException e) {
+      throw createListenFailure(endpoint, e);
+    }
   }
 
-  void startAcceptingNodes() {
-    Objects.requireNonNull(internalListener).config().setAutoRead(true);
+  /**
+   * Opens the port, which has refused connections so far. In a backlog they would time out, and
+   * their hundreds of successors would keep a restarted controller's voters out for seconds.
+   */
+  void startAcceptingNodes(Endpoint endpoint) {
+    bind(endpoint, new ChannelInboundHandlerAdapter(), loop, this::startHandshake)
+        .config()
+        .setAutoRead(true);
   }
 
   Network.Listener serve(Service service, Binding binding) {
@@ -135,10 +147,7 @@ final class Acceptor {
       ChannelHandler acceptFilter,
       SystemEventLoop childLoop,
       Consumer<Channel> initializer) {
-    InetSocketAddress address = new InetSocketAddress(endpoint.host(), endpoint.port());
-    if (address.isUnresolved()) {
-      throw new StartupException("cannot listen on %s: unknown host".formatted(endpoint));
-    }
+
     ChannelFuture result =
         new ServerBootstrap()
             .group(loop.getNettyLoop(), childLoop.getNettyLoop())
@@ -155,14 +164,25 @@ final class Acceptor {
                     initializer.accept(channel);
                   }
                 })
-            .bind(address)
+            .bind(resolveAddress(endpoint))
             .awaitUninterruptibly();
     if (!result.isSuccess()) {
-      throw new StartupException(
-          "cannot listen on %s: %s".formatted(endpoint, result.cause().getMessage()),
-          result.cause());
+      throw createListenFailure(endpoint, result.cause());
     }
     return result.channel();
+  }
+
+  private static InetSocketAddress resolveAddress(Endpoint endpoint) {
+    InetSocketAddress address = new InetSocketAddress(endpoint.host(), endpoint.port());
+    if (address.isUnresolved()) {
+      throw new StartupException("cannot listen on %s: unknown host".formatted(endpoint));
+    }
+    return address;
+  }
+
+  private static StartupException createListenFailure(Endpoint endpoint, Throwable cause) {
+    return new StartupException(
+        "cannot listen on %s: %s".formatted(endpoint, cause.getMessage()), cause);
   }
 
   /**
@@ -235,7 +255,8 @@ final class Acceptor {
         channel.config().setAutoRead(false);
         var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(response), channel.voidPromise());
         loop.runtime.getMovingChannels().add(channel);
-        channel.deregister().addListener(_ -> moveChannel(channel, proofCheck));
+        boolean isFromVoter = handshake.getServiceOrdinal() == Service.RAFT.ordinal();
+        channel.deregister().addListener(_ -> moveChannel(channel, proofCheck, isFromVoter));
       }
     }
 
@@ -246,7 +267,7 @@ final class Acceptor {
       rejectPeer(channel, status.description);
     }
 
-    private void moveChannel(Channel channel, ProofCheck proofCheck) {
+    private void moveChannel(Channel channel, ProofCheck proofCheck, boolean isFromVoter) {
       if (!channel.isActive()) {
         loop.runtime.getMovingChannels().remove(channel);
         return;
@@ -264,6 +285,9 @@ final class Acceptor {
                 }
                 if (registration.isSuccess()) {
                   proofCheck.loop.runFailStop(() -> proofCheck.awaitProof(channel));
+                  if (isFromVoter) {
+                    SocketCloseOrder.closeFirstOnExit(proofCheck.loop, channel);
+                  }
                 }
               });
     }

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
+import io.quorumlog.common.Timing;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
@@ -58,6 +59,7 @@ final class SystemConnection implements Connection {
   private @Nullable SharedFrame sharedFrame;
 
   private int outputSizeHintBytes = MIN_OUTPUT_BYTES;
+  private long queueDeadlineNanos;
   private boolean flushScheduled;
   private boolean writable = true;
   private boolean readEnabled = true;
@@ -97,6 +99,16 @@ final class SystemConnection implements Connection {
 
   void setConnectAttempt(ChannelFuture attempt) {
     connectAttempt = attempt;
+  }
+
+  /** Called when the TCP connection of an outbound one is established. */
+  void recordHandshakeStart() {
+    queueDeadlineNanos = loop.getNanos() + Timing.QUERY_TIMEOUT_NANOS;
+  }
+
+  @Override
+  public boolean isQueuedAtPeer() {
+    return open && channel == null && loop.getNanos() < queueDeadlineNanos;
   }
 
   /** Starts using a channel whose handshake is complete. */

@@ -122,7 +122,11 @@ record SystemNetwork(SystemEventLoop loop, Transport transport) implements Netwo
     if (!connection.isOpen()) {
       return;
     }
+    connection.recordHandshakeStart();
     SystemConnection.configureChannel(channel, loop);
+    if (service == Service.RAFT) {
+      SocketCloseOrder.closeFirstOnExit(loop, channel);
+    }
     NetworkSecurity security = loop.runtime.getSecurity();
     TlsContext tls = security.findNodeTls();
     if (tls != null) {

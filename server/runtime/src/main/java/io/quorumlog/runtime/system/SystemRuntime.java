@@ -79,6 +79,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
 
   private final Set<Channel> movingChannels = ConcurrentHashMap.newKeySet();
   private final Acceptor acceptor;
+  private final Endpoint internalEndpoint;
   private volatile @Nullable LogLevels logLevels;
   private boolean loopsStarted;
   private int exitedLoopCount;
@@ -87,10 +88,12 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   private SystemRuntime(
       Path dataDirectory,
       DataDirectoryLock lock,
+      Endpoint internalEndpoint,
       Transport transport,
       NetworkSecurity security,
       Consumer<Throwable> haltHandler) {
     this.lock = lock;
+    this.internalEndpoint = internalEndpoint;
     this.disk = new SystemDisk(dataDirectory, syncDurations);
     this.sharedMemory = new SystemSharedMemory(dataDirectory);
     this.transport = transport;
@@ -105,7 +108,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   }
 
   /**
-   * Creates and locks {@code dataDirectory}, and binds {@code internalEndpoint}.
+   * Creates and locks {@code dataDirectory}, and checks that {@code internalEndpoint} is free.
    *
    * @param haltHandler called once, on any thread, when the node halts; it should end the process
    * @throws StartupException if the directory is unusable or locked, or the address cannot be bound
@@ -143,11 +146,12 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
         new SystemRuntime(
             dataDirectory,
             DataDirectoryLock.acquire(dataDirectory),
+            internalEndpoint,
             transport,
             security,
             haltHandler);
     try {
-      runtime.acceptor.bindInternalPort(internalEndpoint);
+      Acceptor.checkInternalPort(internalEndpoint);
     } catch (StartupException e) {
       runtime.close();
       throw e;
@@ -162,7 +166,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     if (!loopsStarted && !stopped) {
       loopsStarted = true;
       loops.forEach(SystemEventLoop::start);
-      acceptor.startAcceptingNodes();
+      acceptor.startAcceptingNodes(internalEndpoint);
     }
   }
 

@@ -2,12 +2,14 @@ package io.quorumlog.runtime.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Network;
 import io.quorumlog.runtime.Service;
 import java.io.DataInputStream;
@@ -18,12 +20,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -58,6 +62,48 @@ class SystemRuntimeTest {
           .isInstanceOf(StartupException.class)
           .hasMessageContaining(endpoint.toString())
           .hasMessageContaining("in use");
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void givesRaftConnectionAHighDescriptorUntilItCloses() throws Exception {
+    assumeTrue(Transport.selectFastest() == Transport.EPOLL);
+    Endpoint endpoint = findFreeEndpoint();
+    Path duplicate = Path.of("/proc/self/fd/" + SocketCloseOrder.getMinDescriptor());
+    try (SystemRuntime runtime = startEchoServer(endpoint, Transport.EPOLL)) {
+      EventLoop loop = runtime.createEventLoop("raft");
+      loop.execute(
+          () ->
+              loop.getNetwork()
+                  .connect(
+                      endpoint,
+                      Service.RAFT,
+                      new ConnectionHandler() {
+                        @Override
+                        public void handleFrame(ByteBuf frame) {}
+
+                        @Override
+                        public void handleClose(CloseReason reason) {}
+                      }));
+      while (!Files.isSymbolicLink(duplicate)) {
+        Thread.sleep(10);
+      }
+    }
+    assertThat(Files.isSymbolicLink(duplicate)).isFalse();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTransports")
+  void refusesNodesUntilTheLoopsStart(Transport transport) throws IOException {
+    Endpoint endpoint = findFreeEndpoint();
+    try (SystemRuntime runtime = open(endpoint, transport)) {
+      assertThatThrownBy(() -> new Socket(endpoint.host(), endpoint.port()).close())
+          .isInstanceOf(ConnectException.class);
+
+      runtime.startLoops();
+
+      new Socket(endpoint.host(), endpoint.port()).close();
     }
   }
 
@@ -136,10 +182,8 @@ class SystemRuntimeTest {
   @MethodSource("listTransports")
   void servesAnAuthenticatedPeerWhoseProofArrivesInPieces(Transport transport) throws IOException {
     Endpoint endpoint = findFreeEndpoint();
-    try (SystemRuntime runtime = open(endpoint, transport);
+    try (SystemRuntime runtime = startEchoServer(endpoint, transport);
         Socket socket = connect(endpoint)) {
-      runtime.createEventLoop("main").getNetwork().serve(Service.RAFT, Echo::new);
-      runtime.startLoops();
       Handshake handshake =
           Handshake.createRequest(
               runtime.getSecurity().getSecrets().getFirst(),
@@ -172,6 +216,13 @@ class SystemRuntimeTest {
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(20_000);
     return socket;
+  }
+
+  private SystemRuntime startEchoServer(Endpoint endpoint, Transport transport) {
+    SystemRuntime runtime = open(endpoint, transport);
+    runtime.createEventLoop("main").getNetwork().serve(Service.RAFT, Echo::new);
+    runtime.startLoops();
+    return runtime;
   }
 
   static Endpoint findFreeEndpoint() throws IOException {
