@@ -38,9 +38,23 @@ The handwritten invalid histories of both sides are still rejected, unchanged. T
 
 The stricter offset rule held in a run on real processes, with 4,069 commits and 1,267 reads across at least 9 coordinator changes.
 
+## The second step
+
+| Was written more than once | Now |
+|---|---|
+| The fault tester's producer and consumer loops, and the benchmark's backlog writer and reader | `ProducerLoop` and `ConsumerLoop`. A closed loop is a schedule whose next record is always due, and the fault tester passes its own callback to record failures too |
+| "No record for 60 s", in three readers | `ConsumerLoop.startWithIdleTimeout` |
+| One leader per leader epoch, in the simulator and the fault tester | `EpochLeaders` |
+| The choice of brokers, the active controller, standbys and majorities, in three places | `FaultTargets` |
+| A signal, its undo and the shutdown hook that resumes paused nodes, for local and for scheduled faults | `ProcessFault` |
+| The stalls, p99 and rebalances of a fault, for the same two. They had diverged: local faults did not count the lean groups' rebalances | `FaultMeasurements` |
+| `--set`, in four commands | `SettingOverrides` |
+
+The invalid histories of `CheckResultTest` and of the simulator's checker tests are rejected as before, with no change to those tests.
+
 ## What still has its own implementation
 
-- The fault tester's `StockWriter` and `StockReader` record every outcome, failures included, and the benchmark's `Backlog` is a closed loop.
 - The benchmark's lean driver uses no stock client, `JavaDriver` must run on old client jars, and the independent check shares no code on purpose.
-- The benchmark, the fault tester and the simulator each schedule their own faults.
-- The fault tester and the simulator have their own rules for leader epochs, metadata order and controller failover.
+- There are still two history models, for the reason above, and so two sets of rules for metadata order and controller failover.
+- The decision of when a fault begins. The benchmark follows a clock or waits for recovery, the fault tester waits for health and overlaps an operation, and the simulator
+  overlaps faults on its own event queue. A common scheduler would be a loop of three lines around three different policies.

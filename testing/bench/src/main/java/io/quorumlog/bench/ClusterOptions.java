@@ -8,13 +8,13 @@ import io.quorumlog.launcher.ClusterDirectory;
 import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.launcher.Directories;
 import io.quorumlog.launcher.FreePorts;
+import io.quorumlog.launcher.SettingOverrides;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Selects the cluster under test. */
@@ -31,11 +31,7 @@ final class ClusterOptions {
       description = "The bin/quorumlog of the checkout to measure (default: this one).")
   private @Nullable Path launcher;
 
-  @Option(
-      names = "--set",
-      paramLabel = "KEY=VALUE",
-      description = "Sets a configuration key on the nodes that are started.")
-  private Map<String, String> overrides = new LinkedHashMap<>();
+  @Mixin private SettingOverrides overrides = new SettingOverrides();
 
   @Option(
       names = "--base-port",
@@ -86,7 +82,7 @@ final class ClusterOptions {
     String launcherPath =
         launcher == null ? ClusterProcesses.getLauncherPath() : launcher.toRealPath().toString();
     if (isAttached()) {
-      if (kind != null || basePort != null || !overrides.isEmpty()) {
+      if (kind != null || basePort != null || !overrides.getValues().isEmpty()) {
         throw new StartupException(
             "--cluster, --base-port and --set cannot be combined with --dir or --bootstrap-server");
       }
@@ -105,8 +101,9 @@ final class ClusterOptions {
             ? basePort
             : FreePorts.findBasePort(workload.controllers() + 2 * workload.brokers());
     return kind == null || kind == ClusterKind.QUORUMLOG
-        ? LocalCluster.startQuorumlog(clusterDirectory, launcherPath, workload, port, overrides)
-        : LocalCluster.startKafka(clusterDirectory, kind, workload, port, overrides);
+        ? LocalCluster.startQuorumlog(
+            clusterDirectory, launcherPath, workload, port, overrides.getValues())
+        : LocalCluster.startKafka(clusterDirectory, kind, workload, port, overrides.getValues());
   }
 
   /**

@@ -6,14 +6,14 @@ import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterDirectory;
 import io.quorumlog.launcher.JsonFiles;
 import io.quorumlog.launcher.NodePlan;
+import io.quorumlog.launcher.SettingOverrides;
 import io.quorumlog.launcher.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
@@ -53,8 +53,7 @@ final class KafkaCommand implements Callable<Integer> {
       description = "This machine's name in the topology.")
   private String hostName = "";
 
-  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of every node.")
-  private Map<String, String> overrides = new LinkedHashMap<>();
+  @Mixin private SettingOverrides overrides = new SettingOverrides();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -69,7 +68,7 @@ final class KafkaCommand implements Callable<Integer> {
     } else if (nodes.stream().noneMatch(node -> node.host().equals(hostName))) {
       throw new StartupException("--host %s has no node in %s".formatted(hostName, topologyFile));
     }
-    LocalCluster.startKafkaHost(clusterDirectory, kind, nodes, hostName, overrides);
+    LocalCluster.startKafkaHost(clusterDirectory, kind, nodes, hostName, overrides.getValues());
     return 0;
   }
 }

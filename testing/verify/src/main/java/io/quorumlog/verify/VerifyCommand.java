@@ -3,6 +3,7 @@ package io.quorumlog.verify;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterProcesses;
+import io.quorumlog.launcher.SettingOverrides;
 import io.quorumlog.launcher.Topology;
 import io.quorumlog.operations.ConnectionOptions;
 import io.quorumlog.verify.check.CheckResult;
@@ -23,7 +24,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +35,7 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -81,7 +82,7 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--seed",
       description =
-          "Chooses the victims, durations and later order of the faults (default: random).")
+          "Chooses the targets, durations and later order of the faults (default: random).")
   private long seed = new Random().nextInt(1_000_000);
 
   @Option(
@@ -96,11 +97,7 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "The number of brokers (default: ${DEFAULT-VALUE}).")
   private int brokerCount = 5;
 
-  @Option(
-      names = "--set",
-      paramLabel = "KEY=VALUE",
-      description = "Sets a configuration key on every node that has it.")
-  private Map<String, String> overrides = new LinkedHashMap<>();
+  @Mixin private SettingOverrides overrides = new SettingOverrides();
 
   @Option(
       names = "--outage-seconds",
@@ -209,10 +206,12 @@ public final class VerifyCommand implements Callable<Integer> {
     System.out.printf(
         "Starting %d controllers and %d brokers in %s; seed %d.%n",
         controllerCount, brokerCount, directory, seed);
-    if (operationKinds != null) {
-      OperationScheduler.SETTINGS.forEach(overrides::putIfAbsent);
-    }
-    FaultyCluster cluster = new FaultyCluster(directory, controllerCount, brokerCount, overrides);
+    FaultyCluster cluster =
+        new FaultyCluster(
+            directory,
+            controllerCount,
+            brokerCount,
+            overrides.applyTo(operationKinds == null ? Map.of() : OperationScheduler.SETTINGS));
     boolean passed =
         recordAndCheck(
             cluster.getBootstrapServers(),

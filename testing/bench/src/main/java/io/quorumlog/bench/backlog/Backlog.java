@@ -3,6 +3,9 @@ package io.quorumlog.bench.backlog;
 import io.quorumlog.bench.workload.TopicSet;
 import io.quorumlog.bench.workload.WeightedSampler;
 import io.quorumlog.bench.workload.Workload;
+import io.quorumlog.harness.load.ArrivalSchedule;
+import io.quorumlog.harness.load.ConsumerLoop;
+import io.quorumlog.harness.load.ProducerLoop;
 import io.quorumlog.harness.load.RecordChecker;
 import io.quorumlog.harness.load.RecordValues;
 import io.quorumlog.harness.load.Violations;
@@ -12,15 +15,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
 /**
  * Topics with the workload's layout, record sizes and skew, which stock clients fill and later read
@@ -28,6 +28,7 @@ import org.apache.kafka.common.serialization.ByteBufferDeserializer;
  */
 public final class Backlog {
   private static final int READER_COUNT = 2;
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
   private final Workload workload;
@@ -56,7 +57,7 @@ public final class Backlog {
   }
 
   /** Returns once values of {@code targetBytes} in total have been acknowledged. */
-  public void writeRecords(long targetBytes, SplittableRandom random) {
+  public void writeRecords(long targetBytes, SplittableRandom random) throws InterruptedException {
     var sampler =
         new WeightedSampler(
             WeightedSampler.createZipfWeights(
@@ -74,73 +75,84 @@ public final class Backlog {
             128 << 20,
             "compression.type",
             workload.compression());
-    try (var producer =
-        new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer())) {
-      while (sizeBytes < targetBytes && violations.getCount() == 0) {
-        int index = sampler.drawIndex(random);
-        byte[] value = values.createValue(index, 0, checker.assignSequence(0, index), 0, random);
-        sizeBytes += value.length;
-        recordCounts[index]++;
-        var _ =
-            producer.send(
-                new ProducerRecord<>(
-                    topics.getTopicName(index), topics.getPartition(index), null, value),
-                (_, failure) -> {
-                  if (failure != null) {
-                    violations.addViolation("failed send to the backlog: " + failure);
-                  }
-                });
-      }
-    }
+    ProducerLoop.RecordSource source =
+        (loop, _) -> {
+          int index = sampler.drawIndex(random);
+          byte[] value = values.createValue(index, 0, checker.assignSequence(0, index), 0, random);
+          sizeBytes += value.length;
+          recordCounts[index]++;
+          loop.sendRecord(
+              new ProducerRecord<>(
+                  topics.getTopicName(index), topics.getPartition(index), null, value),
+              () -> {});
+          if (sizeBytes >= targetBytes || violations.getCount() > 0) {
+            loop.requestStop(PROGRESS_TIMEOUT);
+          }
+        };
+    var writer =
+        new ProducerLoop(
+            "backlog-send",
+            ProducerLoop.createProducer(config),
+            List.of(),
+            ArrivalSchedule.createUnlimited(),
+            source,
+            violations);
+    writer.start();
+    writer.waitUntilStopped();
   }
 
   /** Reads and checks every record, with the partitions divided among the consumers. */
   public void readRecords() throws InterruptedException {
-    List<Thread> readers = new ArrayList<>();
+    List<ConsumerLoop> readers = new ArrayList<>();
     while (readers.size() < Math.min(READER_COUNT, recordCounts.length)) {
-      int readerIndex = readers.size();
-      readers.add(
-          violations.createThread(
-              "backlog-read-" + readerIndex, () -> readPartitions(readerIndex)));
-      readers.getLast().start();
+      readers.add(createReader(readers.size()));
+      readers.getLast().startWithIdleTimeout(PROGRESS_TIMEOUT);
     }
-    for (Thread reader : readers) {
-      reader.join();
+    for (ConsumerLoop reader : readers) {
+      reader.waitUntilStopped();
     }
   }
 
-  private void readPartitions(int readerIndex) {
+  private ConsumerLoop createReader(int readerIndex) {
     List<TopicPartition> partitions = new ArrayList<>();
-    long remainingCount = 0;
+    AtomicLong remainingCount = new AtomicLong();
     for (int index = readerIndex; index < recordCounts.length; index += READER_COUNT) {
       partitions.add(topics.getTopicPartition(index));
-      remainingCount += recordCounts[index];
+      remainingCount.addAndGet(recordCounts[index]);
     }
     // Each poll visits all assigned partitions, which at the default of 500 records limits the
     // rate.
-    Map<String, Object> config =
-        Map.of("bootstrap.servers", bootstrapServers, "max.poll.records", 100_000);
-    try (var consumer =
-        new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteBufferDeserializer())) {
-      consumer.assign(partitions);
-      partitions.forEach(partition -> consumer.seek(partition, 0));
-      while (remainingCount > 0 && violations.getCount() == 0) {
-        var records = consumer.poll(PROGRESS_TIMEOUT);
-        if (records.isEmpty()) {
-          violations.addViolation(
-              "%d records of the backlog were not delivered".formatted(remainingCount));
-        }
-        for (TopicPartition partition : records.partitions()) {
-          int index = topics.getPartitionIndex(partition.topic(), partition.partition());
-          for (ConsumerRecord<byte[], ByteBuffer> record : records.records(partition)) {
-            if (checker.checkDelivery(0, index, record.offset(), record.value())) {
-              remainingCount--;
-            }
+    var consumer =
+        ConsumerLoop.createConsumer(
+            Map.of("bootstrap.servers", bootstrapServers, "max.poll.records", 100_000));
+    consumer.assign(partitions);
+    partitions.forEach(partition -> consumer.seek(partition, 0));
+    return new ConsumerLoop(
+        "backlog-read-" + readerIndex,
+        consumer,
+        POLL_TIMEOUT,
+        records -> {
+          if (remainingCount.addAndGet(-checkRecords(records)) > 0 && violations.getCount() == 0) {
+            return true;
           }
+          // A graceful close would add the last Fetch request's wait to the measured time.
+          consumer.close(CloseOptions.timeout(Duration.ZERO));
+          return false;
+        },
+        violations);
+  }
+
+  /** Returns the number of first deliveries. */
+  private int checkRecords(ConsumerRecords<byte[], ByteBuffer> records) {
+    int deliveredCount = 0;
+    for (TopicPartition partition : records.partitions()) {
+      int index = topics.getPartitionIndex(partition.topic(), partition.partition());
+      for (ConsumerRecord<byte[], ByteBuffer> record : records.records(partition)) {
+        if (checker.checkDelivery(0, index, record.offset(), record.value())) {
+          deliveredCount++;
         }
       }
-      // A graceful close would add the last Fetch request's wait to the measured time.
-      consumer.close(CloseOptions.timeout(Duration.ZERO));
     }
+    return deliveredCount;
   }
 }

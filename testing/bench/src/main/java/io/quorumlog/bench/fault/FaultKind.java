@@ -1,18 +1,16 @@
 package io.quorumlog.bench.fault;
 
 import io.quorumlog.common.StartupException;
+import io.quorumlog.harness.fault.FaultTargets;
 import io.quorumlog.launcher.ClusterManifest;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.Signal;
 import io.quorumlog.node.NodeRole;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Random;
-import java.util.stream.Stream;
 
 /** The faults that the benchmark times. Each is undone before the next. */
 public enum FaultKind {
@@ -63,34 +61,38 @@ public enum FaultKind {
 
   /** Draws the nodes that receive the signal from those on this machine. */
   List<NodeEntry> drawTargets(ClusterManifest manifest, int activeControllerId, Random random) {
-    List<NodeEntry> brokers = new ArrayList<>(manifest.listNodes(NodeRole.BROKER));
-    List<NodeEntry> standbys = new ArrayList<>(manifest.listNodes(NodeRole.CONTROLLER));
-    int majorityCount = standbys.size() / 2 + 1;
-    standbys.removeIf(node -> node.id() == activeControllerId);
-    Collections.shuffle(brokers, random);
-    Collections.shuffle(standbys, random);
-    return switch (target) {
-      case BROKER -> List.of(getFirstNode(brokers));
-      case ACTIVE_CONTROLLER -> List.of(manifest.getNode(activeControllerId));
-      case STANDBY_CONTROLLER -> List.of(getFirstNode(standbys));
-      case BROKER_AND_ACTIVE_CONTROLLER ->
-          List.of(getFirstNode(brokers), manifest.getNode(activeControllerId));
-      case RACK -> {
-        String rack = getFirstNode(brokers).rack();
-        yield brokers.stream().filter(node -> Objects.equals(node.rack(), rack)).toList();
-      }
-      case CONTROLLER_MAJORITY ->
-          Stream.concat(Stream.of(manifest.getNode(activeControllerId)), standbys.stream())
-              .limit(majorityCount)
-              .toList();
-    };
+    var targets =
+        FaultTargets.shuffleNodes(
+            listIds(manifest, NodeRole.BROKER), listIds(manifest, NodeRole.CONTROLLER), random);
+    List<Integer> nodeIds =
+        switch (target) {
+          case BROKER -> List.of(getFirstId(targets.brokerIds()));
+          case ACTIVE_CONTROLLER -> List.of(activeControllerId);
+          case STANDBY_CONTROLLER ->
+              List.of(getFirstId(targets.selectStandbys(activeControllerId, 1)));
+          case BROKER_AND_ACTIVE_CONTROLLER ->
+              List.of(getFirstId(targets.brokerIds()), activeControllerId);
+          case RACK -> {
+            String rack = manifest.getNode(getFirstId(targets.brokerIds())).rack();
+            yield targets.brokerIds().stream()
+                .filter(id -> Objects.equals(manifest.getNode(id).rack(), rack))
+                .toList();
+          }
+          case CONTROLLER_MAJORITY ->
+              targets.selectControllers(activeControllerId, targets.getMajorityCount());
+        };
+    return nodeIds.stream().map(manifest::getNode).toList();
   }
 
-  private NodeEntry getFirstNode(List<NodeEntry> candidates) {
-    if (candidates.isEmpty()) {
+  private static List<Integer> listIds(ClusterManifest manifest, NodeRole role) {
+    return manifest.listNodes(role).stream().map(NodeEntry::id).toList();
+  }
+
+  private int getFirstId(List<Integer> candidateIds) {
+    if (candidateIds.isEmpty()) {
       throw new StartupException("this machine has no node for the fault " + this);
     }
-    return candidates.getFirst();
+    return candidateIds.getFirst();
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.quorumlog.bench.fault;
 import io.quorumlog.bench.cluster.ClusterClient;
 import io.quorumlog.bench.cluster.ClusterView;
 import io.quorumlog.bench.cluster.LocalCluster;
-import io.quorumlog.bench.load.LatencySeries;
 import io.quorumlog.bench.load.StockDriver;
 import io.quorumlog.bench.load.Traffic;
 import io.quorumlog.bench.report.FaultMeasure;
@@ -18,17 +17,13 @@ import io.quorumlog.node.NodeRole;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,25 +67,20 @@ public final class FaultRunner {
       targets =
           kind.drawTargets(cluster.readManifest(), client.describeQuorum().leaderId(), random);
     }
-    Thread shutdownHook =
-        new Thread(() -> cluster.getProcesses().signalNodes(targets, Signal.CONT), "resume-nodes");
-    Runtime.getRuntime().addShutdownHook(shutdownHook);
-    try (Fault fault = new Fault(kind, targets)) {
+    try (var processFault = new ProcessFault(cluster.getProcesses(), targets, kind.signal);
+        Fault fault = new Fault(kind, targets, processFault)) {
       fault.injectFault(Objects.requireNonNullElse(minimumOutage, kind.getDefaultOutage()));
       fault.undoFault();
       return new FaultResult(
           kind.toString(),
           targets.stream().map(NodeEntry::id).toList(),
-          fault.measurements,
+          fault.measurements.getValues(),
           null,
           new FaultResult.Span(
               fault.startSeconds,
               fault.undoSeconds,
               timeline.getSeconds(),
               targets.stream().anyMatch(node -> node.role() == NodeRole.BROKER)));
-    } finally {
-      cluster.getProcesses().signalNodes(targets, Signal.CONT);
-      Runtime.getRuntime().removeShutdownHook(shutdownHook);
     }
   }
 
@@ -110,17 +100,19 @@ public final class FaultRunner {
     private final ClusterView affected;
     private final List<Endpoint> survivors;
     private final ClusterClient client;
-    private final Map<FaultMeasure, Double> measurements = new EnumMap<>(FaultMeasure.class);
-    private final long initialRebalanceCount = stock.rebalanceCount.sum();
+    private final ProcessFault processFault;
+    private final FaultMeasurements measurements;
     private double startSeconds;
     private double undoSeconds;
 
-    Fault(FaultKind kind, List<NodeEntry> targets) {
+    Fault(FaultKind kind, List<NodeEntry> targets, ProcessFault processFault) {
+      this.processFault = processFault;
       this.kind = kind;
       this.targets = targets;
       targetIds =
           targets.stream().map(NodeEntry::id).collect(Collectors.toCollection(TreeSet::new));
       affected = view.selectPartitionsOn(targetIds);
+      measurements = new FaultMeasurements(stock, lean, affected);
       survivors = view.listBrokersExcept(targetIds);
       if (survivors.isEmpty()) {
         throw new StartupException("the fault %s would leave no broker".formatted(kind));
@@ -149,26 +141,26 @@ public final class FaultRunner {
         if (change != null) {
           change.awaitConnections();
         }
-        for (Traffic traffic : List.of(stock, lean)) {
-          traffic.produceLatencies.closeWindow();
-          traffic.endToEndLatencies.closeWindow();
-        }
+        measurements.beginOutage();
         startSeconds = timeline.getSeconds();
         timeline.addEvent(Timeline.EventKind.FAULT, kind + " " + targetIds);
-        signalNanos = cluster.getProcesses().signalNodes(targets, kind.signal);
+        signalNanos = processFault.injectFault();
         writability.startProbing();
         if (rerouting != null) {
           rerouting.startProbing();
         }
         if (change != null) {
           change.startProbing();
-          measurements.put(FaultMeasure.METADATA_CHANGE_MS, change.awaitRecovery(signalNanos));
+          measurements.recordMaximum(
+              FaultMeasure.METADATA_CHANGE_MS, change.awaitRecovery(signalNanos));
         }
         if (losesReplicas) {
-          measurements.put(FaultMeasure.WRITABLE_MS, writability.awaitRecovery(signalNanos));
+          measurements.recordMaximum(
+              FaultMeasure.WRITABLE_MS, writability.awaitRecovery(signalNanos));
         }
         if (rerouting != null) {
-          measurements.put(FaultMeasure.REROUTED_MS, rerouting.awaitRecovery(signalNanos));
+          measurements.recordMaximum(
+              FaultMeasure.REROUTED_MS, rerouting.awaitRecovery(signalNanos));
         }
       }
       if (kind.signal != Signal.STOP) {
@@ -179,14 +171,11 @@ public final class FaultRunner {
         RecoveryWaiter.waitForRecords(lean);
       }
       Thread.sleep(minimumOutage.minusNanos(System.nanoTime() - signalNanos));
-      recordLatencies(FaultMeasure.OUTAGE_STALL_MS);
-      recordLeanLatencies(FaultMeasure.LEAN_OUTAGE_STALL_MS);
-      measurements.put(
-          FaultMeasure.OUTAGE_CONSUMER_STALL_MS, measurements.get(FaultMeasure.CONSUMER_STALL_MS));
-      measurements.putAll(events.measureStages(NodeEventLog.FAILOVER, signalNanos));
-      measurements.put(
+      measurements.endOutage();
+      events.measureStages(NodeEventLog.FAILOVER, signalNanos).forEach(measurements::recordMaximum);
+      measurements.recordMaximum(
           FaultMeasure.ISR_CHANGES,
-          (double) view.countIsrChanges(ClusterView.fromMetadata(client.fetchMetadata(null))));
+          view.countIsrChanges(ClusterView.fromMetadata(client.fetchMetadata(null))));
     }
 
     /**
@@ -215,90 +204,32 @@ public final class FaultRunner {
       undoSeconds = timeline.getSeconds();
       timeline.addEvent(Timeline.EventKind.UNDO, kind + " " + targetIds);
       long undoNanos = System.nanoTime();
-      if (kind.signal == Signal.STOP) {
-        cluster.getProcesses().signalNodes(targets, Signal.CONT);
-      } else {
-        cluster.getProcesses().killNodes(targets);
-        cluster.getProcesses().spawnNodes(targets);
-      }
+      processFault.undoFault();
       if (kind.isQuorumLost()) {
         try (Probe change = createChangeProbe(survivors)) {
           change.startProbing();
-          measurements.put(FaultMeasure.METADATA_CHANGE_MS, change.awaitRecovery(undoNanos));
+          measurements.recordMaximum(
+              FaultMeasure.METADATA_CHANGE_MS, change.awaitRecovery(undoNanos));
         }
       }
       RecoveryWaiter waiter = new RecoveryWaiter(client);
       if (!affected.partitions().isEmpty()) {
         waiter.waitForFullIsrs(affected.listTopicNames());
-        measurements.put(FaultMeasure.FULL_ISR_MS, getMillisSince(undoNanos));
+        measurements.recordMaximum(FaultMeasure.FULL_ISR_MS, getMillisSince(undoNanos));
         waiter.waitForPreferredLeaders(affected.listTopicNames());
       }
       RecoveryWaiter.waitUntil(
           "the nodes answered", () -> targets.stream().allMatch(NodeProbe::isAnswering));
       waiter.waitForVoters();
-      measurements.put(FaultMeasure.RECOVERY_MS, getMillisSince(undoNanos));
+      measurements.recordMaximum(FaultMeasure.RECOVERY_MS, getMillisSince(undoNanos));
       RecoveryWaiter.waitForRecords(stock);
-      recordLatencies(FaultMeasure.RECOVERY_STALL_MS);
-      recordLeanLatencies(FaultMeasure.LEAN_RECOVERY_STALL_MS);
-      measurements.putAll(events.measureStages(NodeEventLog.RETURN, undoNanos));
+      measurements.endRecovery();
+      events.measureStages(NodeEventLog.RETURN, undoNanos).forEach(measurements::recordMaximum);
 
       ClusterView recovered = ClusterView.fromMetadata(client.fetchMetadata(null));
-      measurements.put(
-          FaultMeasure.LEADER_EPOCH_CHANGES, (double) view.countLeaderEpochChanges(recovered));
-      measurements.put(
-          FaultMeasure.REBALANCES, (double) (stock.rebalanceCount.sum() - initialRebalanceCount));
+      measurements.recordMaximum(
+          FaultMeasure.LEADER_EPOCH_CHANGES, view.countLeaderEpochChanges(recovered));
       view = recovered;
-    }
-
-    private void recordLeanLatencies(FaultMeasure phaseStall) {
-      if (lean.producerCount > 0) {
-        var produceMicros = lean.produceLatencies.closeWindow().histogram();
-        measurements.put(phaseStall, produceMicros.getMaxValue() / 1e3);
-        measurements.merge(
-            FaultMeasure.LEAN_PRODUCE_P99_MS,
-            produceMicros.getValueAtPercentile(99) / 1e3,
-            Math::max);
-        measurements.merge(
-            FaultMeasure.LEAN_CONSUMER_STALL_MS,
-            lean.endToEndLatencies.closeWindow().histogram().getMaxValue() / 1e3,
-            Math::max);
-      }
-    }
-
-    private void recordLatencies(FaultMeasure phaseStall) {
-      LatencySeries.Window produced = stock.produceLatencies.closeWindow();
-      long[] maxMicros = produced.maxMicrosByPartition();
-      double stallMillis = Arrays.stream(maxMicros).max().orElse(0) / 1e3;
-      measurements.put(phaseStall, stallMillis);
-      measurements.merge(FaultMeasure.STALL_MS, stallMillis, Math::max);
-      measurements.merge(
-          FaultMeasure.PRODUCE_P99_MS,
-          produced.histogram().getValueAtPercentile(99) / 1e3,
-          Math::max);
-      measurements.merge(
-          FaultMeasure.CONSUMER_STALL_MS,
-          Arrays.stream(stock.endToEndLatencies.closeWindow().maxMicrosByPartition())
-                  .max()
-                  .orElse(0)
-              / 1e3,
-          Math::max);
-      long[] affectedMicros =
-          IntStream.range(0, maxMicros.length)
-              .filter(
-                  index ->
-                      maxMicros[index] > 0
-                          && affected
-                              .partitions()
-                              .containsKey(stock.topics.getTopicPartition(index)))
-              .mapToLong(index -> maxMicros[index])
-              .sorted()
-              .toArray();
-      if (affectedMicros.length > 0) {
-        measurements.merge(
-            FaultMeasure.MEDIAN_PARTITION_STALL_MS,
-            affectedMicros[affectedMicros.length / 2] / 1e3,
-            Math::max);
-      }
     }
 
     @Override

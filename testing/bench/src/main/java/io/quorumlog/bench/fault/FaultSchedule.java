@@ -4,13 +4,13 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.quorumlog.bench.cluster.ClusterClient;
 import io.quorumlog.bench.cluster.ClusterView;
 import io.quorumlog.bench.report.FaultResult;
+import io.quorumlog.harness.fault.FaultTargets;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DescribeQuorumResponseData.ReplicaState;
 import org.jspecify.annotations.Nullable;
@@ -132,12 +132,11 @@ public record FaultSchedule(List<Entry> faults) {
       }
       if (controllerCount > 0) {
         var quorum = client.describeQuorum();
-        Stream.concat(
-                Stream.of(quorum.leaderId()),
-                quorum.currentVoters().stream().map(ReplicaState::replicaId).sorted())
-            .distinct()
-            .limit(controllerCount)
-            .forEach(targetIds::add);
+        List<Integer> voterIds =
+            quorum.currentVoters().stream().map(ReplicaState::replicaId).sorted().toList();
+        targetIds.addAll(
+            new FaultTargets(brokerIds, voterIds)
+                .selectControllers(quorum.leaderId(), controllerCount));
       }
       return targetIds;
     }

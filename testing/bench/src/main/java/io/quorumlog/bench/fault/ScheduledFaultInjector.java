@@ -3,7 +3,6 @@ package io.quorumlog.bench.fault;
 import io.quorumlog.bench.cluster.ClusterClient;
 import io.quorumlog.bench.cluster.LocalCluster;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
-import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.launcher.Signal;
 import java.io.IOException;
 import java.time.Instant;
@@ -57,21 +56,16 @@ public final class ScheduledFaultInjector {
 
   private void injectFault(FaultSchedule.Entry fault, List<NodeEntry> targets)
       throws IOException, InterruptedException {
-    ClusterProcesses processes = cluster.getProcesses();
+
     Signal signal =
         switch (fault.action()) {
           case KILL -> Signal.KILL;
           case TERMINATE -> Signal.TERM;
           case PAUSE, EXTERNAL -> Signal.STOP;
         };
-    Runnable resumeTargets = () -> processes.signalNodes(targets, Signal.CONT);
-    // Links kill(2) ahead of the fault's time.
-    resumeTargets.run();
-    Thread shutdownHook = new Thread(resumeTargets, "resume-nodes");
-    Runtime.getRuntime().addShutdownHook(shutdownHook);
-    try {
+    try (var processFault = new ProcessFault(cluster.getProcesses(), targets, signal)) {
       long scheduledNanos = FaultSchedule.sleepUntil(fault.getFaultTime(startTime));
-      long delayNanos = processes.signalNodes(targets, signal) - scheduledNanos;
+      long delayNanos = processFault.injectFault() - scheduledNanos;
       if (delayNanos > ScheduledFaultObserver.PROBE_DELAY.toNanos()) {
         lateFaultCount++;
       }
@@ -83,13 +77,7 @@ public final class ScheduledFaultInjector {
           TimeUnit.NANOSECONDS.toMillis(delayNanos),
           fault.atSeconds());
       FaultSchedule.sleepUntil(fault.getUndoTime(startTime));
-    } finally {
-      resumeTargets.run();
-      Runtime.getRuntime().removeShutdownHook(shutdownHook);
-    }
-    if (signal != Signal.STOP) {
-      processes.killNodes(targets);
-      processes.spawnNodes(targets);
+      processFault.undoFault();
     }
   }
 }

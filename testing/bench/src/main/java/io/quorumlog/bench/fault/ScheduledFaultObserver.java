@@ -11,14 +11,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
-import org.HdrHistogram.Histogram;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 
 /**
@@ -75,7 +72,7 @@ public final class ScheduledFaultObserver {
     return new FaultResult(
         fault.name(),
         List.copyOf(observation.targetIds),
-        observation.measurements,
+        observation.measurements.getValues(),
         fault.atSeconds(),
         fault.getSpan());
   }
@@ -92,10 +89,6 @@ public final class ScheduledFaultObserver {
     return ClusterView.fromMetadata(client.fetchMetadata(topicNames));
   }
 
-  private long countRebalances() {
-    return stock.rebalanceCount.sum() + lean.rebalanceCount.sum();
-  }
-
   private static boolean hasFullIsr(MetadataResponsePartition partition) {
     return partition.isrNodes().size() == partition.replicaNodes().size();
   }
@@ -108,17 +101,17 @@ public final class ScheduledFaultObserver {
     private final ClusterView affected;
     private final List<Endpoint> survivors;
     private final boolean isQuorumLost;
-    private final Map<FaultMeasure, Double> measurements = new EnumMap<>(FaultMeasure.class);
-    private final long initialRebalanceCount = countRebalances();
+    private final FaultMeasurements measurements;
 
     Observation(FaultSchedule.Entry fault, Set<Integer> targetIds, ClusterView initialView) {
       this.fault = fault;
       this.targetIds = targetIds;
       this.initialView = initialView;
       affected = initialView.selectPartitionsOn(targetIds);
+      measurements = new FaultMeasurements(stock, lean, affected);
       survivors = initialView.listBrokersExcept(targetIds);
       isQuorumLost = fault.isQuorumLost(stock.workload.controllers());
-      recordMaximum(
+      measurements.recordMaximum(
           FaultMeasure.DEGRADED,
           affected.selectPartitions((_, partition) -> !hasFullIsr(partition)).partitions().size());
     }
@@ -151,7 +144,8 @@ public final class ScheduledFaultObserver {
         OptionalLong externalStartNanos =
             external == null ? OptionalLong.empty() : external.awaitFaultStart(isrViewTime);
         FaultSchedule.sleepUntil(isrViewTime);
-        recordMaximum(FaultMeasure.ISR_CHANGES, initialView.countIsrChanges(fetchView(client)));
+        measurements.recordMaximum(
+            FaultMeasure.ISR_CHANGES, initialView.countIsrChanges(fetchView(client)));
 
         long undoNanos = FaultSchedule.sleepUntil(fault.getUndoTime(startTime));
         if (change != null) {
@@ -160,15 +154,16 @@ public final class ScheduledFaultObserver {
         observeRecovery(client, undoNanos);
 
         if (writability != null) {
-          measurements.put(FaultMeasure.WRITABLE_MS, writability.awaitRecovery(faultNanos));
+          measurements.recordMaximum(
+              FaultMeasure.WRITABLE_MS, writability.awaitRecovery(faultNanos));
         }
         if (external != null && externalStartNanos.isPresent()) {
           long startNanos = externalStartNanos.getAsLong();
-          measurements.put(FaultMeasure.START_DELAY_MS, (startNanos - faultNanos) / 1e6);
-          measurements.put(FaultMeasure.WRITABLE_MS, external.awaitRecovery(startNanos));
+          measurements.recordMaximum(FaultMeasure.START_DELAY_MS, (startNanos - faultNanos) / 1e6);
+          measurements.recordMaximum(FaultMeasure.WRITABLE_MS, external.awaitRecovery(startNanos));
         }
         if (change != null) {
-          measurements.put(
+          measurements.recordMaximum(
               FaultMeasure.METADATA_CHANGE_MS,
               change.awaitRecovery(isQuorumLost ? undoNanos : faultNanos));
         }
@@ -177,10 +172,7 @@ public final class ScheduledFaultObserver {
 
     /** Returns the {@link System#nanoTime} of the fault, once the probes may start. */
     private long beginOutage() throws InterruptedException {
-      for (Traffic traffic : List.of(stock, lean)) {
-        traffic.produceLatencies.closeWindow();
-        traffic.endToEndLatencies.closeWindow();
-      }
+      measurements.beginOutage();
       Instant probeTime = fault.getFaultTime(startTime).plus(PROBE_DELAY);
       Duration delay = probeTime.until(Instant.now());
       if (delay.compareTo(MAX_START_DELAY) > 0) {
@@ -197,7 +189,7 @@ public final class ScheduledFaultObserver {
     private void observeRecovery(ClusterClient client, long undoNanos)
         throws IOException, InterruptedException {
       timeline.addEvent(Timeline.EventKind.UNDO, fault.name() + " " + targetIds);
-      recordLatencies(FaultMeasure.OUTAGE_STALL_MS, FaultMeasure.LEAN_OUTAGE_STALL_MS);
+      measurements.endOutage();
       Instant endTime = fault.getEndTime(startTime);
       List<String> unfinishedNames = affected.listTopicNames();
       while (!unfinishedNames.isEmpty() && Instant.now().isBefore(endTime)) {
@@ -206,18 +198,18 @@ public final class ScheduledFaultObserver {
             ClusterView.fromMetadata(client.fetchMetadata(unfinishedNames))
                 .selectPartitions((_, partition) -> !hasFullIsr(partition))
                 .listTopicNames();
-        recordMaximum(FaultMeasure.FULL_ISR_MS, (System.nanoTime() - undoNanos) / 1e6);
+        measurements.recordMaximum(FaultMeasure.FULL_ISR_MS, (System.nanoTime() - undoNanos) / 1e6);
       }
       FaultSchedule.sleepUntil(endTime);
-      recordLatencies(FaultMeasure.RECOVERY_STALL_MS, FaultMeasure.LEAN_RECOVERY_STALL_MS);
+      measurements.endRecovery();
       recordChanges(fetchView(client));
     }
 
     private void recordChanges(ClusterView finalView) {
-      recordMaximum(
+      measurements.recordMaximum(
           FaultMeasure.LEADER_EPOCH_CHANGES, initialView.countLeaderEpochChanges(finalView));
-      recordMaximum(FaultMeasure.REBALANCES, (double) (countRebalances() - initialRebalanceCount));
-      recordMaximum(
+
+      measurements.recordMaximum(
           FaultMeasure.UNRECOVERED,
           finalView
               .selectPartitions(
@@ -226,30 +218,6 @@ public final class ScheduledFaultObserver {
                           || partition.leaderId() != partition.replicaNodes().getFirst())
               .partitions()
               .size());
-    }
-
-    private void recordLatencies(FaultMeasure stockStall, FaultMeasure leanStall) {
-      double stallMillis =
-          recordLatencies(stock, FaultMeasure.PRODUCE_P99_MS, FaultMeasure.CONSUMER_STALL_MS);
-      recordMaximum(stockStall, stallMillis);
-      recordMaximum(FaultMeasure.STALL_MS, stallMillis);
-      recordMaximum(
-          leanStall,
-          recordLatencies(
-              lean, FaultMeasure.LEAN_PRODUCE_P99_MS, FaultMeasure.LEAN_CONSUMER_STALL_MS));
-    }
-
-    /** Returns the highest produce latency since the previous call. */
-    private double recordLatencies(Traffic traffic, FaultMeasure p99, FaultMeasure consumerStall) {
-      Histogram produceMicros = traffic.produceLatencies.closeWindow().histogram();
-      recordMaximum(p99, produceMicros.getValueAtPercentile(99) / 1e3);
-      recordMaximum(
-          consumerStall, traffic.endToEndLatencies.closeWindow().histogram().getMaxValue() / 1e3);
-      return produceMicros.getMaxValue() / 1e3;
-    }
-
-    private void recordMaximum(FaultMeasure measure, double value) {
-      measurements.merge(measure, value, Math::max);
     }
   }
 }

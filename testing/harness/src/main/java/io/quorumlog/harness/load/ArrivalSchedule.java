@@ -30,6 +30,11 @@ public final class ArrivalSchedule {
     return new ArrivalSchedule(() -> recordsPerSecond, () -> 1);
   }
 
+  /** Returns a schedule whose next record is always due, so that the producer's buffer paces it. */
+  public static ArrivalSchedule createUnlimited() {
+    return createUniform(Double.POSITIVE_INFINITY);
+  }
+
   public boolean isRecordDue(long nowNanos) {
     if (recordsPerSecond.getAsDouble() == 0) {
       isStarted = false;

@@ -3,6 +3,7 @@ package io.quorumlog.harness.load;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -23,7 +24,9 @@ public final class ConsumerLoop {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
   private final Consumer<byte[], ByteBuffer> consumer;
+  private final Violations violations;
   private final Thread thread;
+  private long idleTimeoutNanos = Long.MAX_VALUE;
   private volatile boolean isStopping;
 
   /**
@@ -38,6 +41,7 @@ public final class ConsumerLoop {
       RecordHandler handler,
       Violations violations) {
     this.consumer = consumer;
+    this.violations = violations;
     thread = violations.createThread(threadName, () -> runLoop(pollTimeout, handler));
   }
 
@@ -46,6 +50,12 @@ public final class ConsumerLoop {
   }
 
   public void start() {
+    thread.start();
+  }
+
+  /** Starts a loop that ends with a violation if no record arrives for {@code idleTimeout}. */
+  public void startWithIdleTimeout(Duration idleTimeout) {
+    idleTimeoutNanos = idleTimeout.toNanos();
     thread.start();
   }
 
@@ -66,9 +76,20 @@ public final class ConsumerLoop {
 
   private void runLoop(Duration pollTimeout, RecordHandler handler) {
     try {
-      boolean isPolling = true;
-      while (isPolling && !isStopping) {
-        isPolling = handler.handleRecords(consumer.poll(pollTimeout));
+      long lastRecordNanos = System.nanoTime();
+      while (!isStopping) {
+        var records = consumer.poll(pollTimeout);
+        if (!handler.handleRecords(records)) {
+          return;
+        }
+        if (!records.isEmpty()) {
+          lastRecordNanos = System.nanoTime();
+        } else if (System.nanoTime() - lastRecordNanos > idleTimeoutNanos) {
+          violations.addViolation(
+              "%s received no record for %d ms"
+                  .formatted(thread.getName(), TimeUnit.NANOSECONDS.toMillis(idleTimeoutNanos)));
+          return;
+        }
       }
     } catch (WakeupException e) {
       // Only requestStop wakes the consumer.

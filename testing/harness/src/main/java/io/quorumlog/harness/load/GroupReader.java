@@ -23,7 +23,6 @@ public final class GroupReader {
 
   // Confined to the loop's thread until it ends.
   private long verifiedCount;
-  private long lastDeliveryNanos;
 
   /** Starts reading. */
   public GroupReader(String bootstrapServers, String topic, String groupId) {
@@ -38,9 +37,9 @@ public final class GroupReader {
                 "earliest"));
     checker = RecordChecker.createForTopic(topic, consumer.partitionsFor(topic).size(), violations);
     consumer.subscribe(List.of(topic));
-    lastDeliveryNanos = System.nanoTime();
+
     loop = new ConsumerLoop("group-reader", consumer, POLL_TIMEOUT, this::checkRecords, violations);
-    loop.start();
+    loop.startWithIdleTimeout(IDLE_TIMEOUT);
   }
 
   /**
@@ -61,15 +60,10 @@ public final class GroupReader {
       if (checker.checkExclusiveDelivery(record.partition(), record.offset(), record.value())) {
         verifiedCount++;
       }
-      lastDeliveryNanos = System.nanoTime();
     }
     if (verifiedCount >= expectedCount) {
       consumer.commitSync();
       return false;
-    }
-    if (System.nanoTime() - lastDeliveryNanos > IDLE_TIMEOUT.toNanos()) {
-      violations.addViolation(
-          "no record for %d s after %d records".formatted(IDLE_TIMEOUT.toSeconds(), verifiedCount));
     }
     return violations.getCount() == 0;
   }

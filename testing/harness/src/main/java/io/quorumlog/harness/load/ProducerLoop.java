@@ -4,12 +4,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** Drives one producer by an {@link ArrivalSchedule}. A failed send is a violation. */
+/** Drives one producer by an {@link ArrivalSchedule}. */
 public final class ProducerLoop {
   /** Creates the records. It is called on the loop's thread. */
   @FunctionalInterface
@@ -53,20 +54,27 @@ public final class ProducerLoop {
     thread.start();
   }
 
-  /** Sends {@code record}. {@code onAcknowledged} runs on the producer's network thread. */
+  /**
+   * Sends {@code record}, and leaves a failure to {@code callback}, on the producer's network
+   * thread.
+   */
+  public void sendRecord(ProducerRecord<byte[], byte[]> record, Callback callback) {
+    var _ = producer.send(record, callback);
+  }
+
+  /** Sends {@code record}, whose failure is a violation. */
   public void sendRecord(ProducerRecord<byte[], byte[]> record, Runnable onAcknowledged) {
-    var _ =
-        producer.send(
-            record,
-            (metadata, failure) -> {
-              if (failure == null) {
-                onAcknowledged.run();
-              } else {
-                violations.addViolation(
-                    "failed send: %s-%d: %s"
-                        .formatted(metadata.topic(), metadata.partition(), failure));
-              }
-            });
+    sendRecord(
+        record,
+        (metadata, failure) -> {
+          if (failure == null) {
+            onAcknowledged.run();
+          } else {
+            violations.addViolation(
+                "failed send: %s-%d: %s"
+                    .formatted(metadata.topic(), metadata.partition(), failure));
+          }
+        });
   }
 
   /** Ends the schedule. Sends that are unacknowledged after {@code closeTimeout} fail. */
@@ -78,6 +86,10 @@ public final class ProducerLoop {
   /** Returns whether the loop has ended within {@code timeout}. */
   public boolean waitUntilStopped(Duration timeout) throws InterruptedException {
     return thread.join(timeout);
+  }
+
+  public void waitUntilStopped() throws InterruptedException {
+    thread.join();
   }
 
   /** Ends the schedule, and waits until every send is acknowledged or has failed. */

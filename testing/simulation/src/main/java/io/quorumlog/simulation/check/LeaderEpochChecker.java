@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.check;
 
+import io.quorumlog.harness.check.EpochLeaders;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
@@ -9,35 +10,29 @@ import org.apache.kafka.common.TopicPartition;
  * epoch.
  */
 final class LeaderEpochChecker implements Checker {
-  private record Epoch(TopicPartition partition, int leaderEpoch) {}
-
-  private final Map<Epoch, Integer> leaderIds = new HashMap<>();
+  private final EpochLeaders<TopicPartition> leaders = new EpochLeaders<>();
   private final Map<String, Integer> acknowledgingBrokerIds = new HashMap<>();
 
   @Override
   public void checkObservation(Observation observation) {
     switch (observation) {
       case Observation.LeaderAssigned assignment ->
-          checkLeader(
-              new Epoch(assignment.partition(), assignment.leaderEpoch()), assignment.leaderId());
+          leaders
+              .checkLeader(assignment.partition(), assignment.leaderEpoch(), assignment.leaderId())
+              .ifPresent(this::fail);
       case Observation.Acknowledged write when !write.retried() ->
           acknowledgingBrokerIds.put(write.value(), write.brokerId());
       case Observation.LogRead log -> {
         for (Observation.StoredRecord stored : log.records()) {
           Integer brokerId = acknowledgingBrokerIds.get(stored.value());
           if (brokerId != null) {
-            checkLeader(new Epoch(log.partition(), stored.leaderEpoch()), brokerId);
+            leaders
+                .checkLeader(log.partition(), stored.leaderEpoch(), brokerId)
+                .ifPresent(this::fail);
           }
         }
       }
       default -> {}
     }
-  }
-
-  private void checkLeader(Epoch epoch, int brokerId) {
-    int leaderId = leaderIds.computeIfAbsent(epoch, _ -> brokerId);
-    require(
-        leaderId == brokerId,
-        () -> "brokers %d and %d both led %s".formatted(leaderId, brokerId, epoch));
   }
 }

@@ -1,6 +1,7 @@
 package io.quorumlog.verify.check;
 
 import io.quorumlog.harness.check.CompletedMaximum;
+import io.quorumlog.harness.check.EpochLeaders;
 import io.quorumlog.verify.history.Event;
 import io.quorumlog.verify.history.Event.FinalRecord;
 import io.quorumlog.verify.history.Event.Leadership;
@@ -8,7 +9,6 @@ import io.quorumlog.verify.history.Event.MetadataRead;
 import io.quorumlog.verify.history.Event.Write;
 import io.quorumlog.verify.history.History;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,26 +18,23 @@ import java.util.Map;
  * the one stamped on its stored batch.
  */
 final class LeadershipCheck {
-  private record PartitionEpoch(int partition, int leaderEpoch) {}
 
   private LeadershipCheck() {}
 
   static CheckResult check(History history, FinalLogs logs) {
     List<String> violations = new ArrayList<>();
-    Map<PartitionEpoch, Integer> leaderIds = new HashMap<>();
+    EpochLeaders<Integer> leaders = new EpochLeaders<>();
     for (MetadataRead read : history.listEvents(MetadataRead.class)) {
       for (int partition = 0; partition < read.partitions().size(); partition++) {
         Leadership leadership = read.partitions().get(partition);
-        PartitionEpoch key = new PartitionEpoch(partition, leadership.leaderEpoch());
-        if (leadership.leaderId() >= 0
-            && leaderIds.computeIfAbsent(key, _ -> leadership.leaderId())
-                != leadership.leaderId()) {
-          violations.add(
-              "metadata names brokers %d and %d as the leader of %s"
-                  .formatted(leaderIds.get(key), leadership.leaderId(), key));
+        if (leadership.leaderId() >= 0) {
+          leaders
+              .checkLeader(partition, leadership.leaderEpoch(), leadership.leaderId())
+              .ifPresent(conflict -> violations.add("metadata names brokers that conflict: " + conflict));
         }
       }
     }
+
     Map<Write, Integer> epochsByWrite = new LinkedHashMap<>();
     CompletedMaximum<Integer> acknowledgedEpochs = new CompletedMaximum<>();
     for (Write write : FinalLogs.listAcknowledgedWrites(history)) {
@@ -52,12 +49,12 @@ final class LeadershipCheck {
     CompletedMaximum<List<Integer>> epochsByPartitionAndBroker = new CompletedMaximum<>();
     epochsByWrite.forEach(
         (write, leaderEpoch) -> {
-          PartitionEpoch key = new PartitionEpoch(write.partition(), leaderEpoch);
-          if (write.brokerId() != Write.STOCK_CLIENT
-              && leaderIds.computeIfAbsent(key, _ -> write.brokerId()) != write.brokerId()) {
-            violations.add(
-                "broker %d leads %s, but another acknowledged %s"
-                    .formatted(leaderIds.get(key), key, write));
+          if (write.brokerId() != Write.STOCK_CLIENT) {
+            leaders
+                .checkLeader(write.partition(), leaderEpoch, write.brokerId())
+                .ifPresent(
+                    conflict ->
+                        violations.add(conflict + ": one was its leader, but another acknowledged " + write));
           }
           if (acknowledgedEpochs.getMaximumBefore(write.partition(), write.startMicros())
               > leaderEpoch) {
@@ -88,7 +85,7 @@ final class LeadershipCheck {
         !deposedWrites.isEmpty(),
         "%d leader epochs; deposed leaders refused %d writes, %d of them with acks=1"
             .formatted(
-                leaderIds.size(),
+                leaders.getEpochCount(),
                 deposedWrites.size(),
                 deposedWrites.stream().filter(write -> write.acks() == 1).count()),
         violations);

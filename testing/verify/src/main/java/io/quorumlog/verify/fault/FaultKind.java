@@ -56,19 +56,19 @@ public enum FaultKind {
     this.controllerCount = controllerCount;
   }
 
-  /** Returns the victims whose disks must be copied some time before the fault. */
-  List<Integer> listBackupIds(List<Integer> victimIds) {
+  /** Returns the targets whose disks must be copied some time before the fault. */
+  List<Integer> listBackupIds(List<Integer> targetIds) {
     return switch (this) {
       case ROLL_BACK_BROKER,
           ROLL_BACK_ACTIVE_CONTROLLER,
           KILL_ALL_NODES_AND_ROLL_BACK_ONE_OF_EACH ->
-          victimIds;
-      case WIPE_ONE_AND_ROLL_BACK_ONE_BROKER -> List.of(victimIds.getLast());
+          targetIds;
+      case WIPE_ONE_AND_ROLL_BACK_ONE_BROKER -> List.of(targetIds.getLast());
       default -> List.of();
     };
   }
 
-  void injectFault(FaultyCluster cluster, List<Integer> victimIds, Random random)
+  void injectFault(FaultyCluster cluster, List<Integer> targetIds, Random random)
       throws IOException, InterruptedException {
     switch (this) {
       case KILL_BROKER,
@@ -77,42 +77,42 @@ public enum FaultKind {
           KILL_BROKER_AND_ACTIVE_CONTROLLER,
           ROLL_BACK_BROKER,
           ROLL_BACK_ACTIVE_CONTROLLER ->
-          cluster.killNodes(victimIds);
+          cluster.killNodes(targetIds);
       case KILL_ALL_NODES, KILL_ALL_NODES_AND_ROLL_BACK_ONE_OF_EACH ->
           cluster.killNodes(cluster.listAllIds());
-      case TERMINATE_BROKER, TERMINATE_ACTIVE_CONTROLLER -> cluster.terminateNodes(victimIds);
+      case TERMINATE_BROKER, TERMINATE_ACTIVE_CONTROLLER -> cluster.terminateNodes(targetIds);
       case PAUSE_BROKER, PAUSE_ACTIVE_CONTROLLER, PAUSE_CONTROLLER_MAJORITY ->
-          cluster.pauseNodes(victimIds);
+          cluster.pauseNodes(targetIds);
       case ISOLATE_BROKER,
           ISOLATE_TWO_BROKERS_TOGETHER,
           ISOLATE_ACTIVE_CONTROLLER,
           ISOLATE_BROKER_WITH_ACTIVE_CONTROLLER ->
-          cluster.isolateNodes(victimIds);
+          cluster.isolateNodes(targetIds);
       case CUT_BROKER_FROM_CONTROLLERS, CUT_ACTIVE_CONTROLLER_FROM_VOTERS ->
-          cluster.cutLinks(victimIds, cluster.listIds(NodeRole.CONTROLLER), false);
+          cluster.cutLinks(targetIds, cluster.listIds(NodeRole.CONTROLLER), false);
       case CUT_CONTROLLERS_FROM_EACH_OTHER ->
           cluster.cutLinks(
               cluster.listIds(NodeRole.CONTROLLER), cluster.listIds(NodeRole.CONTROLLER), false);
       case CUT_BROKER_FROM_BROKERS ->
-          cluster.cutLinks(victimIds, cluster.listIds(NodeRole.BROKER), false);
-      case CUT_BROKER_ONE_WAY -> cluster.cutLinks(cluster.listAllIds(), victimIds, true);
+          cluster.cutLinks(targetIds, cluster.listIds(NodeRole.BROKER), false);
+      case CUT_BROKER_ONE_WAY -> cluster.cutLinks(cluster.listAllIds(), targetIds, true);
       case WIPE_BROKER, WIPE_ACTIVE_CONTROLLER, WIPE_ONE_AND_ROLL_BACK_ONE_BROKER -> {
-        cluster.killNodes(victimIds);
-        cluster.wipeDisk(victimIds.getFirst());
+        cluster.killNodes(targetIds);
+        cluster.wipeDisk(targetIds.getFirst());
       }
       case DAMAGE_BROKER_FILES, DAMAGE_STANDBY_CONTROLLER_FILES -> {
-        cluster.killNodes(victimIds);
-        cluster.flipBits(victimIds.getFirst(), random);
+        cluster.killNodes(targetIds);
+        cluster.flipBits(targetIds.getFirst(), random);
       }
       case REPLACE_ACTIVE_CONTROLLER -> {
-        cluster.addController(victimIds.getFirst());
+        cluster.addController(targetIds.getFirst());
         cluster.removeController(
-            victimIds.getFirst(), Duration.ofMillis(random.nextInt(MAX_KILL_DELAY_MILLIS)));
+            targetIds.getFirst(), Duration.ofMillis(random.nextInt(MAX_KILL_DELAY_MILLIS)));
       }
       case REPLACE_DEAD_CONTROLLER -> {
-        cluster.killNodes(victimIds);
-        cluster.addController(victimIds.getFirst());
-        cluster.removeController(victimIds.getFirst(), null);
+        cluster.killNodes(targetIds);
+        cluster.addController(targetIds.getFirst());
+        cluster.removeController(targetIds.getFirst(), null);
       }
       case CUT_RANDOM_LINKS -> {
         for (int nodeId : cluster.listAllIds()) {
@@ -123,7 +123,7 @@ public enum FaultKind {
         }
       }
     }
-    for (int nodeId : listBackupIds(victimIds)) {
+    for (int nodeId : listBackupIds(targetIds)) {
       cluster.rollBackDisk(nodeId);
     }
   }

@@ -1,5 +1,6 @@
 package io.quorumlog.verify.fault;
 
+import io.quorumlog.harness.fault.FaultTargets;
 import io.quorumlog.node.NodeRole;
 import io.quorumlog.verify.history.Event;
 import io.quorumlog.verify.history.Event.FaultEpisode;
@@ -10,7 +11,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutionException;
@@ -79,9 +79,9 @@ public final class FaultScheduler {
 
   private FaultEpisode runEpisode(FaultKind kind, OperationScheduler operations)
       throws IOException, ExecutionException, InterruptedException {
-    List<Integer> victimIds = selectVictims(kind);
-    if (!kind.listBackupIds(victimIds).isEmpty()) {
-      for (int nodeId : kind.listBackupIds(victimIds)) {
+    List<Integer> targetIds = selectTargets(kind);
+    if (!kind.listBackupIds(targetIds).isEmpty()) {
+      for (int nodeId : kind.listBackupIds(targetIds)) {
         cluster.backUpDisk(nodeId);
       }
       Thread.sleep(BACKUP_AGE);
@@ -89,8 +89,8 @@ public final class FaultScheduler {
     }
     OperationScheduler.StartedOperation operation = operations.startOperation(kind);
     long startMicros = history.getMicros();
-    // The number of draws depends on the files of a victim, and must not change the later faults.
-    kind.injectFault(cluster, victimIds, new Random(random.nextLong()));
+    // The number of draws depends on the files of a target, and must not change the later faults.
+    kind.injectFault(cluster, targetIds, new Random(random.nextLong()));
     long injectedMicros = history.getMicros();
     holdFault(kind.scope);
     recordExits();
@@ -101,7 +101,7 @@ public final class FaultScheduler {
     return new FaultEpisode(
         kind.name(),
         operation.stopsNodes() ? Event.Scope.MIXED : kind.scope,
-        victimIds,
+        targetIds,
         startMicros,
         injectedMicros,
         undoneMicros,
@@ -128,21 +128,20 @@ public final class FaultScheduler {
     }
   }
 
-  private List<Integer> selectVictims(FaultKind kind) throws InterruptedException {
-    List<Integer> brokerIds = new ArrayList<>(cluster.listIds(NodeRole.BROKER));
-    List<Integer> controllerIds = new ArrayList<>(cluster.listIds(NodeRole.CONTROLLER));
-    Collections.shuffle(brokerIds, random);
-    Collections.shuffle(controllerIds, random);
-    if (kind.scope == Event.Scope.CONTROLLER_MAJORITY) {
-      return List.copyOf(controllerIds.subList(0, controllerIds.size() / 2 + 1));
-    }
-    int activeId = health.getActiveControllerId();
-    controllerIds.sort(
-        Comparator.comparing(
-            nodeId -> (nodeId == activeId) == (kind.scope == Event.Scope.STANDBY_CONTROLLER)));
-    return Stream.concat(
-            brokerIds.stream().limit(kind.brokerCount),
-            controllerIds.stream().limit(kind.controllerCount))
+  private List<Integer> selectTargets(FaultKind kind) throws InterruptedException {
+    var targets =
+        FaultTargets.shuffleNodes(
+            cluster.listIds(NodeRole.BROKER), cluster.listIds(NodeRole.CONTROLLER), random);
+    List<Integer> controllerIds =
+        switch (kind.scope) {
+          case CONTROLLER_MAJORITY ->
+              targets.controllerIds().subList(0, targets.getMajorityCount());
+          case STANDBY_CONTROLLER ->
+              targets.selectStandbys(health.getActiveControllerId(), kind.controllerCount);
+          case BROKERS, ACTIVE_CONTROLLER, MIXED ->
+              targets.selectControllers(health.getActiveControllerId(), kind.controllerCount);
+        };
+    return Stream.concat(targets.selectBrokers(kind.brokerCount).stream(), controllerIds.stream())
         .toList();
   }
 

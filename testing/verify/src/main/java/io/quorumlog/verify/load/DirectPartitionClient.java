@@ -100,34 +100,36 @@ final class DirectPartitionClient {
               .next()
               .partitionResponses()
               .getFirst();
-      history.addEvent(
-          new Write(
-              startMicros,
-              history.getMicros(),
-              brokerId,
-              acks,
-              partition,
-              value,
-              LoadContext.classifyError(response.errorCode()),
-              Errors.forCode(response.errorCode()).name(),
-              response.baseOffset()));
+      recordWrite(
+          startMicros,
+          acks,
+          value,
+          LoadContext.classifyError(response.errorCode()),
+          Errors.forCode(response.errorCode()).name(),
+          response.baseOffset());
       if (response.errorCode() != Errors.NONE.code()) {
         Thread.sleep(REFUSAL_DELAY);
       }
     } catch (IOException e) {
-      history.addEvent(
-          new Write(
-              startMicros,
-              history.getMicros(),
-              brokerId,
-              acks,
-              partition,
-              value,
-              Event.Outcome.UNKNOWN,
-              e.getClass().getSimpleName(),
-              -1));
+      recordWrite(
+          startMicros, acks, value, Event.Outcome.UNKNOWN, e.getClass().getSimpleName(), -1);
       throw e;
     }
+  }
+
+  private void recordWrite(
+      long startMicros, int acks, long value, Event.Outcome outcome, String error, long offset) {
+    history.addEvent(
+        new Write(
+            startMicros,
+            history.getMicros(),
+            brokerId,
+            acks,
+            partition,
+            value,
+            outcome,
+            error,
+            offset));
   }
 
   private void readTail(BrokerConnection connection) throws IOException {

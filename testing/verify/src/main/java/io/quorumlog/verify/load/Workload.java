@@ -2,7 +2,6 @@ package io.quorumlog.verify.load;
 
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.launcher.BrokerConnection;
-import io.quorumlog.verify.history.Event;
 import io.quorumlog.verify.history.Event.ClientStart;
 import io.quorumlog.verify.history.Event.FinalPhase;
 import io.quorumlog.verify.history.History;
@@ -14,8 +13,6 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -30,15 +27,12 @@ import org.slf4j.LoggerFactory;
 public final class Workload {
   private static final Logger LOG = LoggerFactory.getLogger(Workload.class);
   private static final int OFFSET_GROUP_COUNT = 6;
-  private static final int MEMBER_COUNT = 2;
-  private static final int RECORDS_PER_BURST = 4;
-  private static final Duration BURST_INTERVAL = Duration.ofMillis(10);
   private static final Duration MARKER_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration CLIENT_START_TIMEOUT = Duration.ofSeconds(60);
 
   private final LoadContext context;
   private final List<DirectMetadataClient> metadataClients = new ArrayList<>();
   private final String group;
+  private final StockClients stockClients;
   private final AtomicInteger markerCount = new AtomicInteger();
   private final List<Future<?>> markerCreations = Collections.synchronizedList(new ArrayList<>());
 
@@ -78,22 +72,8 @@ public final class Workload {
         .forEach(brokerId -> metadataClients.add(new DirectMetadataClient(context, brokerId)));
     metadataClients.forEach(DirectMetadataClient::startReading);
     context.threads.startClient(() -> {}, MARKER_INTERVAL, this::requestMetadataChange);
-    for (String compressionType : List.of("none", "lz4", "zstd")) {
-      StockWriter writer = new StockWriter(context, compressionType, paddingBytes);
-      context.threads.startClient(
-          writer,
-          BURST_INTERVAL,
-          () ->
-              IntStream.range(0, RECORDS_PER_BURST)
-                  .forEach(
-                      _ -> {
-                        var _ = writer.sendRecord();
-                      }));
-    }
-    for (int member = 0; member < MEMBER_COUNT; member++) {
-      StockReader reader = StockReader.joinGroup(context, group);
-      context.threads.startClient(reader, Duration.ZERO, reader::pollRecords);
-    }
+    stockClients = new StockClients(context, group);
+    stockClients.startClients(paddingBytes);
   }
 
   public List<TopicPartition> listPartitions() {
@@ -116,22 +96,15 @@ public final class Workload {
   /** Starts a new producer and a new consumer group, and records whether both work. */
   public void startNewClients() throws InterruptedException {
     long startMicros = context.history.getMicros();
-    boolean succeeded;
-    try (StockWriter writer = new StockWriter(context, "none", /* paddingBytes= */ 0)) {
-      succeeded =
-          writer.sendRecord().get(CLIENT_START_TIMEOUT.toSeconds(), TimeUnit.SECONDS).outcome()
-                  == Event.Outcome.ACKNOWLEDGED
-              && StockReader.startNewGroup(context, group + "-" + startMicros);
-    } catch (ExecutionException | TimeoutException | KafkaException e) {
-      LOG.warn("A new producer or group failed", e);
-      succeeded = false;
-    }
+    boolean succeeded =
+        stockClients.tryNewProducer() && stockClients.tryNewGroup(group + "-" + startMicros);
     context.history.addEvent(new ClientStart(startMicros, context.history.getMicros(), succeeded));
   }
 
   /** Stops the clients and waits for their outstanding requests. */
   public void stopClients() throws InterruptedException, ExecutionException {
     context.threads.stopClients();
+    stockClients.stopClients();
     for (Future<?> creation : markerCreations) {
       creation.get();
     }
@@ -141,11 +114,10 @@ public final class Workload {
    * Lets the group finish, then records the final logs and each broker's metadata. The history has
    * a {@link FinalPhase} only if all that succeeds.
    */
-  public void readFinalState() {
+  public void readFinalState() throws InterruptedException {
     long startMicros = context.history.getMicros();
-    try (StockReader member = StockReader.joinGroup(context, group);
-        StockReader logReader = StockReader.assignAllPartitions(context)) {
-      if (!member.readToEnd() || !logReader.readToEnd()) {
+    try {
+      if (!stockClients.readFinalRecords()) {
         return;
       }
       for (int brokerId : context.brokers.keySet()) {

@@ -3,18 +3,18 @@ package io.quorumlog.verify.soak;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.JsonFiles;
+import io.quorumlog.launcher.SettingOverrides;
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.verify.OutputDirectories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code soak} command. */
@@ -51,11 +51,7 @@ public final class SoakCommand implements Callable<Integer> {
           "The duration. Below about 30, the warm-up counts as growth (default: ${DEFAULT-VALUE}).")
   private int durationMinutes = 60;
 
-  @Option(
-      names = "--set",
-      paramLabel = "KEY=VALUE",
-      description = "Sets a configuration key on every node that has it.")
-  private Map<String, String> overrides = new LinkedHashMap<>();
+  @Mixin private SettingOverrides overrides = new SettingOverrides();
 
   @Option(
       names = "--out",
@@ -72,8 +68,7 @@ public final class SoakCommand implements Callable<Integer> {
     if (durationMinutes < 1) {
       throw new StartupException("--minutes must be at least 1, got " + durationMinutes);
     }
-    Map<String, String> settings = new TreeMap<>(LOWERED_LIMITS);
-    settings.putAll(overrides);
+    Map<String, String> settings = overrides.applyTo(LOWERED_LIMITS);
     Path directory = OutputDirectories.createDirectory(outputDirectory, "soak");
     System.err.printf(
         "Running for %d minutes, with the output in %s.%n", durationMinutes, directory);
