@@ -156,9 +156,9 @@ final class Leadership {
       case ControllerRequest.ReadCommitOffset _ -> queries.readCommitOffset(responder);
       case ControllerRequest.ReadQuorumStatus _ -> queries.readQuorumStatus(responder);
       case ControllerRequest.ChangeVoters(VoterChange change) ->
-          describeQuorum(quorum -> changeVoters(change, quorum, responder));
+          queries.describeQuorum(quorum -> changeVoters(change, quorum, responder));
       case ControllerRequest.RaiseFeatureLevel upgrade ->
-          describeQuorum(
+          queries.describeQuorum(
               quorum ->
                   pipeline.submitDecision(
                       FeatureUpgrades.decideUpgrade(pipeline.getImage(), quorum, upgrade),
@@ -228,17 +228,6 @@ final class Leadership {
     }
     context.runtime().countEvent("controller.fencing_batch");
     pipeline.runAfterCommit(onCommit);
-  }
-
-  private void describeQuorum(Consumer<QuorumDescription> callback) {
-    context
-        .voter()
-        .describeQuorum(
-            quorum -> {
-              if (!pipeline.isClosed()) {
-                callback.accept(quorum);
-              }
-            });
   }
 
   private void changeVoters(

@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.raft.QuorumDescription;
 import io.quorumlog.controller.liveness.BrokerContact;
 import io.quorumlog.controllerclient.QuorumStatus;
 import io.quorumlog.controllerclient.message.ControllerResponse;
@@ -38,11 +39,7 @@ final class QuorumQueries {
         .liveness()
         .collectContacts(
             contacts ->
-                context
-                    .voter()
-                    .describeQuorum(
-                        quorum -> {
-                          if (!pipeline.isClosed()) {
+                describeQuorum(quorum -> {
                             List<QuorumStatus.ObserverProgress> observers =
                                 context.committed().getImage().getBrokers().stream()
                                     .map(
@@ -54,9 +51,15 @@ final class QuorumQueries {
                                     .toList();
                             responder.accept(
                                 new ControllerResponse.QuorumResult(
-                                    new QuorumStatus(quorum, observers)));
-                          }
-                        }));
+                                    new QuorumStatus(quorum, observers))); })); }
+
+  /** Calls {@code callback} unless the leadership has ended by then. */
+  void describeQuorum(Consumer<QuorumDescription> callback) {
+    context.voter().describeQuorum(quorum -> {
+              if (!pipeline.isClosed()) {
+                callback.accept(quorum);
+              }
+            });
   }
 
   private void startBarrierRound() {

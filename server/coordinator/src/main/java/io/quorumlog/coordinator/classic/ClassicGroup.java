@@ -153,7 +153,7 @@ public final class ClassicGroup extends Group implements ClassicProtocolHandler 
 
   @Override
   public boolean hasMember(String memberId, @Nullable String instanceId) {
-    return roster.containsMember(memberId) || roster.findStaticMemberId(instanceId) != null;
+    return roster.hasMember(memberId, instanceId);
   }
 
   @Override

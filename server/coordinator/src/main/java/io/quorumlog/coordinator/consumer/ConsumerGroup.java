@@ -124,7 +124,7 @@ public final class ConsumerGroup extends Group {
 
   @Override
   public boolean hasMember(String memberId, @Nullable String instanceId) {
-    return roster.containsMember(memberId) || roster.findStaticMemberId(instanceId) != null;
+    return roster.hasMember(memberId, instanceId);
   }
 
   @Override

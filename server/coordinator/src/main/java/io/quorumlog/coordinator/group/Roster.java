@@ -31,4 +31,9 @@ public interface Roster {
     String staticId = findStaticMemberId(identity.groupInstanceId());
     return identity.memberId().isEmpty() && staticId != null ? staticId : identity.memberId();
   }
+
+  /** Returns whether {@code memberId} is a member, or {@code instanceId} a static one. */
+  default boolean hasMember(String memberId, @Nullable String instanceId) {
+    return containsMember(memberId) || findStaticMemberId(instanceId) != null;
+  }
 }

@@ -40,10 +40,7 @@ final class ReassignmentWorkload extends Workload {
     settled = true;
   }
 
-  @Override
-  void findTarget(int brokerId, Consumer<Outcome<Leader>> callback) {
-    callback.accept(new Outcome<>(Errors.NONE, new Leader(brokerId, -1)));
-  }
+  
 
   @Override
   void startOperation(Leader target) {

@@ -21,10 +21,7 @@ final class TopicAdminWorkload extends Workload {
     super("admin", cluster);
   }
 
-  @Override
-  void findTarget(int brokerId, Consumer<Outcome<Leader>> callback) {
-    callback.accept(new Outcome<>(Errors.NONE, new Leader(brokerId, -1)));
-  }
+  
 
   @Override
   void startOperation(Leader target) {

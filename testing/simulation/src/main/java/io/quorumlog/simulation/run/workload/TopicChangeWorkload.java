@@ -27,10 +27,7 @@ final class TopicChangeWorkload extends Workload {
     this.partitionCount = plan.partitionCount();
   }
 
-  @Override
-  void findTarget(int brokerId, Consumer<Outcome<Leader>> callback) {
-    callback.accept(new Outcome<>(Errors.NONE, new Leader(brokerId, -1)));
-  }
+  
 
   @Override
   void startOperation(Leader target) {

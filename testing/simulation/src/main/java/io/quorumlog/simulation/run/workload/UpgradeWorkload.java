@@ -45,10 +45,7 @@ public final class UpgradeWorkload extends Workload {
     }
   }
 
-  @Override
-  void findTarget(int brokerId, Consumer<Outcome<Leader>> callback) {
-    callback.accept(new Outcome<>(Errors.NONE, new Leader(brokerId, -1)));
-  }
+  
 
   @Override
   void startOperation(Leader target) {

@@ -34,10 +34,7 @@ final class VoterChangeWorkload extends Workload {
     this.removableIds = ids.subList(MIN_VOTER_COUNT, ids.size());
   }
 
-  @Override
-  void findTarget(int brokerId, Consumer<Outcome<Leader>> callback) {
-    callback.accept(new Outcome<>(Errors.NONE, new Leader(brokerId, -1)));
-  }
+  
 
   @Override
   void startOperation(Leader target) {

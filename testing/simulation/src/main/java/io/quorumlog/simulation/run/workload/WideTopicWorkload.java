@@ -23,10 +23,7 @@ final class WideTopicWorkload extends Workload {
     this.partitions = partitions;
   }
 
-  @Override
-  void findTarget(int brokerId, Consumer<Outcome<Leader>> callback) {
-    callback.accept(new Outcome<>(Errors.NONE, new Leader(brokerId, -1)));
-  }
+  
 
   @Override
   void startOperation(Leader target) {

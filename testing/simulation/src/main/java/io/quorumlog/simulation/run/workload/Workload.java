@@ -50,8 +50,10 @@ abstract class Workload {
    */
   abstract void startOperation(Leader target);
 
-  /** Asks {@code brokerId} where operations should go. */
-  abstract void findTarget(int brokerId, Consumer<Outcome<Leader>> callback);
+  /** Asks {@code brokerId} where operations should go. By default they go to that broker itself. */
+  void findTarget(int brokerId, Consumer<Outcome<Leader>> callback) {
+    callback.accept(new Outcome<>(Errors.NONE, new Leader(brokerId, -1)));
+  }
 
   final void start() {
     simulator.schedule(
