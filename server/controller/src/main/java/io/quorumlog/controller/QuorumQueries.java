@@ -1,10 +1,10 @@
 package io.quorumlog.controller;
 
-import io.quorumlog.raft.QuorumDescription;
 import io.quorumlog.controller.liveness.BrokerContact;
 import io.quorumlog.controllerclient.QuorumStatus;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.raft.QuorumDescription;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -39,23 +39,28 @@ final class QuorumQueries {
         .liveness()
         .collectContacts(
             contacts ->
-                describeQuorum(quorum -> {
-                            List<QuorumStatus.ObserverProgress> observers =
-                                context.committed().getImage().getBrokers().stream()
-                                    .map(
-                                        broker ->
-                                            describeObserver(
-                                                broker,
-                                                contacts.get(broker.brokerId()),
-                                                quorum.commitOffset()))
-                                    .toList();
-                            responder.accept(
-                                new ControllerResponse.QuorumResult(
-                                    new QuorumStatus(quorum, observers))); })); }
+                describeQuorum(
+                    quorum -> {
+                      List<QuorumStatus.ObserverProgress> observers =
+                          context.committed().getImage().getBrokers().stream()
+                              .map(
+                                  broker ->
+                                      describeObserver(
+                                          broker,
+                                          contacts.get(broker.brokerId()),
+                                          quorum.commitOffset()))
+                              .toList();
+                      responder.accept(
+                          new ControllerResponse.QuorumResult(new QuorumStatus(quorum, observers)));
+                    }));
+  }
 
   /** Calls {@code callback} unless the leadership has ended by then. */
   void describeQuorum(Consumer<QuorumDescription> callback) {
-    context.voter().describeQuorum(quorum -> {
+    context
+        .voter()
+        .describeQuorum(
+            quorum -> {
               if (!pipeline.isClosed()) {
                 callback.accept(quorum);
               }

@@ -30,7 +30,8 @@ final class LeadershipCheck {
         if (leadership.leaderId() >= 0) {
           leaders
               .checkLeader(partition, leadership.leaderEpoch(), leadership.leaderId())
-              .ifPresent(conflict -> violations.add("metadata names brokers that conflict: " + conflict));
+              .ifPresent(
+                  conflict -> violations.add("metadata names brokers that conflict: " + conflict));
         }
       }
     }
@@ -54,7 +55,8 @@ final class LeadershipCheck {
                 .checkLeader(write.partition(), leaderEpoch, write.brokerId())
                 .ifPresent(
                     conflict ->
-                        violations.add(conflict + ": one was its leader, but another acknowledged " + write));
+                        violations.add(
+                            conflict + ": one was its leader, but another acknowledged " + write));
           }
           if (acknowledgedEpochs.getMaximumBefore(write.partition(), write.startMicros())
               > leaderEpoch) {

@@ -5,15 +5,12 @@ import io.quorumlog.metadata.TopicConfigCatalog;
 import io.quorumlog.simulation.ClusterBuilder;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.client.AdminRequests;
-import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient.Leader;
 import java.util.List;
-import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
-import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Gives a balancer that reacts to a run's little traffic work during the faults: it keeps moving
@@ -70,8 +67,6 @@ public final class BalancerWorkload extends Workload {
   void settle() {
     settled = true;
   }
-
-  
 
   @Override
   void startOperation(Leader target) {

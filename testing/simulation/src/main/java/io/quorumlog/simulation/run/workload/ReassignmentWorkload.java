@@ -4,15 +4,12 @@ import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.client.AdminRequests;
-import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient.Leader;
 import io.quorumlog.simulation.run.plan.RunPlan;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Moves partitions, those of the offsets topic included, to random brokers and replication factors.
@@ -39,8 +36,6 @@ final class ReassignmentWorkload extends Workload {
   void settle() {
     settled = true;
   }
-
-  
 
   @Override
   void startOperation(Leader target) {

@@ -2,12 +2,9 @@ package io.quorumlog.simulation.run.workload;
 
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.client.AdminRequests;
-import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient.Leader;
 import java.util.ArrayDeque;
-import java.util.function.Consumer;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
-import org.apache.kafka.common.protocol.Errors;
 
 /** Creates topics and deletes the oldest, through any broker. */
 final class TopicAdminWorkload extends Workload {
@@ -20,8 +17,6 @@ final class TopicAdminWorkload extends Workload {
   TopicAdminWorkload(SimulatedCluster cluster) {
     super("admin", cluster);
   }
-
-  
 
   @Override
   void startOperation(Leader target) {

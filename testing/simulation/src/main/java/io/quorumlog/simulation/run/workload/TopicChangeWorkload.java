@@ -3,14 +3,11 @@ package io.quorumlog.simulation.run.workload;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.Observation;
 import io.quorumlog.simulation.client.AdminRequests;
-import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient.Leader;
 import io.quorumlog.simulation.run.plan.RunPlan;
-import java.util.function.Consumer;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
-import org.apache.kafka.common.protocol.Errors;
 
 /** Adds partitions to a topic that is in use, and changes its {@code min.insync.replicas}. */
 final class TopicChangeWorkload extends Workload {
@@ -26,8 +23,6 @@ final class TopicChangeWorkload extends Workload {
     this.plan = plan;
     this.partitionCount = plan.partitionCount();
   }
-
-  
 
   @Override
   void startOperation(Leader target) {

@@ -4,11 +4,8 @@ import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.client.AdminRequests;
-import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient.Leader;
 import java.time.Duration;
-import java.util.function.Consumer;
-import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Restarts each node as a future release, and asks for that release's feature level all the time.
@@ -44,8 +41,6 @@ public final class UpgradeWorkload extends Workload {
           });
     }
   }
-
-  
 
   @Override
   void startOperation(Leader target) {

@@ -2,17 +2,14 @@ package io.quorumlog.simulation.run.workload;
 
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
-import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient.Leader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
 import org.apache.kafka.common.message.AddRaftVoterRequestData;
 import org.apache.kafka.common.message.AddRaftVoterResponseData;
 import org.apache.kafka.common.message.RemoveRaftVoterRequestData;
 import org.apache.kafka.common.message.RemoveRaftVoterResponseData;
-import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Adds and removes voters, and never updates a node's configuration. Removed controllers keep
@@ -33,8 +30,6 @@ final class VoterChangeWorkload extends Workload {
     Collections.shuffle(ids, random);
     this.removableIds = ids.subList(MIN_VOTER_COUNT, ids.size());
   }
-
-  
 
   @Override
   void startOperation(Leader target) {

@@ -3,13 +3,10 @@ package io.quorumlog.simulation.run.workload;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.client.Acks;
-import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.ProducerBatch;
 import io.quorumlog.simulation.client.SimulatedClient.Leader;
 import java.util.List;
-import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.protocol.Errors;
 
 /** Writes to random partitions of a topic that gives every broker of a large cluster replicas. */
 final class WideTopicWorkload extends Workload {
@@ -22,8 +19,6 @@ final class WideTopicWorkload extends Workload {
     this.cluster = cluster;
     this.partitions = partitions;
   }
-
-  
 
   @Override
   void startOperation(Leader target) {
