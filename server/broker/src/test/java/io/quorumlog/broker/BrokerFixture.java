@@ -56,6 +56,7 @@ final class BrokerFixture {
   final TestClient client;
   final LoadMeter loadMeter = new LoadMeter();
   long tickIntervalNanos;
+  int replicaLookupCount;
   boolean diskNearlyFull;
   boolean quorumReachable = true;
   long brokerEpoch = 1;
@@ -103,7 +104,7 @@ final class BrokerFixture {
                     "getTickIntervalNanos",
                     _ -> tickIntervalNanos,
                     "getReplica",
-                    arguments -> replicas.get((PartitionId) arguments[0]))),
+                    arguments -> { replicaLookupCount++; return replicas.get((PartitionId) arguments[0]); })),
             StubProxies.createStub(
                 LogStore.class,
                 Map.of(

@@ -396,6 +396,26 @@ class ProduceTest {
   }
 
   @Test
+  void refusesBatchesBeyondDeferralLimitWithoutVisitingQueuesAndFreesTimedOutOnes() {
+    BrokerFixture limited = new BrokerFixture(2, 1, Map.of("produce.max.deferred.bytes", "65536"));
+    limited.applyRecords(createTopicRecords("wide", 1000, Map.of()));
+    limited.setAcceptingAppends(false);
+    limited.replicaLookupCount = 0;
+    var request = createProduce("wide", createBatch("a"), IntStream.range(0, 1000).toArray());
+
+    sendProduce(limited.client, request.setTimeoutMs(100)).waitForResponse();
+
+    long overflowCount = limited.simulator.getEventCount("broker.produce_deferral_overflow");
+    assertThat(overflowCount).isGreaterThan(500);
+    assertThat(limited.replicaLookupCount).isLessThan(2000);
+
+    sendProduce(limited.client, createProduce("wide", createBatch("b"), 999).setTimeoutMs(100))
+        .waitForResponse();
+    assertThat(limited.simulator.getEventCount("broker.produce_deferral_overflow"))
+        .isEqualTo(overflowCount);
+  }
+
+  @Test
   void slowsProducerInsteadOfRefusingItWhileStoreIsOverloaded() {
     BrokerFixture limited = new BrokerFixture(2, 1, Map.of("produce.max.deferred.bytes", "8192"));
     limited.setAcceptingAppends(false);

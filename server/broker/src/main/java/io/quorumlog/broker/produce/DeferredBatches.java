@@ -1,5 +1,9 @@
 package io.quorumlog.broker.produce;
 
+import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.common.PartitionId;
+import java.util.function.Consumer;
+import java.util.Objects;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.broker.request.RequestSettings;
@@ -80,6 +84,7 @@ final class DeferredBatches {
   private final int maxQueuedBytes;
   private final ValidatorPool validators;
   private final Map<QueueKey, ArrayDeque<Entry>> queues = new LinkedHashMap<>();
+  private final Consumer<List<PartitionAppend>> timeoutListener = this::discardBatches;
   private long queuedBytes;
   private boolean isDraining;
   private boolean isDrainRequested;
@@ -98,7 +103,7 @@ final class DeferredBatches {
                 MemoryBudget.Pool.DEFERRED_BATCHES,
                 services.settings().get(RequestSettings.MAX_DEFERRED_BYTES));
     validators = new ValidatorPool(services);
-    services.metadata().addListener(ListenerStage.DEFERRED_BATCHES, _ -> drainAllQueues());
+    services.metadata().addListener(ListenerStage.DEFERRED_BATCHES, this::handleDelta);
     store.addSyncListener(this::drainQueuesInSlices);
   }
 
@@ -121,9 +126,6 @@ final class DeferredBatches {
       return;
     }
     if (queuedBytes >= maxQueuedBytes) {
-      drainAllQueues(); // discards the batches of requests that have timed out
-    }
-    if (queuedBytes >= maxQueuedBytes) {
       runtime.countEvent("broker.produce_deferral_overflow");
       append.refuseBatch(
           isLeader ? Errors.REQUEST_TIMED_OUT : Errors.NOT_LEADER_OR_FOLLOWER,
@@ -137,6 +139,7 @@ final class DeferredBatches {
       // An error would cost an acks=0 producer its records, and any other a backoff.
       append.request.suspendReading();
     }
+    append.request.timeoutListener = timeoutListener;
     queues.computeIfAbsent(key, _ -> new ArrayDeque<>()).addLast(entry);
     if (validation == null || needsConversion(key, entry)) {
       prepareOnWorker(key, entry);
@@ -208,9 +211,21 @@ final class DeferredBatches {
         });
   }
 
-  private void drainAllQueues() {
-    if (!queues.isEmpty()) {
+  /** Frees the batches of a request that has timed out, unless an earlier batch still waits. */
+  private void discardBatches(List<PartitionAppend> appends) {
+    slices.<PartitionAppend>processItems(
+        appends, append -> drainQueueAndCountUnits(new QueueKey(append)), () -> {});
+  }
+
+  /** Visits the queues or the changed partitions, whichever are fewer. */
+  private void handleDelta(MetadataDelta delta) {
+    if (queues.size() <= delta.changedPartitions().size()) {
       List.copyOf(queues.keySet()).forEach(this::drainQueue);
+      return;
+    }
+    for (PartitionId partitionId : delta.changedPartitions()) {
+      TopicImage topic = Objects.requireNonNull(delta.image().getTopic(partitionId.topicId()));
+      drainQueue(new QueueKey(topic.getName(), partitionId.partitionIndex()));
     }
   }
 
@@ -224,17 +239,19 @@ final class DeferredBatches {
     isDrainRequested = false;
     slices.<QueueKey>processItems(
         List.copyOf(queues.keySet()),
-        key -> {
-          long previousBytes = queuedBytes;
-          drainQueue(key);
-          return (int) ((previousBytes - queuedBytes) / BYTES_PER_UNIT);
-        },
+this::drainQueueAndCountUnits,
         () -> {
           isDraining = false;
           if (isDrainRequested) {
             drainQueuesInSlices();
           }
         });
+  }
+
+  private int drainQueueAndCountUnits(QueueKey key) {
+    long previousBytes = queuedBytes;
+    drainQueue(key);
+    return (int) ((previousBytes - queuedBytes) / BYTES_PER_UNIT);
   }
 
   private void drainQueue(QueueKey key) {

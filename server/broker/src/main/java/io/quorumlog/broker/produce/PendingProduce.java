@@ -1,5 +1,7 @@
 package io.quorumlog.broker.produce;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.broker.request.Deadlines;
@@ -24,6 +26,9 @@ final class PendingProduce extends Deadlines.Entry {
 
   final SequenceGaps sequenceGaps;
   final RequestContext context;
+
+  /** Gets all appends if the request times out. It is set once a batch is deferred. */
+  @Nullable Consumer<List<PartitionAppend>> timeoutListener;
 
   /** How many batches arrived for partitions that this broker did not lead. */
   int parkedCount;
@@ -98,6 +103,9 @@ final class PendingProduce extends Deadlines.Entry {
   @Override
   protected void handleTimeout() {
     finishRequest();
+    if (timeoutListener != null) {
+      timeoutListener.accept(appends);
+    }
   }
 
   private void finishRequest() {
