@@ -55,6 +55,8 @@ All are fixed unless the last section lists them.
 | A broker that was cut off from the controllers only, and deposed by its peers, kept naming itself as the leader in Metadata responses. | Review of a multi-machine run |
 | A leader that was the only ISR member and reached no follower [kept its partition](leader-authority.md#a-leader-without-followers-kept-its-partition), although an ELR member reached another replica. | Simulator, seeds 3002579, 3003731, 3004199 and 3005555 at ed4417fe |
 | After a network cut, an abandoned connection could deliver its heartbeat after its successor. The standby then no longer requested that broker's heartbeats, so a later fencing took up to 1.1 s instead of 0.4 s (`ReactionTimeChecksTest`, two of four seeds before the fix). | `FencingTimeCheck`, 19 of its first 120 seeds; none afterwards |
+| At `produce.max.deferred.bytes`, each refused batch visited every queue: 162,196 replica lookups for one request of 1,000 partitions, and now fewer than 2,000 (`ProduceTest`). A timeout now frees its own batches. | Review |
+| An isolated broker could name itself in Metadata just after its first refused write. Withholding leaders by partition had fixed that, except that the set was cached for 50 ms. Each role change now invalidates it; no test had reached that window. | `ClientRecoveryTest` under one schedule; review |
 | A follower whose syncs took over 350 ms left an ISR that needed it for its minimum, so a delay became failed writes. | Seeded simulation |
 | Each coordinator change restarted the session of a dead member, so a partition had no owner for 138 s. | Independent check |
 | Faults of several controllers got a healthy leader fenced while its peers heard it. | Simulator, 2 of 102,400 seeds |
@@ -138,7 +140,6 @@ All are fixed unless the last section lists them.
 |---|---|
 | The first acknowledgement after a controller failover can take over 1 s if the nodes share a saturated scheduler group with other processes. | 4 of 60 trials. None with the scheduling of `cluster start` or of the systemd unit: see [saturated machines](saturated-machines.md#where-the-second-goes). |
 | A librdkafka 2.14 consumer hung in a synchronous commit while brokers failed. | Probably a [deadlock in the client](dependency-contracts.md#a-librdkafka-consumer-that-hangs-in-a-commit), which scripted brokers reproduce. |
-| An isolated broker can answer a Metadata request just after its first refused write, because its last peer times out after the followers of that partition. | It failed `ClientRecoveryTest.stopsNamingItselfAsLeaderWhileIsolated` under one schedule. Refusing Metadata as soon as one leader is isolated would disconnect the clients of healthy partitions during a controller outage. |
 | With 12 brokers per core, overload or noise still causes an occasional election or false fencing. | See [the measurements of 0.1](measurements-of-0.1.md#400-brokers-on-one-machine). |
 | A machine with 100 ms of delay, or a capped disk, kept its leaderships and ISR memberships. | One run each on separate machines at ed4417fe. The detector of slow brokers did not fire, although its simulated tests pass. Not diagnosed. |
 | After a power loss of all machines at full load, one generator's consumers fell further behind for 90 s. | The topic's other group had the missing record, so nothing was lost. Reads of a backlog probably cost more CPU than the slowest machine had left. Not profiled. |

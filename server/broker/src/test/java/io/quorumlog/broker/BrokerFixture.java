@@ -104,7 +104,10 @@ final class BrokerFixture {
                     "getTickIntervalNanos",
                     _ -> tickIntervalNanos,
                     "getReplica",
-                    arguments -> { replicaLookupCount++; return replicas.get((PartitionId) arguments[0]); })),
+                    arguments -> {
+                      replicaLookupCount++;
+                      return replicas.get((PartitionId) arguments[0]);
+                    })),
             StubProxies.createStub(
                 LogStore.class,
                 Map.of(

@@ -1,13 +1,11 @@
 package io.quorumlog.broker.produce;
 
-import io.quorumlog.metadata.MetadataDelta;
-import io.quorumlog.common.PartitionId;
-import java.util.function.Consumer;
-import java.util.Objects;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.broker.request.RequestSettings;
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.ListenerStage;
+import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.runtime.MemoryBudget;
@@ -19,6 +17,8 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -239,7 +239,7 @@ final class DeferredBatches {
     isDrainRequested = false;
     slices.<QueueKey>processItems(
         List.copyOf(queues.keySet()),
-this::drainQueueAndCountUnits,
+        this::drainQueueAndCountUnits,
         () -> {
           isDraining = false;
           if (isDrainRequested) {

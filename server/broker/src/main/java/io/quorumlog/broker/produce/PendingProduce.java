@@ -1,7 +1,5 @@
 package io.quorumlog.broker.produce;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.broker.request.Deadlines;
@@ -12,8 +10,10 @@ import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.runtime.SliceScheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** A Produce request, from its arrival until all its batches are complete or it times out. */
 final class PendingProduce extends Deadlines.Entry {

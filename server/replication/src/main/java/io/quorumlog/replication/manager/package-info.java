@@ -1,5 +1,6 @@
 /**
- * {@code ReplicaManager} builds the other packages, and applies metadata changes to the replicas.
+ * {@code ReplicaManager} builds the other packages, and {@code ReplicaLifecycle} applies metadata
+ * changes to the replicas.
  */
 @NullMarked
 package io.quorumlog.replication.manager;

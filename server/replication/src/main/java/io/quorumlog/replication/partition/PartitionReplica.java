@@ -304,6 +304,7 @@ public final class PartitionReplica implements Replica {
       publishedEpoch = getLeaderEpoch();
       publishedLeader = isLeader();
       publishedCurrent = isHighWatermarkCurrent();
+      services.roleListener().run();
       listeners.notifyListeners(Listener::handleRoleChange, this);
     }
   }

@@ -10,6 +10,8 @@ import io.quorumlog.replication.tick.TickInterval;
 
 /**
  * The broker-wide components through which each replica batches its work with that of the others.
+ *
+ * @param roleListener runs whenever the published role of a replica changes
  */
 public record PartitionServices(
     ReplicationEnvironment environment,
@@ -22,4 +24,5 @@ public record PartitionServices(
     LeadershipConfirmations confirmations,
     DivergedRecords divergedRecords,
     DiskSequenceChecks diskSequenceChecks,
-    TakeoverLog takeovers) {}
+    TakeoverLog takeovers,
+    Runnable roleListener) {}

@@ -8,6 +8,7 @@ import io.quorumlog.simulation.client.OffsetRequests;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.ProducerBatch;
 import io.quorumlog.simulation.client.SimulatedClient;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,6 +22,29 @@ class ClientRecoveryTest {
   private static final String GROUP_ID = "billing";
 
   /** Clients reach a leader that the cluster does not, and ask it who leads (KIP-343). */
+  /** Each seed gives the timeouts of the broker's peers and controllers another order. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void namesItselfInNoResponseAfterItsFirstRefusedWrite(long seed) {
+    var scenario = new Scenario(Scenario.createBuilder().seed(seed));
+    scenario.runForMillis(7 * seed);
+    scenario.cluster.isolateNode(scenario.cluster.getBroker(1));
+    var write = scenario.startProduce(1, "refused");
+    var metadataClient = scenario.cluster.createClient(Duration.ofSeconds(3));
+
+    boolean wasRefused;
+    Outcome<SimulatedClient.Leader> response;
+    do {
+      wasRefused = write.isDone();
+      response =
+          scenario.callClient(
+              callback -> metadataClient.findLeader(1, scenario.partition, callback));
+    } while (!wasRefused);
+
+    assertThat(write.waitForResult().error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(response.isSuccess()).isFalse();
+  }
+
   @Test
   void stopsNamingItselfAsLeaderWhileIsolated() {
     var scenario = new Scenario();

@@ -1,0 +1,99 @@
+package io.quorumlog.replication.manager;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.replication.Replicas;
+import io.quorumlog.replication.ReplicationEnvironment;
+import io.quorumlog.replication.link.Peers;
+import io.quorumlog.replication.partition.PartitionReplica;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Determines which parts of the local image may be stale while no controller quorum is reachable.
+ */
+final class IsolationDetector {
+  private final ReplicationEnvironment environment;
+  private final Peers peers;
+  private final Collection<PartitionReplica> replicas;
+
+  /** Computed on demand, and valid until a role changes or the monitor runs. */
+  private @Nullable Map<UUID, IntSet> unconfirmedPartitions;
+
+  /** When the monitor last found a controller quorum reachable. */
+  private long lastQuorumNanos;
+
+  IsolationDetector(
+      ReplicationEnvironment environment, Peers peers, Collection<PartitionReplica> replicas) {
+    this.environment = environment;
+    this.peers = peers;
+    this.replicas = replicas;
+  }
+
+  void handleMonitorRun() {
+    if (environment.session().isQuorumReachable()) {
+      lastQuorumNanos = environment.clock().getNanos();
+    }
+    invalidatePartitions();
+  }
+
+  void invalidatePartitions() {
+    unconfirmedPartitions = null;
+  }
+
+  /** See {@link Replicas#isIsolated}. */
+  boolean isIsolated() {
+    if (environment.session().isQuorumReachable()) {
+      return false;
+    }
+    // A broker with only unreplicated partitions has no peers either, but nobody can replace it.
+    boolean hasNoLivePeer = replicas.isEmpty() || peers.areAllSilent();
+    // Brokers notice the loss of the quorum at different times, so only a later report counts.
+    long reportNanos = lastQuorumNanos + environment.config().stallTimeoutNanos();
+    return hasNoLivePeer
+        || peers.selectIds(peer -> peer.getHealth().reachesQuorumAfter(reportNanos)).length > 0;
+  }
+
+  /** See {@link Replicas#findUnconfirmedPartitions}. */
+  Map<UUID, IntSet> findUnconfirmedPartitions() {
+    if (environment.session().isQuorumReachable()) {
+      return Map.of();
+    }
+    if (unconfirmedPartitions == null) {
+      unconfirmedPartitions = computeUnconfirmedPartitions();
+    }
+    return unconfirmedPartitions;
+  }
+
+  private Map<UUID, IntSet> computeUnconfirmedPartitions() {
+    Map<UUID, IntSet> partitions = new HashMap<>();
+    for (PartitionReplica replica : replicas) {
+      if (replica.isUnconfirmedLeader() || replica.getKnownEpoch() > replica.getLeaderEpoch()) {
+        addPartition(partitions, replica.getPartitionId());
+      }
+    }
+    ClusterImage image = environment.metadata().getImage();
+    for (int peerId : peers.selectIds(peer -> peer.getHealth().isSilent())) {
+      for (PartitionId partitionId : image.listPartitionsOfBroker(peerId)) {
+        PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
+        if (((state.isrMask() | state.elrMask()) & state.getReplicaBit(peerId)) != 0) {
+          addPartition(partitions, partitionId);
+        }
+      }
+    }
+    return partitions;
+  }
+
+  private static void addPartition(Map<UUID, IntSet> partitions, PartitionId partitionId) {
+    partitions
+        .computeIfAbsent(partitionId.topicId(), _ -> new IntOpenHashSet())
+        .add(partitionId.partitionIndex());
+  }
+}
