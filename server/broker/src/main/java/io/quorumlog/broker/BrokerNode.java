@@ -56,7 +56,7 @@ public final class BrokerNode implements Node {
           "controlled.shutdown.leader.hint.ms",
           250,
           0,
-          "How long a stopping broker keeps answering clients with the new leaders of its partitions.");
+          "How long a stopping broker keeps telling clients the new leaders.");
 
   private static final Setting<Integer> NETWORK_THREAD_COUNT =
       Setting.ofInt(
@@ -64,7 +64,7 @@ public final class BrokerNode implements Node {
           3,
           0,
           64,
-          "The most threads that take over socket I/O and TLS while the broker's event loop is nearly saturated. At most half of the cores are used.");
+          "The most threads, up to half the cores, that take over socket I/O and TLS from a nearly saturated event loop.");
 
   /** Every key that a broker accepts. */
   public static final List<Setting<?>> SETTINGS =

@@ -17,7 +17,7 @@ public final class SessionSettings {
           "broker.stall.timeout.ms",
           2000,
           1,
-          "A broker whose main event loop or WAL sync makes no progress for this long, or for up to four times as long after recent delays, reports a stall. It is fenced unless most of its peers are slow too.");
+          "A broker reports a stall of its event loop or WAL sync after this long, or up to four times as long after recent delays.");
   public static final Setting<Duration> RESPONSE_TIMEOUT =
       Setting.ofMillis(
           "controller.response.timeout.ms",
@@ -35,7 +35,7 @@ public final class SessionSettings {
           "controlled.shutdown.timeout.ms",
           3000,
           1,
-          "The longest time that a stopping broker waits for its leaderships to move.");
+          "How long a stopping broker waits for its leaderships to move.");
 
   public static final List<Setting<?>> ALL =
       List.of(

@@ -11,13 +11,13 @@ public final class ControllerSettings {
           "broker.session.timeout.ms",
           300,
           20,
-          "A broker whose heartbeats have been on time is fenced when the next one is overdue by this long at all controllers. A crashed process is fenced at once.");
+          "A broker is fenced when a heartbeat is overdue by this long, or by four times its longest recent delay. A crashed one is fenced at once.");
   public static final Setting<Duration> MAX_SESSION_TIMEOUT =
       Setting.ofMillis(
           "broker.session.timeout.max.ms",
           3000,
           20,
-          "A broker's session timeout is four times the longest recent delay of its heartbeats, but at most this. It also applies to a broker that has just registered, or that only its peers reach.");
+          "The longest session timeout. It applies to a broker that has just registered, or that only its peers reach.");
   public static final Setting<Duration> SLOW_LATENCY =
       Setting.ofMillis(
           "broker.slow.latency.ms",
@@ -29,7 +29,7 @@ public final class ControllerSettings {
           "controller.stall.timeout.ms",
           3000,
           100,
-          "An active controller resigns when the thread that makes its decisions has made no progress for this long.");
+          "An active controller resigns if its decision thread makes no progress for this long.");
 
   public static final Setting<Duration> FAILBACK_DELAY =
       Setting.ofMillis(
@@ -70,7 +70,7 @@ public final class ControllerSettings {
           1024,
           1,
           1_000_000,
-          "The most administrative requests that wait on the active controller. Brokers retry the excess.");
+          "The most waiting administrative requests. Brokers retry the excess.");
 
   public static final List<Setting<?>> ALL =
       List.of(

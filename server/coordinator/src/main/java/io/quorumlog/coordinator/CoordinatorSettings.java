@@ -15,13 +15,13 @@ public final class CoordinatorSettings {
           "group.min.session.timeout.ms",
           6_000,
           1,
-          "The shortest session timeout that a member of a classic group may request.");
+          "The shortest session timeout in a classic group.");
   public static final Setting<Duration> MAX_SESSION_TIMEOUT =
       Setting.ofMillis(
           "group.max.session.timeout.ms",
           1_800_000,
           1,
-          "The longest session timeout that a member of a classic group may request.");
+          "The longest session timeout in a classic group.");
   public static final Setting<Duration> INITIAL_REBALANCE_DELAY =
       Setting.ofMillis(
           "group.initial.rebalance.delay.ms",
@@ -39,47 +39,47 @@ public final class CoordinatorSettings {
           "group.consumer.heartbeat.interval.ms",
           2_000,
           1,
-          "How often members with group.protocol=consumer send a heartbeat, which is also how they learn of a new assignment.");
+          "How often members with group.protocol=consumer send a heartbeat, and so learn of assignments.");
   public static final Setting<Duration> CONSUMER_ASSIGNMENT_HOLD =
       Setting.ofMillis(
           "group.consumer.assignment.hold.ms",
           1_000,
           0,
-          "How long the assignment of a member with group.protocol=consumer stays unchanged after it gained a partition without a committed offset. librdkafka repeats its offset reset if the assignment changes during that reset.");
+          "How long a member with group.protocol=consumer keeps its assignment after gaining a partition without a committed offset. A change would make librdkafka repeat its offset reset.");
   public static final Setting<Integer> MAX_GROUP_COUNT =
       Setting.ofInt(
           "max.groups.per.broker",
           200_000,
           1,
           Integer.MAX_VALUE,
-          "The number of groups in a broker's replicas of the offsets topic at which it refuses new ones with POLICY_VIOLATION. Empty groups count until they expire or are deleted.");
+          "The most groups in a broker's replicas of the offsets topic. Empty groups count until they expire or are deleted.");
   public static final Setting<Integer> MAX_GROUP_SIZE =
       Setting.ofInt(
           "group.max.size",
           2_000,
           1,
           10_000,
-          "The most members of one group. It also limits the member ids that are issued but not yet used.");
+          "The most members of one group, and the most unused member ids.");
   public static final Setting<Integer> MAX_GROUP_METADATA_BYTES =
       Setting.ofInt(
           "group.max.metadata.bytes",
           3 << 20,
           1,
           3 << 20,
-          "The limit on the total size of a group's member metadata, and separately on the total size of its assignments.");
+          "The limit on a group's member metadata, and separately on its assignments.");
   public static final Setting<Integer> MAX_OFFSET_METADATA_BYTES =
       Setting.ofInt(
           "offset.metadata.max.bytes",
           4096,
           0,
           Short.MAX_VALUE,
-          "The longest metadata string that may accompany a committed offset.");
+          "The longest metadata string of a committed offset.");
   public static final Setting<Duration> WRITE_TIMEOUT =
       Setting.ofMillis(
           "offsets.commit.timeout.ms",
           5_000,
           1,
-          "How long an offset commit or a membership change waits for replication before it fails with a retriable error.");
+          "How long an offset commit or membership change waits for replication.");
   public static final Setting<Integer> OFFSETS_RETENTION_MINUTES =
       Setting.ofInt(
           "offsets.retention.minutes",
@@ -99,7 +99,7 @@ public final class CoordinatorSettings {
           1 << 20,
           1,
           Integer.MAX_VALUE,
-          "The least growth of an offsets partition between two checkpoints. Each checkpoint allows the log before it to be deleted.");
+          "The least growth of an offsets partition between two checkpoints, which let the log before them be deleted.");
 
   public static final List<Setting<?>> ALL =
       List.of(

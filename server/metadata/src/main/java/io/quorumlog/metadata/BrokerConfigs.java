@@ -39,7 +39,7 @@ public record BrokerConfigs(SortedMap<Integer, Map<String, String>> overridesByB
       defineRate(
           "replica.reassignment.rate",
           50L << 20,
-          "The bytes per second that a broker sends, and that it receives, to fill added replicas which no other throttle covers. What is produced meanwhile comes on top, so a move always ends.");
+          "The bytes per second that a broker sends, and receives, to fill added replicas that no other throttle covers. New records come on top, so a move always ends.");
   public static final Setting<Boolean> CORDONED =
       new Setting<>(
           "cordoned.log.dirs",
@@ -50,7 +50,7 @@ public record BrokerConfigs(SortedMap<Integer, Map<String, String>> overridesByB
       Setting.ofBoolean(
           "replica.repair.enable",
           true,
-          "Whether the broker's replicas are rebuilt elsewhere if it stays down. Disable it during planned maintenance.");
+          "Whether the broker's replicas are rebuilt elsewhere if it stays down.");
 
   public static final int NO_CELL = -1;
 
@@ -88,7 +88,7 @@ public record BrokerConfigs(SortedMap<Integer, Map<String, String>> overridesByB
           defineRate(
               "replica.alter.log.dirs.io.max.bytes.per.second",
               Long.MAX_VALUE,
-              "Accepted for compatibility and has no effect: a broker has one data directory."));
+              "No effect: a broker has one data directory."));
 
   static final BrokerConfigs EMPTY = new BrokerConfigs(Collections.emptySortedMap());
 

@@ -9,32 +9,27 @@ import java.util.TreeMap;
 /** Limits on client connections. */
 public final class ProtocolSettings {
   public static final Setting<Integer> MAX_REQUEST_BYTES =
-      Setting.ofInt(
-          "socket.request.max.bytes",
-          100 << 20,
-          1024,
-          1 << 30,
-          "The largest request. A larger one closes its connection.");
+      Setting.ofInt("socket.request.max.bytes", 100 << 20, 1024, 1 << 30, "The largest request.");
   public static final Setting<Integer> MAX_CONNECTIONS =
       Setting.ofInt(
           "max.connections",
           100_000,
           1,
           Integer.MAX_VALUE,
-          "The most client connections. Further ones are closed on arrival, as are those beyond half of the file descriptor limit.");
+          "The most client connections, and at most half of the file descriptor limit.");
   public static final Setting<Integer> MAX_CONNECTIONS_PER_IP =
       Setting.ofInt(
           "max.connections.per.ip",
           20_000,
           0,
           Integer.MAX_VALUE,
-          "The most client connections from one address. Further ones are closed on arrival.");
+          "The most client connections from one address.");
   public static final Setting<Map<String, Integer>> MAX_CONNECTIONS_PER_IP_OVERRIDES =
       new Setting<>(
           "max.connections.per.ip.overrides",
           "",
           ProtocolSettings::parseHostLimits,
-          "Other limits for single addresses, as a comma-separated list of address:count.");
+          "Other limits for single addresses, as address:count separated by commas.");
 
   /** The keys that can also be set dynamically. */
   public static final List<Setting<?>> CONNECTION_LIMITS =
@@ -45,21 +40,21 @@ public final class ProtocolSettings {
           "connections.max.idle.ms",
           600_000,
           10,
-          "How long a client connection may have no traffic and no request in progress before it is closed.");
+          "A client connection with no traffic and no pending request is closed after this long.");
   public static final Setting<Integer> MAX_IN_FLIGHT_REQUESTS =
       Setting.ofInt(
           "connection.max.in.flight.requests",
           1024,
           1,
           1 << 20,
-          "The number of unanswered requests at which the broker stops reading from a client connection.");
+          "The unanswered requests at which reading from a client connection stops.");
   public static final Setting<Integer> MAX_BUFFERED_RESPONSE_BYTES =
       Setting.ofInt(
           "connection.max.buffered.response.bytes",
           64 << 20,
           1024,
           1 << 30,
-          "The limit on responses that wait for an earlier response or for the client to read. The broker stops reading from the connection at a sixteenth of it, and closes the connection if requests that it has already read exceed it.");
+          "The unsent responses at which a connection is closed. Reading from it stops at a sixteenth of this.");
 
   public static final Setting<Integer> MAX_CLIENT_MEMORY_BYTES =
       Setting.ofInt(
@@ -67,20 +62,20 @@ public final class ProtocolSettings {
           256 << 20,
           1 << 17,
           Integer.MAX_VALUE,
-          "The limit on requests and unsent responses of all client connections together, in heap and direct memory. The broker lowers it to fit its memory. Above half of it the broker reads more slowly, and above it the broker closes the connections that have held the most for the longest. A request may have at most half of it.");
+          "The memory for all clients' requests and unsent responses, lowered to fit the JVM. Above half of it reads slow down, and above it the connections that have held the most for the longest are closed. One request may use half.");
   public static final Setting<Duration> REQUEST_READ_TIMEOUT =
       Setting.ofMillis(
           "request.read.timeout.ms",
           5_000,
           10,
-          "How long a client may take to send a large request while other requests wait for memory, before its connection is closed.");
+          "How long a client may take to send a large request while others wait for memory.");
   public static final Setting<Integer> MAX_REQUEST_FIELDS =
       Setting.ofInt(
           "request.max.fields",
           500_000,
           100,
           Integer.MAX_VALUE,
-          "The most fields in a request, which bounds its size once decoded. A partition takes 4 to 8. A request with more closes its connection. The broker lowers it to fit its memory.");
+          "The most fields in a request, lowered to fit the JVM. A partition takes 4 to 8.");
 
   public static final List<Setting<?>> ALL =
       List.of(

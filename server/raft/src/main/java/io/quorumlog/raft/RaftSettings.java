@@ -11,7 +11,7 @@ public final class RaftSettings {
           "controller.quorum.election.timeout.ms",
           300,
           30,
-          "How long a voter receives nothing from the leader before it starts an election. The leader sends ten heartbeats in this time, and resigns after 1.1 times this time without a majority. The first elections after the loss of a leader are abandoned after half this time without progress.");
+          "A voter starts an election after this long without the leader, which sends ten heartbeats in that time and resigns after 1.1 times it without a majority.");
   public static final Setting<Duration> RECOVERY_WAIT =
       Setting.ofMillis(
           "controller.quorum.recovery.wait.ms",
@@ -29,35 +29,35 @@ public final class RaftSettings {
           "controller.quorum.disk.stall.timeout.ms",
           1000,
           10,
-          "How long a write of the metadata log may take before the voter gives up and declines leadership. A leader resigns only if the other voters also commit five times as fast.");
+          "A voter declines leadership after a metadata write that takes this long. A leader resigns only if the others commit five times as fast.");
   public static final Setting<Integer> MAX_MESSAGE_BYTES =
       Setting.ofInt(
           "controller.quorum.message.max.bytes",
           512 * 1024,
           16,
           16 * 1024 * 1024,
-          "The size of a snapshot chunk and of a batch of metadata entries on the network. A larger entry is sent alone.");
+          "The size of a snapshot chunk and of a batch of metadata entries. A larger entry is sent alone.");
   public static final Setting<Integer> MAX_SNAPSHOT_TRANSFERS =
       Setting.ofInt(
           "controller.quorum.snapshot.transfers.max",
           8,
           1,
           1024,
-          "The number of brokers to which one controller sends a snapshot at a time.");
+          "The most snapshots that one controller sends at a time.");
   public static final Setting<Long> SNAPSHOT_INTERVAL_BYTES =
       Setting.ofLong(
           "metadata.log.max.record.bytes.between.snapshots",
           4 * 1024 * 1024,
           1,
           512 * 1024 * 1024,
-          "The size of new metadata entries that triggers a snapshot, or the size of the last snapshot if that is larger. Each node lowers it by a random share of up to half.");
+          "The same limit in bytes. It is at least the size of the last snapshot.");
   public static final Setting<Integer> SNAPSHOT_INTERVAL_ENTRIES =
       Setting.ofInt(
           "metadata.log.max.entries.between.snapshots",
           10_000,
           1,
           10_000_000,
-          "The number of new metadata entries that triggers a snapshot. Each node lowers it by a random share of up to half.");
+          "The new metadata entries that trigger a snapshot, less a random share of up to half.");
   public static final Setting<Duration> SOURCE_LAG_TIMEOUT =
       Setting.ofMillis(
           "metadata.fetch.lag.timeout.ms",

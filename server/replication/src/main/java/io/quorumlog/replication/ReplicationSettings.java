@@ -11,14 +11,14 @@ public final class ReplicationSettings {
           "replica.stall.timeout.ms",
           350,
           70,
-          "How long a follower may be silent before its leader proposes to remove it from the ISR of each partition in which a write waits.  The timeout grows to four times the longest delay in the last 5 to 10 s, of that follower or of most peers, plus 0.1 s for each MB in flight. A follower that the minimum ISR needs stays for replica.lag.time.max.ms.");
+          "How long a silent follower stays in the ISRs in which a write waits. It grows with recent delays and with the bytes in flight.");
 
   public static final Setting<Duration> MAX_LAG_TIME =
       Setting.ofMillis(
           "replica.lag.time.max.ms",
           10_000,
           100,
-          "How long a follower that makes progress may stay behind, or a stalled one may stay in the ISR of an idle partition or in a minimum ISR, before its leader proposes to remove it from the ISR.");
+          "How long a follower stays in the ISR if it lags but progresses, or if it is stalled in an idle partition or a minimum ISR.");
   public static final Setting<Duration> MAX_TICK_INTERVAL =
       Setting.ofMillis(
           "replica.tick.max.ms",
@@ -45,14 +45,14 @@ public final class ReplicationSettings {
           1 << 20,
           1,
           16 << 20,
-          "The size at which a replication message is full. Catch-up uses a quarter of it. A larger batch is still sent whole.");
+          "The size of a replication message, and four times that of a catch-up message. A larger batch is sent whole.");
   public static final Setting<Integer> MAX_WAITING_APPENDS =
       Setting.ofInt(
           "replica.max.waiting.appends",
           16_384,
           1,
           1 << 24,
-          "The uncommitted batches of one partition at which its leader refuses more with a retriable error.");
+          "The uncommitted batches of one partition at which more get a retriable error.");
 
   public static final Setting<Integer> SLICE_PARTITION_COUNT =
       Setting.ofInt(
@@ -60,14 +60,14 @@ public final class ReplicationSettings {
           1024,
           1,
           1 << 20,
-          "The most replicas that a broker opens, or ISRs that it reviews, before it serves its connections again. It is also the most idle partitions that it reconciles with one peer at a time.");
+          "The most replicas that a broker opens, reviews or reconciles with one peer in one step.");
 
   public static final Setting<Duration> RETENTION_CHECK_INTERVAL =
       Setting.ofMillis(
           "log.retention.check.interval.ms",
           30_000,
           1,
-          "The pause between two sweeps that apply each topic's cleanup policy.");
+          "The pause between two sweeps that apply cleanup policies.");
   public static final List<Setting<?>> ALL =
       List.of(
           STALL_TIMEOUT,

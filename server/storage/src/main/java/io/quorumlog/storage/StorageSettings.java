@@ -10,19 +10,14 @@ public final class StorageSettings {
   private static final int MIB = 1024 * KIB;
 
   public static final Setting<Integer> WAL_FILE_BYTES =
-      Setting.ofInt(
-          "log.wal.file.bytes",
-          8 * MIB,
-          4 * KIB,
-          1024 * MIB,
-          "The size at which the write-ahead log continues in another file.");
+      Setting.ofInt("log.wal.file.bytes", 8 * MIB, 4 * KIB, 1024 * MIB, "The size of a WAL file.");
   public static final Setting<Integer> CACHE_BYTES =
       Setting.ofInt(
           "log.cache.bytes",
           64 * MIB,
           KIB,
           Integer.MAX_VALUE,
-          "The most off-heap memory that holds recent batches, or a quarter of the JVM's direct memory if that is less. It is allocated as traffic requires. Appends pause while half of it is unsynced.");
+          "The off-heap memory for recent batches, at most a quarter of the direct memory, allocated on demand. Appends pause while half of it is unsynced.");
   public static final Setting<Duration> CACHE_RETENTION =
       Setting.ofMillis(
           "log.cache.retention.ms",
@@ -35,41 +30,41 @@ public final class StorageSettings {
           32 * MIB,
           4 * KIB,
           1024 * MIB,
-          "How much write-ahead log accumulates before a checkpoint moves it to a segment. Under heavy load, or with many partitions or producers, a checkpoint covers up to four times as much. With a small heap and small batches it covers less.");
+          "How much WAL a checkpoint moves to a segment: up to four times this under heavy load or with many partitions or producers, and less with a small heap and small batches.");
   public static final Setting<Duration> CHECKPOINT_INTERVAL =
       Setting.ofMillis(
           "log.checkpoint.interval.ms",
           60_000,
           1,
-          "The longest time from a change to the next checkpoint, which also frees the disk space of deleted records.");
+          "The longest time from a change to the next checkpoint, which also frees deleted records' space.");
   public static final Setting<Integer> INDEX_INTERVAL_BYTES =
       Setting.ofInt(
           "log.index.interval.bytes",
           32 * KIB,
           1,
           16 * MIB,
-          "How much of a partition's data in a segment shares one index entry and one checksum.");
+          "The bytes of a partition that share one index entry and checksum.");
   public static final Setting<Integer> MAX_EXTENTS =
       Setting.ofInt(
           "log.index.max.extents",
           64,
           2,
           65_536,
-          "The most in-memory index entries per partition. Beyond it, adjacent entries are merged.");
+          "The most in-memory index entries per partition.");
   public static final Setting<Integer> SEGMENT_BYTES =
       Setting.ofInt(
           "log.segment.bytes",
           256 * MIB,
           16 * KIB,
           1024 * MIB,
-          "The size up to which segments are merged. Keep it at or below half of log.disk.min.free.bytes, so that a full disk has room to rewrite one.");
+          "The size up to which segments are merged. Keep it within half of log.disk.min.free.bytes, so that a full disk can rewrite one.");
   public static final Setting<Integer> SEGMENT_MERGE_THRESHOLD =
       Setting.ofInt(
           "log.segment.merge.threshold",
           1024,
           1,
           Integer.MAX_VALUE,
-          "The segment count above which the smallest adjacent segments are merged up to log.segment.bytes. Below it, they are merged up to 1/32 of that size or of the store, whichever is less. Merges pause while the broker has written more than 2.6 bytes for each that it stored.");
+          "The segment count above which merges reach log.segment.bytes instead of 1/32 of it.");
   public static final Setting<Integer> CLEANER_MIN_DEAD_PERCENT =
       Setting.ofInt(
           "log.cleaner.min.dead.percent",
@@ -83,27 +78,27 @@ public final class StorageSettings {
           64 * MIB,
           KIB,
           Integer.MAX_VALUE,
-          "The rate at which the background cleaner reads segments. Compaction may also read three times the bytes that are appended.");
+          "The cleaner's read rate. Compaction may also read three times the appended bytes.");
   public static final Setting<Integer> CLEANER_MAX_KEYS =
       Setting.ofInt(
           "log.cleaner.max.keys",
           8_000_000,
           1,
           100_000_000,
-          "How many distinct new keys one compaction of a partition covers at most. A key takes about 21 bytes, and all of them at most a tenth of the heap.");
+          "The most new keys in one compaction. Each takes about 21 bytes, and all at most a tenth of the heap.");
   public static final Setting<Long> MIN_FREE_BYTES =
       Setting.ofLong(
           "log.disk.min.free.bytes",
           512L * MIB,
           0,
           Long.MAX_VALUE,
-          "The free disk space below which appends are refused, so that checkpoints can still complete and free space.");
+          "The free disk space below which appends are refused, so that checkpoints can still free space.");
   public static final Setting<Duration> PRODUCER_EXPIRATION =
       Setting.ofMillis(
           "producer.id.expiration.ms",
           86_400_000,
           1,
-          "How long a partition remembers an idempotent producer after its last batch. Only the time in which the broker runs counts.");
+          "How long, in the broker's running time, a partition remembers an idle idempotent producer.");
 
   public static final Setting<Duration> SCRUB_INTERVAL =
       Setting.ofMillis(

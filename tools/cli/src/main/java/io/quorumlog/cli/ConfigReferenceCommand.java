@@ -6,7 +6,6 @@ import io.quorumlog.metadata.TopicConfigCatalog;
 import io.quorumlog.metadata.TopicConfigKey;
 import io.quorumlog.metadata.TopicDefaults;
 import io.quorumlog.node.NodeRole;
-import io.quorumlog.protocol.ProtocolSettings;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
@@ -42,8 +41,8 @@ final class ConfigReferenceCommand implements Runnable {
         <!-- Generated: bin/quorumlog config-reference > docs/configuration.md -->
 
         A node reads a UTF-8 properties file (`--config`), and `--set KEY=VALUE` overrides single keys. A key has
-        Kafka's name where it has Kafka's meaning. No key weakens durability: every acknowledged record is synced, and
-        there are no automatic unclean elections. [topics.md](topics.md) has the keys of topics and their defaults.
+        Kafka's name where it has Kafka's meaning. Only `partition.recovery.wait.ms` can weaken durability.
+        [topics.md](topics.md) has the keys of topics, and [security.md](security.md#quotas-and-limits) what exceeding a limit does.
 
         `quorumlog broker --config FILE --check` lists each key of a file as applied, ignored or refused, with the reason
         and the replacement. A node with a refused key prints the same report and does not start.
@@ -62,9 +61,8 @@ final class ConfigReferenceCommand implements Runnable {
         NodeRole.CONTROLLER,
         key -> !NodeRole.BROKER.acceptsKey(key) && TopicDefaults.findTopicKey(key) == null);
     System.out.printf(
-        "%n## Dynamic broker keys%n%nThese are stored in the metadata log, and override a broker's file. Set them with `kafka-configs.sh --entity-type brokers`,%nfor one broker or with `--entity-default` for all.%n");
-    printRows(
-        Stream.concat(BrokerConfigs.ALL.stream(), ProtocolSettings.CONNECTION_LIMITS.stream()));
+        "%n## Dynamic broker keys%n%nThese and the three `max.connections` keys can be stored in the metadata log, which overrides a broker's file. Use `kafka-configs.sh --entity-type brokers`,%nfor one broker or with `--entity-default` for all.%n");
+    printRows(BrokerConfigs.ALL.stream());
   }
 
   private static void printTopicReference() {

@@ -10,21 +10,21 @@ public final class AdminSettings {
       Setting.ofBoolean(
           "auto.create.topics.enable",
           true,
-          "Whether a Metadata request that permits it creates an unknown topic, with the controller's defaults.");
+          "Whether a Metadata request may create an unknown topic.");
 
   public static final Setting<Duration> METADATA_WAIT =
       Setting.ofMillis(
           "metadata.response.max.wait.ms",
           250,
           1,
-          "How long a Metadata or describe request may wait for the broker to learn the latest metadata, including the outcome of a broker failure that is being decided. A stale reply costs a client at least its 100 ms retry backoff.");
+          "How long a Metadata or describe request waits for the latest metadata, a pending failover included. A stale reply costs a client its 100 ms backoff.");
 
   public static final Setting<Duration> REQUEST_TIMEOUT =
       Setting.ofMillis(
           "admin.request.timeout.ms",
           25_000,
           1,
-          "How long a request that has no timeout of its own waits for the controller.");
+          "How long a request without its own timeout waits for the controller.");
 
   public static final Setting<Long> CACHE_SIZE_BYTES =
       Setting.ofLong(
@@ -32,7 +32,7 @@ public final class AdminSettings {
           64L << 20,
           0,
           Long.MAX_VALUE,
-          "The most memory for the encoded topics that Metadata responses share. The broker lowers it to fit its memory. 200,000 partitions take about 9 MiB.");
+          "The memory for the encoded topics of Metadata responses, lowered to fit the JVM. 200,000 partitions take about 9 MiB.");
 
   public static final Setting<Integer> LARGE_RESPONSE_PARTITION_COUNT =
       Setting.ofInt(
@@ -40,7 +40,7 @@ public final class AdminSettings {
           10_000,
           1,
           Integer.MAX_VALUE,
-          "A Metadata response with at least this many partitions is encoded on a worker, so that it does not delay produce and fetch requests.");
+          "A Metadata response with this many partitions is encoded on a worker.");
 
   public static final List<Setting<?>> ALL =
       List.of(

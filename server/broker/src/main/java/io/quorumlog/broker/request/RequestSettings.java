@@ -11,7 +11,7 @@ public final class RequestSettings {
           "request.metadata.wait.ms",
           200,
           1,
-          "How long a request that may be ahead of this broker's metadata waits for the metadata to catch up before it is refused.");
+          "How long a request that may be ahead of this broker's metadata waits for it.");
   public static final Setting<Duration> MAX_FETCH_INTERVAL =
       Setting.ofMillis(
           "fetch.coalescing.max.ms",
@@ -24,28 +24,28 @@ public final class RequestSettings {
           64 << 20,
           1024,
           Integer.MAX_VALUE,
-          "The largest size of a record batch after decompression. A larger batch is refused with MESSAGE_TOO_LARGE.");
+          "The largest record batch after decompression.");
   public static final Setting<Integer> INLINE_DECOMPRESSION_BYTES =
       Setting.ofInt(
           "produce.inline.decompression.bytes",
           256 << 10,
           0,
           Integer.MAX_VALUE,
-          "How many bytes of one Produce request are decompressed on the event loop. Its remaining batches are validated on a worker thread.");
+          "The bytes of one Produce request that are decompressed on the event loop instead of a worker.");
   public static final Setting<Integer> MAX_DECOMPRESSION_THREADS =
       Setting.ofInt(
           "produce.max.decompression.threads",
           4,
           1,
           64,
-          "The most threads that check large produced batches, and that convert batches to their topic's compression.type. One starts only when the others are busy.");
+          "The most threads that check large batches and convert them to a topic's compression.type.");
   public static final Setting<Integer> MAX_DEFERRED_BYTES =
       Setting.ofInt(
           "produce.max.deferred.bytes",
           64 << 20,
           1024,
           Integer.MAX_VALUE,
-          "The limit on produced batches that wait for validation, metadata or the disk. From a quarter of it, the broker stops reading from the connections that add to it. At the limit, batches get a retriable error.");
+          "The limit on produced batches that wait for validation, metadata or the disk. Reading from their connections stops at a quarter of it. At the limit, batches get a retriable error.");
   public static final Setting<Integer> MAX_FETCH_BYTES =
       Setting.ofInt(
           "fetch.max.bytes",
@@ -73,7 +73,7 @@ public final class RequestSettings {
           250_000,
           0,
           Integer.MAX_VALUE,
-          "The most partitions in all fetch sessions together. The broker lowers it to fit its memory.");
+          "The most partitions in all fetch sessions, lowered to fit the JVM.");
   public static final Setting<Duration> SESSION_IDLE_TIME =
       Setting.ofMillis(
           "fetch.session.max.idle.ms", 120_000, 10, "How long an unused fetch session is kept.");
@@ -84,7 +84,7 @@ public final class RequestSettings {
           1_000_000_000,
           1,
           Integer.MAX_VALUE,
-          "How many idempotent producers one user, or one anonymous address, may start on this broker per producer.id.expiration.ms. A producer counts once for each partition that it writes to, and takes about 25 bytes of disk space there. Further ones fail with POLICY_VIOLATION.");
+          "How many idempotent producers one user, or anonymous address, may start on this broker per producer.id.expiration.ms. A producer counts once per partition, where it takes about 25 bytes of disk.");
 
   public static final List<Setting<?>> ALL =
       List.of(

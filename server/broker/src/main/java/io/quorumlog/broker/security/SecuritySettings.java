@@ -29,25 +29,25 @@ public final class SecuritySettings {
           "sasl.enabled.mechanisms",
           "",
           SecuritySettings::parseMechanisms,
-          "The SASL mechanisms, of SCRAM-SHA-256, SCRAM-SHA-512 and PLAIN. PLAIN is checked against the SCRAM credentials, and needs TLS. Empty enables all that a listener permits.");
+          "Any of SCRAM-SHA-256, SCRAM-SHA-512 and PLAIN, which needs TLS. Empty enables all that a listener permits.");
   static final Setting<Duration> AUTHENTICATION_TIMEOUT =
       Setting.ofMillis(
           "sasl.authentication.timeout.ms",
           10_000,
           10,
-          "How long a client of a SASL listener may take to authenticate before its connection is closed.");
+          "How long a SASL client may take to authenticate.");
   static final Setting<Duration> FAILURE_DELAY =
       Setting.ofMillis(
           "connection.failed.authentication.delay.ms",
           100,
           0,
-          "How long the answer to a failed SASL authentication is delayed.");
+          "The delay of the answer to a failed SASL authentication.");
   static final Setting<SslPrincipalMapper> PRINCIPAL_RULES =
       new Setting<>(
           "ssl.principal.mapping.rules",
           "DEFAULT",
           SslPrincipalMapper::fromRules,
-          "Rules in Kafka's syntax that turn the subject of a client's certificate into its user name. DEFAULT keeps the whole subject.");
+          "Kafka's rules that turn a client certificate's subject into a user name. DEFAULT keeps the whole subject.");
   static final Setting<Enforcement> AUTHORIZER =
       new Setting<>(
           "authorizer.class.name",

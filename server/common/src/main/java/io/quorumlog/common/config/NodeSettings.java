@@ -27,7 +27,7 @@ public final class NodeSettings {
           "node.id",
           null,
           NodeSettings::parseNodeId,
-          "The id of this node, unique among all brokers and controllers.");
+          "This node's id, unique among brokers and controllers.");
 
   public static final Setting<String> LOG_DIRS =
       new Setting<>(
@@ -41,28 +41,28 @@ public final class NodeSettings {
           "controller.quorum.voters",
           null,
           NodeSettings::parseVoters,
-          "The controllers, as a comma-separated list of id@host:port. A new cluster starts with these voters. Later the metadata log holds the voters. A node then needs this list to find one of them, and its addresses override those of the log.");
+          "The controllers, as id@host:port separated by commas. They are a new cluster's voters. Later the list serves to find a voter, and overrides the addresses in the metadata log.");
 
   public static final Setting<Map<String, Endpoint>> LISTENERS =
       new Setting<>(
           "listeners",
           "",
           NodeSettings::parseListeners,
-          "The addresses to bind, as a comma-separated list of NAME://host:port. A broker has INTERNAL for other nodes (default 127.0.0.1:9192), and any other names for clients (default PLAINTEXT://127.0.0.1:9092). A controller has CONTROLLER (default: its entry in controller.quorum.voters).");
+          "The addresses to bind, as NAME://host:port. A broker has INTERNAL for nodes (default 127.0.0.1:9192) and any others for clients (default PLAINTEXT://127.0.0.1:9092). A controller has CONTROLLER (default: its voter address).");
 
   public static final Setting<Map<String, Endpoint>> ADVERTISED_LISTENERS =
       new Setting<>(
           "advertised.listeners",
           "",
           NodeSettings::parseListeners,
-          "The addresses at which others reach this node, where they differ from listeners.");
+          "The addresses at which others reach this node, if they differ from listeners.");
 
   public static final Setting<String> CONTROLLER_LISTENER_NAMES =
       new Setting<>(
           "controller.listener.names",
           CONTROLLER_LISTENER,
           NodeSettings::parseControllerListenerName,
-          "Always CONTROLLER. Kafka's tool reads this key from the configuration of a controller that it adds.");
+          "Always CONTROLLER. Kafka's tool reads it to add a controller.");
 
   /**
    * Lets the simulator run this code as a future release. The key is in no catalog, so a
@@ -80,19 +80,19 @@ public final class NodeSettings {
       Setting.ofString(
           "broker.rack",
           "",
-          "The rack of this node. Replicas of a partition, and the quorum's witnesses, are placed in different racks. Controllers need it only if the brokers are in exactly two racks.");
+          "This node's rack. Replicas and witnesses are spread over racks. Controllers need it only if the brokers are in exactly two.");
 
   public static final Setting<String> SECRET_FILE =
       Setting.ofString(
           "cluster.secret.file",
           "",
-          "Required. The file with the secret by which the nodes of a cluster authenticate each other. Its mode is at most 0640. A node uses the first line, and accepts any line.");
+          "Required. The file, of mode 0640 at most, with the secret by which nodes authenticate each other.");
   public static final Setting<Map<String, SecurityProtocol>> SECURITY_PROTOCOLS =
       new Setting<>(
           "listener.security.protocol.map",
           "",
           NodeSettings::parseSecurityProtocols,
-          "The protocol of each listener that is not named after one, as a comma-separated list of NAME:PROTOCOL. The protocols are PLAINTEXT, SSL, SASL_PLAINTEXT and SASL_SSL. INTERNAL:SSL,CONTROLLER:SSL encrypts the connections between nodes.");
+          "NAME:PROTOCOL for each listener that is not named after its protocol: PLAINTEXT, SSL, SASL_PLAINTEXT or SASL_SSL.");
 
   /** The keys of both roles that secure their connections. */
   public static final List<Setting<?>> SECURITY_SETTINGS =

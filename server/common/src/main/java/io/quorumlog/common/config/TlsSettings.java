@@ -23,12 +23,12 @@ public final class TlsSettings {
           "ssl.keystore.type",
           "JKS",
           StoreType.class,
-          "The format of ssl.keystore.location: JKS, PKCS12, or PEM with a PKCS#8 key and its certificate chain.");
+          "JKS, PKCS12, or PEM with a PKCS#8 key and its certificate chain.");
   public static final Setting<String> KEYSTORE_LOCATION =
       Setting.ofString(
           "ssl.keystore.location",
           "",
-          "The file with this node's private key and certificate chain. Its mode is at most 0640.");
+          "The file, of mode 0640 at most, with this node's private key and certificate chain.");
   public static final Setting<String> KEYSTORE_PASSWORD =
       Setting.ofSecret("ssl.keystore.password", "The password of a JKS or PKCS12 key store.");
   public static final Setting<String> KEY_PASSWORD =
@@ -43,16 +43,12 @@ public final class TlsSettings {
           "",
           "The certificate chain of ssl.keystore.key as PEM text.");
   public static final Setting<StoreType> TRUSTSTORE_TYPE =
-      Setting.ofEnum(
-          "ssl.truststore.type",
-          "JKS",
-          StoreType.class,
-          "The format of ssl.truststore.location: JKS, PKCS12 or PEM.");
+      Setting.ofEnum("ssl.truststore.type", "JKS", StoreType.class, "JKS, PKCS12 or PEM.");
   public static final Setting<String> TRUSTSTORE_LOCATION =
       Setting.ofString(
           "ssl.truststore.location",
           "",
-          "The file with the authorities that sign the certificates of clients and other nodes.");
+          "The file with the authorities of clients and other nodes.");
   public static final Setting<String> TRUSTSTORE_PASSWORD =
       Setting.ofSecret("ssl.truststore.password", "The password of a JKS or PKCS12 trust store.");
   public static final Setting<String> TRUSTSTORE_CERTIFICATES =
@@ -77,13 +73,13 @@ public final class TlsSettings {
           "ssl.cipher.suites",
           "",
           Setting::parseList,
-          "The cipher suites to accept, by their standard names. Empty selects Netty's defaults.");
+          "The cipher suites to accept. Empty selects Netty's defaults.");
   public static final Setting<Boolean> VERIFIES_HOST_NAME =
       new Setting<>(
           "ssl.endpoint.identification.algorithm",
           "https",
           TlsSettings::parseIdentification,
-          "With https, a node checks that another node's certificate names the host that it dialed. Empty skips that check.");
+          "With https, another node's certificate must name the dialed host. Empty skips that check.");
 
   public static final List<Setting<?>> ALL =
       List.of(

@@ -36,11 +36,11 @@ public final class SecurityAdministration {
       Setting.ofString(
           "sasl.initial.user.name",
           "admin",
-          "The user that sasl.initial.user.password belongs to. List it in the brokers' super.users.");
+          "The first user's name. List it in the brokers' super.users.");
   public static final Setting<String> INITIAL_PASSWORD =
       Setting.ofSecret(
           "sasl.initial.user.password",
-          "If set, the active controller creates the first SCRAM user with this password. It does so only in a cluster that has never had a user, so the key can be removed afterwards.");
+          "Creates the first SCRAM user, only in a cluster that has never had one. It can be removed afterwards.");
   public static final Setting<Integer> MAX_ENTRY_COUNT =
       Setting.ofInt(
           "security.max.entries",

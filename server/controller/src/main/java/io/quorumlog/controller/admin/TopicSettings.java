@@ -14,12 +14,7 @@ import java.util.stream.Stream;
  */
 public final class TopicSettings {
   public static final Setting<Integer> PARTITION_COUNT =
-      Setting.ofInt(
-          "num.partitions",
-          1,
-          1,
-          20_000,
-          "The partition count of a topic that is created without one.");
+      Setting.ofInt("num.partitions", 1, 1, 20_000, "The default partition count of new topics.");
 
   public static final Setting<Integer> REPLICATION_FACTOR =
       Setting.ofInt(
@@ -27,7 +22,7 @@ public final class TopicSettings {
           3,
           1,
           PartitionState.MAX_REPLICA_COUNT,
-          "The replication factor of a topic that is created without one.");
+          "The default replication factor of new topics.");
 
   public static final Setting<Integer> OFFSETS_PARTITION_COUNT =
       Setting.ofInt(
@@ -35,7 +30,7 @@ public final class TopicSettings {
           0,
           0,
           100_000,
-          "The partition count of the offsets topic, which never changes after its creation. 0 means 4 for each active broker at that time, and at least 120.");
+          "The offsets topic's partition count, fixed at its creation. 0 means 4 per active broker, and at least 120.");
 
   public static final Setting<Integer> OFFSETS_REPLICATION_FACTOR =
       Setting.ofInt(
@@ -51,7 +46,7 @@ public final class TopicSettings {
           0,
           0,
           Integer.MAX_VALUE,
-          "How many brokers must be active before the offsets topic is created, so that it spreads over all of them. At least offsets.topic.replication.factor brokers are always awaited.");
+          "The active brokers that the offsets topic's creation waits for, so that it spreads over all. It is at least offsets.topic.replication.factor.");
 
   public static final Setting<Integer> CELL_SIZE =
       Setting.ofInt(
@@ -59,7 +54,7 @@ public final class TopicSettings {
           PlacementConfig.DEFAULT.cellSize(),
           3,
           100_000,
-          "The usual number of brokers in a cell. The replicas of a partition, and topics that share clients, are placed in one cell. A larger cell spreads a failed broker's load more widely, and makes each client talk to more brokers.");
+          "The usual number of brokers in a cell. A larger cell spreads a failed broker's load more widely, and makes clients talk to more brokers.");
 
   public static final Setting<Integer> TOPIC_LEADER_COUNT =
       Setting.ofInt(
@@ -67,7 +62,7 @@ public final class TopicSettings {
           PlacementConfig.DEFAULT.topicLeaderCount(),
           1,
           100_000,
-          "The number of brokers that lead a topic with little traffic. Each costs every consumer of the topic a connection and its fetch requests. A topic gets more if it has over 64 partitions for each, if its cell has few topics, or once it is hot.");
+          "The brokers that lead a small topic with little traffic. Each costs every consumer a connection and its fetches.");
 
   public static final Setting<Integer> PEER_COUNT =
       Setting.ofInt(
@@ -75,7 +70,7 @@ public final class TopicSettings {
           PlacementConfig.DEFAULT.peerCount(),
           1,
           64,
-          "The number of brokers with which each broker should share partitions. Fewer peers give larger replication batches and fewer broker sets whose loss destroys a partition; more peers share a failed broker's load more widely. Uneven racks and added brokers can exceed it.");
+          "The brokers with which each should share partitions. Fewer give larger replication batches and fewer broker sets whose loss destroys a partition; more spread a failed broker's load. Uneven racks and added brokers can exceed it.");
 
   public static final Setting<Integer> MAX_REQUEST_PARTITION_COUNT =
       Setting.ofInt(
@@ -83,7 +78,7 @@ public final class TopicSettings {
           20_000,
           1,
           1_000_000,
-          "The most partitions that one metadata batch may create; more fail with POLICY_VIOLATION. Brokers split a request between topics, so this limits each topic, and a larger topic is grown in steps. Brokers apply a batch without pausing, and a much larger one can get them fenced.");
+          "The most partitions that one step may add to a topic. Brokers apply them without pausing, and many more can get them fenced.");
 
   public static final Setting<Integer> MAX_CLUSTER_PARTITION_COUNT =
       Setting.ofInt(
@@ -91,7 +86,7 @@ public final class TopicSettings {
           2_500_000,
           1,
           20_000_000,
-          "The most partitions in all topics. Every node holds about 40 bytes of metadata for each. Topics beyond it fail with POLICY_VIOLATION.");
+          "The most partitions in all topics. Each takes about 40 bytes on every node.");
 
   public static final Setting<Integer> MAX_BROKER_REPLICA_COUNT =
       Setting.ofInt(
@@ -99,20 +94,20 @@ public final class TopicSettings {
           PlacementConfig.DEFAULT.maxReplicaCount(),
           1,
           20_000_000,
-          "The most replicas that new partitions may bring one broker to. Each needs about 2 KB of the broker's heap. Topics beyond it fail with POLICY_VIOLATION.");
+          "The most replicas that new partitions may bring a broker to. Each needs about 2 KB of heap.");
   public static final Setting<Duration> REPAIR_DELAY =
       Setting.ofMillis(
           "replica.repair.delay.ms",
           1_800_000,
           0,
-          "The replicas of a broker that has been down for this long are rebuilt on other brokers.");
+          "The replicas of a broker that is down for this long are rebuilt elsewhere.");
   public static final Setting<Integer> REPAIR_MAX_DOWN_PERCENT =
       Setting.ofInt(
           "replica.repair.max.down.percent",
           10,
           0,
           100,
-          "No replica is rebuilt while more than this share of the brokers, and more than one, are down and still have replicas.");
+          "Nothing is rebuilt while more than this share of the brokers, and more than one, are down and hold replicas.");
 
   public static final List<Setting<?>> ALL =
       Stream.concat(

@@ -39,7 +39,7 @@ public final class Balancer {
           80_000,
           1,
           100_000_000,
-          "The estimated CPU time per second for a broker's traffic below which the broker never counts as hot. A move must save 0.2% of it. The default is about 3,500 small unbatched records per second with two consumer groups.");
+          "The estimated CPU time per second below which a broker is never hot. A move must save 0.2% of it. The default is about 3,500 small unbatched records/s with two groups.");
 
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
   private static final int MIN_SAMPLE_COUNT = 2;

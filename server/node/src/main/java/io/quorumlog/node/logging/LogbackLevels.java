@@ -19,7 +19,7 @@ public final class LogbackLevels implements LogLevels {
           "logger.levels",
           "",
           LogbackLevels::parseLevels,
-          "Log levels, as a comma-separated list such as io.quorumlog.raft:DEBUG. A running node follows changes to this key.");
+          "Log levels such as io.quorumlog.raft:DEBUG, separated by commas. A running node follows changes.");
 
   /** Withdraws {@code previousLevels} and sets {@code levels}. */
   public static void replaceLevels(Map<String, String> previousLevels, Map<String, String> levels) {

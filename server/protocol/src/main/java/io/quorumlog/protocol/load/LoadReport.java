@@ -29,7 +29,7 @@ public record LoadReport(
           "load.report.interval.ms",
           5000,
           100,
-          "How often brokers report their traffic to the controllers, and how often the balancer plans. Give it the same value on all nodes.");
+          "How often brokers report their traffic and the balancer plans. Keep it equal on all nodes.");
 
   public LoadReport {
     if (durationNanos <= 0) {
