@@ -268,6 +268,9 @@ final class BenchRun {
       Timeline timeline,
       ScheduledFaultObserver observer)
       throws IOException, InterruptedException, TimeoutException {
+    if (options.isSheddingDisabled) {
+      disableShedding();
+    }
     LOG.info("Warming up for {} s", workload.warmupSeconds());
     setRate(workload.recordsPerSecond());
 
@@ -293,8 +296,7 @@ final class BenchRun {
           new BacklogPhases(backlog, cluster, client, stock, lean).runPhases(steps.getLast());
     }
     if (!options.faultKinds.isEmpty() || !scheduledFaults.isEmpty()) {
-      stock.shedder.disableShedding();
-      lean.shedder.disableShedding();
+      disableShedding();
     }
     if (cluster != null && !options.faultKinds.isEmpty()) {
       injectFaults(
@@ -429,6 +431,11 @@ final class BenchRun {
       Thread.sleep(
           Duration.ofNanos(Math.min(POLL_INTERVAL.toNanos(), endNanos - System.nanoTime())));
     }
+  }
+
+  private void disableShedding() {
+    stock.shedder.disableShedding();
+    lean.shedder.disableShedding();
   }
 
   private void setRate(int recordsPerSecond) {

@@ -110,6 +110,12 @@ final class RunOptions {
   boolean usesExistingTopics;
 
   @Option(
+      names = "--no-shedding",
+      description =
+          "Queues every record, however long it waits. Use it if you inject faults during a step yourself.")
+  boolean isSheddingDisabled;
+
+  @Option(
       names = "--lean-threads",
       paramLabel = "N",
       description = "The event loops of the lean driver (default: a quarter of the cores).")

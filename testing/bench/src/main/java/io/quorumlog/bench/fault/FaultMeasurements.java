@@ -4,11 +4,14 @@ import io.quorumlog.bench.cluster.ClusterView;
 import io.quorumlog.bench.load.LatencySeries;
 import io.quorumlog.bench.load.Traffic;
 import io.quorumlog.bench.report.FaultMeasure;
+import io.quorumlog.harness.load.RecordChecker;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The measures of one fault. It takes those of the clients from the load, phase by phase. */
 final class FaultMeasurements {
@@ -17,6 +20,11 @@ final class FaultMeasurements {
   private final ClusterView affected;
   private final long initialRebalanceCount;
   private final Map<FaultMeasure, Double> values = new EnumMap<>(FaultMeasure.class);
+
+  /** The stock producers' records from before {@link #undoNanos}. */
+  private RecordChecker.@Nullable PendingRecords outageRecords;
+
+  private long undoNanos;
 
   FaultMeasurements(Traffic stock, Traffic lean, ClusterView affected) {
     this.stock = stock;
@@ -34,6 +42,8 @@ final class FaultMeasurements {
   }
 
   void endOutage() {
+    outageRecords = stock.checker.capturePendingRecords();
+    undoNanos = System.nanoTime();
     recordLatencies(FaultMeasure.OUTAGE_STALL_MS, FaultMeasure.LEAN_OUTAGE_STALL_MS);
     recordMaximum(
         FaultMeasure.OUTAGE_CONSUMER_STALL_MS,
@@ -41,6 +51,16 @@ final class FaultMeasurements {
   }
 
   void endRecovery() {
+    // A record has a latency only once it completes, which may be after the observation has ended.
+    var records = Objects.requireNonNull(outageRecords);
+    double minWaitMillis = (System.nanoTime() - undoNanos) / 1e6;
+    if (!records.areAcknowledged()) {
+      recordMaximum(FaultMeasure.RECOVERY_STALL_MS, minWaitMillis);
+      recordMaximum(FaultMeasure.STALL_MS, minWaitMillis);
+    }
+    if (records.findIncompleteRecord().isPresent()) {
+      recordMaximum(FaultMeasure.CONSUMER_STALL_MS, minWaitMillis);
+    }
     recordLatencies(FaultMeasure.RECOVERY_STALL_MS, FaultMeasure.LEAN_RECOVERY_STALL_MS);
     recordMaximum(FaultMeasure.REBALANCES, (double) (countRebalances() - initialRebalanceCount));
   }

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -188,6 +189,11 @@ public final class RecordChecker {
 
     private PendingRecords() {
       Arrays.setAll(expectedCounts, sentCounts::get);
+    }
+
+    public boolean areAcknowledged() {
+      return IntStream.range(0, expectedCounts.length)
+          .allMatch(index -> acknowledgedCounts.get(index) >= expectedCounts[index]);
     }
 
     /**
