@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The groups of nodes that fail together. Brokers and controllers are each dealt to the racks in
+ * The groups of nodes that fail together. Brokers and controllers are each assigned to the racks in
  * turn, and a host is a group of brokers within one rack. Every node still has its own address.
  *
  * @param racks empty if the brokers have no {@code broker.rack}

@@ -13,7 +13,7 @@ import java.util.Objects;
 /**
  * The epochs of the entries in a node's synced metadata log. The file is parsed by {@link
  * MetadataLogParser}, and not by the node's own code, so that a check does not depend on what the
- * node believes that it has synced.
+ * node reports as synced.
  *
  * @param startOffset the end offset of the snapshot that precedes the entries
  * @param epochs the snapshot's last epoch, followed by the epoch of each entry

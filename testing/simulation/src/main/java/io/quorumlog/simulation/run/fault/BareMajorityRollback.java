@@ -50,7 +50,7 @@ final class BareMajorityRollback {
     List<ClusterNode> brokers = new ArrayList<>(cluster.getBrokers());
     Collections.shuffle(brokers, random);
     ClusterNode holder = brokers.removeFirst();
-    ClusterNode victim = voters.get(majoritySize - 1);
+    ClusterNode faultedNode = voters.get(majoritySize - 1);
     Duration delay = Duration.ofMillis(random.nextInt(50, 1000));
     boolean reachesWitnesses = random.nextBoolean();
     LOG.info(
@@ -60,7 +60,7 @@ final class BareMajorityRollback {
         reachesWitnesses ? "the brokers" : holder);
 
     voters.subList(majoritySize, voters.size()).forEach(voter -> stopNode(voter, delay));
-    SimulatedDisk.Snapshot image = victim.getMachine().getDisk().takeSnapshot();
+    SimulatedDisk.Snapshot image = faultedNode.getMachine().getDisk().takeSnapshot();
     if (!reachesWitnesses) {
       blockLinks(voters, brokers, delay);
     }
@@ -73,7 +73,7 @@ final class BareMajorityRollback {
           voters.subList(0, majoritySize - 1).forEach(voter -> stopNode(voter, downtime));
           blockLinks(List.of(holder), voters, downtime);
           blockLinks(voters, List.of(holder), downtime);
-          stopNode(victim, Duration.ZERO);
+          stopNode(faultedNode, Duration.ZERO);
           // Segments that the network still holds would deliver the entries.
           for (ClusterNode voter : voters) {
             brokers.forEach(
@@ -82,10 +82,10 @@ final class BareMajorityRollback {
                         .getNetwork()
                         .resetConnections(voter.getMachine(), broker.getMachine()));
           }
-          if (budget.mayRollBack(victim)) {
-            LOG.info("Rolling back the disk of {}", victim);
-            budget.recordRollback(victim);
-            victim.getMachine().getDisk().restoreSnapshot(image);
+          if (budget.mayRollBack(faultedNode)) {
+            LOG.info("Rolling back the disk of {}", faultedNode);
+            budget.recordRollback(faultedNode);
+            faultedNode.getMachine().getDisk().restoreSnapshot(image);
           }
         });
   }

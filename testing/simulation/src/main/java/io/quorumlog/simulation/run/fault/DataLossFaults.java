@@ -45,10 +45,10 @@ public final class DataLossFaults {
 
   /** Destroys the data of about two thirds of {@code nodes}, as far as the budget allows. */
   void destroyDataOfMany(List<ClusterNode> nodes, Duration maxDowntime) {
-    for (ClusterNode victim : nodes) {
-      if (random.nextInt(3) != 0 && budget.mayLoseData(victim)) {
+    for (ClusterNode faultedNode : nodes) {
+      if (random.nextInt(3) != 0 && budget.mayLoseData(faultedNode)) {
         destroyData(
-            victim,
+            faultedNode,
             Duration.ofMillis(random.nextLong(maxDowntime.toMillis())),
             random.nextBoolean());
       }
@@ -100,12 +100,12 @@ public final class DataLossFaults {
    */
   void beginRecentRollback() {
     ClusterNode intactBroker = drawElement(random, cluster.getBrokers());
-    List<ClusterNode> victims =
+    List<ClusterNode> faultedNodes =
         cluster.getBrokers().stream().filter(broker -> !broker.equals(intactBroker)).toList();
-    victims.forEach(this::saveImage);
+    faultedNodes.forEach(this::saveImage);
     Duration imageAge = Duration.ofMillis(1 + random.nextInt(300));
     if (random.nextBoolean()) {
-      crashNodes(List.of(drawElement(random, victims)), imageAge);
+      crashNodes(List.of(drawElement(random, faultedNodes)), imageAge);
     }
     simulator.schedule(
         imageAge,
@@ -113,21 +113,21 @@ public final class DataLossFaults {
           // A crash is detected at once, so an election has the whole downtime to go wrong.
           crashNodes(List.of(intactBroker), FaultScheduler.MAX_FAULT_DURATION.minus(imageAge));
           boolean losesPower = random.nextInt(4) != 0;
-          for (ClusterNode victim : victims) {
-            supervisor.keepDown(victim.getMachine(), Duration.ZERO);
+          for (ClusterNode faultedNode : faultedNodes) {
+            supervisor.keepDown(faultedNode.getMachine(), Duration.ZERO);
             if (losesPower) {
-              victim.getMachine().losePower();
+              faultedNode.getMachine().losePower();
             } else {
-              victim.getMachine().crash();
+              faultedNode.getMachine().crash();
             }
-            if (budget.mayRollBack(victim)) {
-              LOG.info("Rolling back the disk of {} by {} ms", victim, imageAge.toMillis());
+            if (budget.mayRollBack(faultedNode)) {
+              LOG.info("Rolling back the disk of {} by {} ms", faultedNode, imageAge.toMillis());
               simulator.countEvent("fault.recent_image_restored");
-              budget.recordRollback(victim);
-              victim
+              budget.recordRollback(faultedNode);
+              faultedNode
                   .getMachine()
                   .getDisk()
-                  .restoreSnapshot(Objects.requireNonNull(snapshots.get(victim)));
+                  .restoreSnapshot(Objects.requireNonNull(snapshots.get(faultedNode)));
             }
           }
         });
@@ -142,26 +142,26 @@ public final class DataLossFaults {
     List<ClusterNode> controllers = new ArrayList<>(cluster.getVoters());
     Collections.shuffle(controllers, random);
     int minoritySize = controllers.size() / 2;
-    ClusterNode victim = controllers.get(minoritySize);
+    ClusterNode faultedNode = controllers.get(minoritySize);
     Duration imageAge = Duration.ofMillis(random.nextInt(100, 1000));
-    saveImage(victim);
+    saveImage(faultedNode);
     crashNodes(controllers.subList(0, minoritySize), imageAge);
     simulator.schedule(
         imageAge,
         () -> {
-          if (budget.mayLoseData(victim)) {
+          if (budget.mayLoseData(faultedNode)) {
             crashNodes(
                 controllers.subList(minoritySize + 1, controllers.size()),
                 FaultScheduler.MAX_FAULT_DURATION.minus(imageAge));
-            destroyData(victim, Duration.ZERO, false);
+            destroyData(faultedNode, Duration.ZERO, false);
           }
         });
   }
 
-  private void crashNodes(List<ClusterNode> victims, Duration downtime) {
-    for (ClusterNode victim : victims) {
-      supervisor.keepDown(victim.getMachine(), downtime);
-      victim.getMachine().crash();
+  private void crashNodes(List<ClusterNode> faultedNodes, Duration downtime) {
+    for (ClusterNode faultedNode : faultedNodes) {
+      supervisor.keepDown(faultedNode.getMachine(), downtime);
+      faultedNode.getMachine().crash();
     }
   }
 

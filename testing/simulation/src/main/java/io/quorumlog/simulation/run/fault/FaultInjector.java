@@ -166,7 +166,7 @@ final class FaultInjector {
         yield interruptDiskOperation(machine, 150);
       }
       case POWER_LOSS_OF_MANY -> {
-        List<ClusterNode> victims =
+        List<ClusterNode> faultedNodes =
             drawElement(
                     random,
                     List.of(
@@ -177,12 +177,12 @@ final class FaultInjector {
                 .stream()
                 .filter(nodes::contains)
                 .toList();
-        LOG.info("Cutting the power of {}", victims);
-        victims.forEach(victim -> victim.getMachine().losePower());
-        victims.forEach(
-            victim ->
+        LOG.info("Cutting the power of {}", faultedNodes);
+        faultedNodes.forEach(faultedNode -> faultedNode.getMachine().losePower());
+        faultedNodes.forEach(
+            faultedNode ->
                 supervisor.keepDown(
-                    victim.getMachine(), Duration.ofMillis(random.nextLong(duration.toMillis()))));
+                    faultedNode.getMachine(), Duration.ofMillis(random.nextLong(duration.toMillis()))));
         yield () -> {};
       }
       case DISK_STALL -> runThen(() -> disk.setStalled(true), () -> disk.setStalled(false));

@@ -299,23 +299,23 @@ public final class ReplicationFaults {
       return;
     }
     ClusterNode leader = getLeader(partition);
-    ClusterNode victim = followers.getFirst();
+    ClusterNode faultedNode = followers.getFirst();
     ClusterNode formerMember = followers.getLast();
-    SimulatedDisk.Snapshot image = victim.getMachine().getDisk().takeSnapshot();
+    SimulatedDisk.Snapshot image = faultedNode.getMachine().getDisk().takeSnapshot();
     stopBroker(formerMember, 0);
     supervisor.keepDown(formerMember.getMachine(), Duration.ofSeconds(1));
     keepWriting(partition);
     Runnable rollback =
         () -> {
-          if (budget.mayRollBack(victim)) {
-            LOG.info("Rolling back the disk of {}", victim);
-            budget.recordRollback(victim);
-            // A crash would get the victim fenced, which records the WAL position that exposes the
+          if (budget.mayRollBack(faultedNode)) {
+            LOG.info("Rolling back the disk of {}", faultedNode);
+            budget.recordRollback(faultedNode);
+            // A crash would get the node fenced, which records the WAL position that exposes the
             // rollback.
-            victim.getMachine().losePower();
+            faultedNode.getMachine().losePower();
             List.of(leader, formerMember).forEach(broker -> stopBroker(broker, 0));
             supervisor.keepDown(leader.getMachine(), FaultScheduler.MAX_FAULT_DURATION);
-            victim.getMachine().getDisk().restoreSnapshot(image);
+            faultedNode.getMachine().getDisk().restoreSnapshot(image);
           }
           sequence.scheduleStep(FaultScheduler.MAX_FAULT_DURATION.toMillis(), sequence::finish);
         };
