@@ -148,7 +148,6 @@ All are fixed unless the last section lists them.
 | The mixed and scattered workloads overload the eighth layout. | Placement cannot narrow an application that needs 30 brokers, or one that writes everywhere. The scattered run also reported 4,930 truncated logs. Its check compared an end offset with records that other generators wrote after the answer. That race is fixed, but the run was not repeated. |
 | Leaders moved during controller crashes, and one metadata change took 2 s after one. | At full size a live broker was fenced: see [the keyed run](full-size.md#the-keyed-load-with-cells). On 48 brokers up to 80 partitions moved during the first two of 20 controller faults. The benchmark cannot tell a balancer's move or a failback from a violation. |
 | Four client loads and three largest requests delay an unrelated producer by over 100 ms. | `bench stress` at ed4417fe. The worst is slow consumers, at 502 ms. |
-| A simulated workload throws if every controller has just restarted and none has applied its topic yet. | A defect of the simulator: seed 3006571 at ee2286aa. `SimulatedCluster.getImage` can go back to an earlier offset. |
 | In an hour's soak of fd3f8ed3, one broker that was never restarted went from 47 to 60 files, so the run failed. | The other 27 series, its disk bytes among them, were flat. Not diagnosed. |
 
 ## Found by seeded runs of ed4417fe
@@ -159,3 +158,11 @@ All are fixed unless the last section lists them.
 | 3003187 | The simulator forgot all topics once every controller had failed to start, and a workload threw. | `ClusterNode` keeps the image of its last process. |
 | `peers` fuzz input 22 | A broker applied a changed entry in the event that delivered it, before the target had ended the history checks. | The checks of that event are deferred until the frame is known to be rejected. |
 | `recoversFullyAfterFailedStartOnFullDisk` | The broker now registers before its first failed write. It had left the ELR when the test wiped the other two, so its election needed an operator. | The test wipes them before the failed start. |
+
+## Found by seeded runs after ed4417fe
+
+| Seed | Cause | Change |
+|---|---|---|
+| 6000028, large, at b9a1990c | No active controller for 1 s. Two voters lost their links right after each of their elections. Each then had the longest log and won again before the three connected voters ran. | A leader that reaches no majority before its first commit is no candidate for two election timeouts. Without that, the new case in `TakeoverTimeTest` had no leader for 60 s. Lengthening only the suspension after a resignation still took 1.25 s, because such a leader is often superseded first. |
+| 6000171, large, at b9a1990c | 47 brokers did not all get their first snapshot within 60 s. A broker that waits for a transfer tries other controllers, and left a fetch behind at each. Each of those later held a transfer slot for 1.5 s. | The broker answers a former source's chunk with `CancelTransfer`. The new case in `ReplicationTest` went from 9.8 to 3.8 simulated seconds. |
+| 3006571 at ee2286aa; 6000162, large, at b9a1990c | A defect of the simulator: `SimulatedCluster.getImage` went back when all controllers restarted, and a workload threw. | The cluster records the latest image after each event, which replaces the image that `ClusterNode` kept. |

@@ -182,7 +182,8 @@ final class FaultInjector {
         faultedNodes.forEach(
             faultedNode ->
                 supervisor.keepDown(
-                    faultedNode.getMachine(), Duration.ofMillis(random.nextLong(duration.toMillis()))));
+                    faultedNode.getMachine(),
+                    Duration.ofMillis(random.nextLong(duration.toMillis()))));
         yield () -> {};
       }
       case DISK_STALL -> runThen(() -> disk.setStalled(true), () -> disk.setStalled(false));

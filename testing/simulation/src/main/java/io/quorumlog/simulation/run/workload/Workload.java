@@ -12,9 +12,9 @@ import java.util.random.RandomGenerator;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * A client that repeats one operation. Its routing is deliberately unreliable: it uses the metadata of any
- * broker, often stays with a broker that failed it, and sometimes picks one at random, so that
- * deposed leaders get requests.
+ * A client that repeats one operation. Its routing is deliberately unreliable: it uses the metadata
+ * of any broker, often stays with a broker that failed it, and sometimes picks one at random, so
+ * that deposed leaders get requests.
  */
 abstract class Workload {
   final String name;
