@@ -57,6 +57,12 @@ public final class SegmentCleaner {
    */
   private static final int COMPACTION_READS_PER_BYTE = 3;
 
+  /**
+   * The steps that a compaction may take in one turn while it follows new records. Only its work
+   * grows while it waits, and a step of another job can take several times as long.
+   */
+  private static final int MAX_COMPACTION_STEPS_PER_TURN = 16;
+
   private final CleanerContext context;
   private final RewritePolicy policy;
   private final long minFreeBytes;
@@ -72,6 +78,7 @@ public final class SegmentCleaner {
   private final Map<JobKind, CleanerJob> jobs = new EnumMap<>(JobKind.class);
   private final Map<JobKind, ByteBuffer> windows = new EnumMap<>(JobKind.class);
   private int lastKindIndex;
+  private int turnStepCount;
   private long unthrottledBytes;
 
   /** Selecting a rewrite visits all segments, so it is repeated only after they have changed. */
@@ -165,6 +172,14 @@ public final class SegmentCleaner {
 
   /** Returns the next kind in turn that has a job or can start one, or null. */
   private @Nullable JobKind selectJob(long usableBytes) throws IOException {
+    if (JOB_KINDS.get(lastKindIndex) == JobKind.COMPACTION
+        && jobs.containsKey(JobKind.COMPACTION)
+        && unthrottledBytes > 0
+        && !isSpaceLow(usableBytes)
+        && ++turnStepCount < MAX_COMPACTION_STEPS_PER_TURN) {
+      return JobKind.COMPACTION;
+    }
+    turnStepCount = 0;
     for (int count = 0; count < JOB_KINDS.size(); count++) {
       lastKindIndex = (lastKindIndex + 1) % JOB_KINDS.size();
       JobKind kind = JOB_KINDS.get(lastKindIndex);

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.cleaner;
 
+import io.quorumlog.runtime.Disk;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.file.DamagedDataException;
@@ -68,7 +69,8 @@ final class SegmentRewrite implements CleanerJob {
     long copiedBytes = 0;
     for (; copiedCount < blocks.size() && copiedBytes < maxBytes; copiedCount++) {
       copyBlock(blocks.get(copiedCount));
-      copiedBytes += blocks.get(copiedCount).block().sizeBytes();
+      // A small block still costs the read of a page.
+      copiedBytes += Math.max(Disk.UNCACHED_ALIGNMENT_BYTES, blocks.get(copiedCount).block().sizeBytes());
     }
     if (copiedCount == blocks.size()) {
       replaceInputs();

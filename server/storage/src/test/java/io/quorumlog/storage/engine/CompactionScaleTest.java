@@ -100,6 +100,33 @@ class CompactionScaleTest {
     assertLatestRecordsAreStored();
   }
 
+  /** The deletion leaves segments that take the cleaner a minute to rewrite. */
+  @Test
+  void keepsUpWithUpdatesWhileOtherSegmentsAreRewritten() {
+    harness.startStore();
+    for (int round = 0; round < 300; round++) {
+      harness.appendSynced(1, 20, 10_000);
+      harness.appendSynced(2, 12, 10_000);
+      for (int partitionIndex = 1; partitionIndex <= 2; partitionIndex++) {
+        PartitionLog log = harness.openLog(partitionIndex);
+        log.advanceHighWatermark(log.getEndOffset());
+      }
+    }
+    harness.waitForCheckpoint();
+    harness.store.deleteLog(StoreHarness.getPartitionId(1));
+    int keyCount = 20_000;
+    long maxLogBytes = 0;
+    for (int second = 0; second < 60; second++) {
+      appendForOneSecond(4_000, () -> random.nextInt(keyCount));
+      harness.openLog(0).requestCompaction(DEFAULT_POLICY);
+      maxLogBytes = Math.max(maxLogBytes, harness.openLog(0).getSizeBytes());
+    }
+
+    assertThat(harness.simulator.getEventCount("storage.segments_rewritten")).isPositive();
+    assertThat(maxLogBytes).isLessThan(4L * keyCount * VALUE_BYTES);
+    assertLatestRecordsAreStored();
+  }
+
   private void measureSegments() {
     maxSegmentBytes = Math.max(maxSegmentBytes, harness.sumFileBytes(FileNames.SEGMENT_PREFIX));
   }
