@@ -22,9 +22,11 @@ record LogEntry(long offset, int sizeBytes, OffsetsLogRecord record) {
       WireCodec.forType(OffsetsLogRecord.class);
 
   static ByteBuf encodeBatch(OffsetsLogRecord record, long timestampMillis) {
+    ByteBuf value = Unpooled.buffer();
+    CODEC.encode(record, value);
     return Unpooled.wrappedBuffer(
         MemoryRecords.withRecords(
-                Compression.NONE, new SimpleRecord(timestampMillis, CODEC.encodeToBytes(record)))
+                Compression.NONE, new SimpleRecord(timestampMillis, null, value.nioBuffer()))
             .buffer());
   }
 

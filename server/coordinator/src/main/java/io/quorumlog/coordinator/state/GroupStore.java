@@ -106,8 +106,7 @@ public final class GroupStore {
         group.recordActivity(logOffset);
       }
       case GroupRecord.RemoveClassicMembers removal -> {
-        if (group.getMembership() instanceof ClassicMembership classic) {
-          group.removeClassicMembers(classic, removal.memberIds());
+        if (group.removeClassicMembers(removal.memberIds())) {
           group.recordActivity(logOffset);
         }
       }

@@ -1,5 +1,7 @@
 package io.quorumlog.coordinator.state;
 
+import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -21,6 +23,13 @@ public final class StoredGroup {
   private final Map<UUID, Long> agesMillis = new TreeMap<>();
 
   private Membership membership = ClassicMembership.NONE;
+
+  /**
+   * The classic members that removals have left, or null if {@link #membership} is current. The
+   * members of a large group often leave together, each with a record of its own.
+   */
+  private @Nullable Map<String, ClassicMembership.Member> remainingMembers;
+
   private long membershipBytes;
   private long offsetBytes;
 
@@ -74,6 +83,10 @@ public final class StoredGroup {
   }
 
   public Membership getMembership() {
+    if (remainingMembers != null && membership instanceof ClassicMembership classic) {
+      membership = classic.retainMembers(List.copyOf(remainingMembers.values()));
+      remainingMembers = null;
+    }
     return membership;
   }
 
@@ -138,19 +151,26 @@ public final class StoredGroup {
     setMembership(newMembership, HeapSizes.estimateMembership(newMembership));
   }
 
-  /** The members of a large group often leave together, each with a record of its own. */
-  void removeClassicMembers(ClassicMembership classic, List<String> memberIds) {
-    Set<String> removedIds = new HashSet<>(memberIds);
-    List<ClassicMembership.Member> remaining = new ArrayList<>(classic.members().size());
-    long sizeBytes = membershipBytes;
-    for (ClassicMembership.Member member : classic.members()) {
-      if (removedIds.contains(member.memberId())) {
-        sizeBytes -= HeapSizes.estimateClassicMember(member);
-      } else {
-        remaining.add(member);
+  /** Returns false if the group is not a classic one. */
+  boolean removeClassicMembers(List<String> memberIds) {
+    if (!(membership instanceof ClassicMembership classic)) {
+      return false;
+    }
+    if (remainingMembers == null) {
+      remainingMembers = new LinkedHashMap<>();
+      for (ClassicMembership.Member member : classic.members()) {
+        remainingMembers.put(member.memberId(), member);
       }
     }
-    setMembership(classic.retainMembers(Collections.unmodifiableList(remaining)), sizeBytes);
+    for (String memberId : memberIds) {
+      ClassicMembership.Member member = remainingMembers.remove(memberId);
+      membershipBytes -= member == null ? 0 : HeapSizes.estimateClassicMember(member);
+      silencesMillis.remove(memberId);
+    }
+    if (remainingMembers.isEmpty()) {
+      setMembership(classic.retainMembers(List.of()), membershipBytes);
+    }
+    return true;
   }
 
   void changeMembers(
@@ -234,7 +254,7 @@ public final class StoredGroup {
   SnapshotV2 createSnapshot() {
     return new SnapshotV2(
         groupId,
-        membership,
+        getMembership(),
         new TreeMap<>(silencesMillis),
         takeSnapshots(),
         new TreeMap<>(agesMillis));
@@ -260,6 +280,7 @@ public final class StoredGroup {
       agesMillis.clear();
     }
     membership = newMembership;
+    remainingMembers = null;
     membershipBytes = sizeBytes;
     removeSilencesOfFormerMembers();
   }

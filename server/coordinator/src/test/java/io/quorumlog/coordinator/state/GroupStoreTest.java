@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.state;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.PartitionId;
@@ -54,6 +55,37 @@ class GroupStoreTest {
         assertThat(GroupStore.decodeCheckpoint(store.captureCheckpoint().get()).getHeapBytes())
             .isEqualTo(store.getHeapBytes());
       }
+    }
+  }
+
+  @Test
+  void appliesConsecutiveRemovalsOfClassicMembers() {
+    var profile = new ClassicMembership.Profile(null, "client", "host", 1, 1, List.of());
+    List<ClassicMembership.Member> members =
+        Stream.of("a", "b", "c", "d")
+            .map(memberId -> new ClassicMembership.Member(memberId, profile, new byte[10]))
+            .toList();
+    var stable =
+        new ClassicMembership(1, ClassicMembership.Phase.STABLE, "consumer", "range", "a", members);
+    store.applyRecord(new GroupRecord.SetMembership("group", stable), 0);
+
+    removeMembers("c", "unknown", "a");
+    assertThat(GroupStore.decodeCheckpoint(store.captureCheckpoint().get()).getHeapBytes())
+        .isEqualTo(store.getHeapBytes());
+    assertThat(store.getGroup("group").getMembership())
+        .isEqualTo(stable.retainMembers(List.of(members.get(1), members.get(3))));
+
+    removeMembers("b");
+    store.applyRecord(new GroupRecord.SetMembership("group", stable), 0);
+    assertThat(store.getGroup("group").getMembership()).isEqualTo(stable);
+
+    removeMembers("a", "b", "c", "d");
+    assertThat(store.getGroup("group").getMembership()).isEqualTo(stable.retainMembers(List.of()));
+  }
+
+  private void removeMembers(String... memberIds) {
+    for (String memberId : memberIds) {
+      store.applyRecord(new GroupRecord.RemoveClassicMembers("group", List.of(memberId)), 0);
     }
   }
 
