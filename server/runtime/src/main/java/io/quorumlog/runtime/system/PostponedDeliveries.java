@@ -15,14 +15,14 @@ final class PostponedDeliveries {
   private final ArrayDeque<Runnable> otherDeliveries = new ArrayDeque<>();
   private boolean shortFirst;
 
-  /** The moving average of one connection's delivery times. A new connection is not short. */
+  /** The moving average of one connection's delivery times. A new connection becomes short after about a dozen short deliveries, so a crowd of clients that are starting is not. */
   static final class DeliveryCost {
     private static final int AVERAGED_DELIVERY_COUNT = 16;
 
     /** A delivery that the scheduler or the collector interrupts must not decide alone. */
     private static final long MAX_SAMPLE_NANOS = 4 * SHORT_DELIVERY_NANOS;
 
-    private long averageNanos = SHORT_DELIVERY_NANOS;
+    private long averageNanos = 2 * SHORT_DELIVERY_NANOS;
 
     void recordDelivery(long durationNanos) {
       averageNanos +=

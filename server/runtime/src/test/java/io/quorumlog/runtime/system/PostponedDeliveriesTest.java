@@ -17,10 +17,12 @@ class PostponedDeliveriesTest {
     var producer = new DeliveryCost();
     IntStream.range(0, 100).forEach(_ -> producer.recordDelivery(50_000));
     producer.recordDelivery(200_000_000);
+    var newMember = new DeliveryCost();
+    IntStream.range(0, 5).forEach(_ -> newMember.recordDelivery(50_000));
     var consumer = new DeliveryCost();
     consumer.recordDelivery(10_000_000);
     for (int index = 0; index < 100; index++) {
-      deliveries.addDelivery(() -> delivered.add("other"), new DeliveryCost());
+      deliveries.addDelivery(() -> delivered.add("other"), newMember);
       deliveries.addDelivery(() -> delivered.add("other"), consumer);
     }
     for (int index = 0; index < 100; index++) {
