@@ -25,11 +25,11 @@ public record MemoryBudget(long heapBytes, long directBytes) {
   public enum Pool {
     /** Requests and unsent responses, which may be in either kind of memory. */
     CLIENT_CONNECTIONS(25, 25),
-    DEFERRED_BATCHES(5, 0),
+    DEFERRED_BATCHES(4, 0),
     FETCH_SESSIONS(5, 0),
-    METADATA_RESPONSES(15, 0),
+    METADATA_RESPONSES(14, 0),
     GROUPS(12, 0),
-    PRODUCER_STATE(8, 0),
+    PRODUCER_STATE(10, 0),
     /** Segment indexes and the key maps of compaction. */
     STORAGE_INDEXES(10, 0),
     /** Recent batches in the WAL's buffers. */

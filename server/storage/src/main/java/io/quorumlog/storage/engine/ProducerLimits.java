@@ -27,9 +27,9 @@ record ProducerLimits(
         Math.min(
             budget.getLimitBytes(MemoryBudget.Pool.PRODUCER_STATE),
             8L * settings.get(StorageSettings.CACHE_BYTES));
-    long maxGrowthBytes = Math.min(MAX_GROWTH_BYTES, poolBytes / 4);
+    long maxGrowthBytes = Math.min(MAX_GROWTH_BYTES, poolBytes / 3);
     return new ProducerLimits(
-        poolBytes / 3,
+        poolBytes / 4,
         maxGrowthBytes / 5,
         maxGrowthBytes,
         Math.min(poolBytes / 16, settings.get(StorageSettings.CHECKPOINT_BYTES) / 8));
