@@ -3,6 +3,7 @@ package io.quorumlog.cli;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.harness.load.GroupReader;
 import io.quorumlog.harness.load.RecordStream;
+import io.quorumlog.launcher.BrokerConnection;
 import io.quorumlog.launcher.ClusterConfigurator;
 import io.quorumlog.launcher.ClusterDirectory;
 import io.quorumlog.launcher.ClusterManifest;
@@ -24,6 +25,8 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -117,6 +120,7 @@ final class TrainCommand implements Callable<Integer> {
       runPhase(stream);
 
       for (NodeEntry broker : manifest.listNodes(NodeRole.BROKER)) {
+        joinAndLeaveGroup(broker);
         runAction(host, "crash", broker);
         runPhase(stream);
         runAction(host, "broker", broker);
@@ -134,6 +138,27 @@ final class TrainCommand implements Callable<Integer> {
 
       runAction(host, "stop", manifest.listNodes(NodeRole.BROKER).getFirst());
       reader.finishReading(stream.finishStream());
+    }
+  }
+
+  /** Uses the consumer protocol. The broker refuses the groups that it does not coordinate. */
+  private static void joinAndLeaveGroup(NodeEntry broker) throws IOException {
+    var request =
+        new ConsumerGroupHeartbeatRequestData()
+            .setMemberId("member")
+            .setRebalanceTimeoutMs((int) START_TIMEOUT.toMillis())
+            .setSubscribedTopicNames(List.of("__consumer_offsets"))
+            .setTopicPartitions(List.of());
+    try (var connection = new BrokerConnection(broker.getEndpoint(), START_TIMEOUT)) {
+      // Consecutive ids belong to different partitions of the offsets topic.
+      for (int index = 0; index < 2 * NODES_PER_ROLE; index++) {
+        for (int memberEpoch : new int[] {0, 1, -1}) {
+          connection.sendRequest(
+              request.setGroupId("group-" + index).setMemberEpoch(memberEpoch),
+              1,
+              ConsumerGroupHeartbeatResponseData.class);
+        }
+      }
     }
   }
 

@@ -15,7 +15,10 @@ final class PostponedDeliveries {
   private final ArrayDeque<Runnable> otherDeliveries = new ArrayDeque<>();
   private boolean shortFirst;
 
-  /** The moving average of one connection's delivery times. A new connection becomes short after about a dozen short deliveries, so a crowd of clients that are starting is not. */
+  /**
+   * The moving average of one connection's delivery times. A new connection becomes short after
+   * about a dozen short deliveries, so a crowd of clients that are starting is not.
+   */
   static final class DeliveryCost {
     private static final int AVERAGED_DELIVERY_COUNT = 16;
 

@@ -1,7 +1,7 @@
 package io.quorumlog.storage.cleaner;
 
-import io.quorumlog.runtime.Disk;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.runtime.Disk;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.file.FileNames;
@@ -70,7 +70,8 @@ final class SegmentRewrite implements CleanerJob {
     for (; copiedCount < blocks.size() && copiedBytes < maxBytes; copiedCount++) {
       copyBlock(blocks.get(copiedCount));
       // A small block still costs the read of a page.
-      copiedBytes += Math.max(Disk.UNCACHED_ALIGNMENT_BYTES, blocks.get(copiedCount).block().sizeBytes());
+      copiedBytes +=
+          Math.max(Disk.UNCACHED_ALIGNMENT_BYTES, blocks.get(copiedCount).block().sizeBytes());
     }
     if (copiedCount == blocks.size()) {
       replaceInputs();
