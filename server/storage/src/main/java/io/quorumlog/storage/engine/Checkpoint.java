@@ -1,5 +1,7 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.runtime.DiskFile;
+import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.InvariantViolationException;
@@ -101,6 +103,11 @@ record Checkpoint(
   static List<Checkpoint> readCopies(Disk disk, Consumer<String> onDamage) throws IOException {
     List<Checkpoint> copies = new ArrayList<>();
     for (String name : FILE_NAMES) {
+      // Decoding is a large part of a cold start, and the copies differ only after a crash or damage.
+      if (!copies.isEmpty() && hasContentsOfFirstCopy(disk, name)) {
+        copies.add(copies.getFirst());
+        continue;
+      }
       try {
         Checkpoint copy =
             getFile(name)
@@ -164,6 +171,19 @@ record Checkpoint(
       names.add(FileNames.getFrameFileName(-number));
     }
     return names;
+  }
+
+  private static boolean hasContentsOfFirstCopy(Disk disk, String name) throws IOException {
+    return disk.containsFile(name)
+        && readContents(disk, name).equals(readContents(disk, FILE_NAMES.getFirst()));
+  }
+
+  private static ByteBuffer readContents(Disk disk, String name) throws IOException {
+    try (DiskFile file = disk.openFile(name)) {
+      ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));
+      file.read(0, contents);
+      return contents.flip();
+    }
   }
 
   private static VersionedFile<Checkpoint> getFile(String name) {
