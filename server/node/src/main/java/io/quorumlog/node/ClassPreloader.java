@@ -16,10 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the AOT cache's profiles take effect before the first failover. With {@code
- * AOTCompileEagerly} the JVM compiles a method that was hot in the training run only once the
- * classes that it uses are initialized, which for failover code would be during the failover. See
- * journal/failover-at-load.md.
+ * Initializes and links the code of a failover at start-up, so that the first failover does not.
+ * With {@code AOTCompileEagerly}, which controllers use, the JVM then also compiles the methods that
+ * were hot in the training run. See journal/failover-at-load.md.
  */
 final class ClassPreloader {
   /** Set by bin/quorumlog for a process that replays or records the profiles of an AOT cache. */
