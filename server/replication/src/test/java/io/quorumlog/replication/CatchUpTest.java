@@ -1,5 +1,7 @@
 package io.quorumlog.replication;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.PartitionId;
@@ -46,6 +48,23 @@ class CatchUpTest {
     assertThat(partitions).allMatch(partitionId -> cluster.getIsr(partitionId).size() == 3);
     assertThat(cluster.getEventCount("catch_up_disk_read")).isPositive();
     assertThat(cluster.getEventCount("shrink_proposed")).isZero();
+  }
+
+  @Test
+  void admitsRestartedSlowestFollowerToAllBusyPartitionsInOneEntry() {
+    List<PartitionId> partitions =
+        cluster.createTopic(Collections.nCopies(100, new int[] {1, 2, 3}));
+    cluster.crashAndFence(3);
+    cluster.getMachine(3).getDisk().setSyncLatency(Duration.ofMillis(15), Duration.ofMillis(15));
+    cluster.restartBroker(3);
+    Set<Long> memberships = new HashSet<>();
+    for (int step = 0; step < 1_500; step++) {
+      cluster.startAppend(1, partitions.get(step % 5), step);
+      cluster.runMillis(1);
+      memberships.add(partitions.stream().filter(id -> cluster.getIsr(id).contains(3)).count());
+    }
+
+    assertThat(memberships).containsExactlyInAnyOrder(0L, 100L);
   }
 
   @Test

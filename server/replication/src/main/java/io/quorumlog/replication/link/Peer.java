@@ -101,12 +101,17 @@ public final class Peer {
     return warmup != null;
   }
 
+  /** Returns whether the peer's warm-up does not let high watermarks wait for it yet. */
+  public boolean isUnderObservation() {
+    return warmup != null && warmup.getStage() == PeerWarmup.Stage.OBSERVING;
+  }
+
   /** Records the time from the sending of a frame until its acknowledgement. */
   void recordAckLatency(long latencyNanos) {
     if (warmup == null) {
       meanAckLatencyNanos += (latencyNanos - meanAckLatencyNanos) / ACK_SAMPLE_COUNT;
     } else {
-      warmup.recordLatency(latencyNanos, peers.getSharedAckLatencyNanos());
+      warmup.recordLatency(environment.clock().getNanos(), latencyNanos, peers.getSharedAckLatencyNanos());
     }
   }
 
@@ -271,9 +276,11 @@ public final class Peer {
       }
     }
     if (warmup != null
-        && warmup.checkCompletion(
-            environment.clock().getNanos(), link != null && link.getBacklogBytes() > 0)) {
-      warmup = null;
+        && warmup.advanceStage(
+            environment.clock().getNanos(), link != null && link.getBacklogBytes() > 0, peers.getSharedAckLatencyNanos())) {
+      if (warmup.getStage() == PeerWarmup.Stage.COMPLETE) {
+        warmup = null;
+      }
       reviewLeaders();
     }
     updateHealth();

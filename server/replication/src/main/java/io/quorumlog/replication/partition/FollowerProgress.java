@@ -161,6 +161,9 @@ final class FollowerProgress implements Follower, PeerReplica {
    */
   @Override
   public boolean canJoinIsr() {
+    if (peer.isWarmingUp() && !leader.getIsr().isBelowMinimum()) {
+      return false;
+    }
     return isCandidate() && syncedOffset >= leader.getLog().getHighWatermark();
   }
 
@@ -414,6 +417,6 @@ final class FollowerProgress implements Follower, PeerReplica {
         && !isLagging()
         && !isSlowAndSpare()
         && peer.isEligibleForIsr()
-        && (!peer.isWarmingUp() || leader.getIsr().isBelowMinimum());
+        && (!peer.isUnderObservation() || leader.getIsr().isBelowMinimum());
   }
 }
