@@ -99,8 +99,6 @@ final class BrokerFixture {
                     _ -> new ClockRange(loop.getWallClockMillis(), loop.getWallClockMillis()),
                     "getAppendTimeMillis",
                     arguments -> arguments[0],
-                    "isHandingOver",
-                    _ -> false,
                     "getNextInputNanos",
                     _ -> 0L,
                     "getTickIntervalNanos",

@@ -381,28 +381,6 @@ class ProduceTest {
     assertThat(result.currentLeader().leaderId()).isEqualTo(expectedLeaderId);
   }
 
-  @ParameterizedTest
-  @CsvSource({"apache-kafka-java, true, true", "apache-kafka-java, false, false", "librdkafka, true, false"})
-  void throttlesOnlyJavaProducerWhoseLeaderIsDeposed(
-      String softwareName, boolean isDeposed, boolean isThrottled) {
-    broker.client.sendRequest(
-        new ApiVersionsRequestData().setClientSoftwareName(softwareName),
-        3,
-        ApiVersionsResponseData.class);
-    broker.getReplica(0).commitsAutomatically = false;
-    var call = sendProduce(broker.client, createProduce(TOPIC, createBatch("a"), 0));
-    broker.runForMillis(40);
-
-    if (isDeposed) {
-      broker.applyRecords(createElectionRecords(0, 2));
-    } else {
-      broker.getReplica(0).commitAppends();
-    }
-
-    assertThat(call.waitForResponse().throttleTimeMs())
-        .isBetween(isThrottled ? 30 : 0, isThrottled ? 100 : 0);
-  }
-
   @Test
   void refusesBatchesBeyondDeferralLimit() {
     BrokerFixture limited = new BrokerFixture(2, 1, Map.of("produce.max.deferred.bytes", "1024"));

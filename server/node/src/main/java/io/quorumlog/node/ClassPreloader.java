@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Initializes and links the code of a failover at start-up, so that the first failover does not.
- * With {@code AOTCompileEagerly}, which controllers use, the JVM then also compiles the methods that
- * were hot in the training run. See journal/failover-at-load.md.
+ * With {@code AOTCompileEagerly}, which controllers use, the JVM then also compiles the methods
+ * that were hot in the training run. See journal/failover-at-load.md.
  */
 final class ClassPreloader {
   /** Set by bin/quorumlog for a process that replays or records the profiles of an AOT cache. */

@@ -39,11 +39,6 @@ public interface Replicas extends LocalReplicas {
    */
   void leaveFollowedIsrs(Runnable onComplete);
 
-  /** Returns whether {@link #leaveFollowedIsrs} has completed, so all leaderships are moving. */
-  default boolean isHandingOver() {
-    return false;
-  }
-
   /** Returns the time according to this broker and its peers. */
   default ClockRange getClockRange() {
     return ClockRange.UNKNOWN;

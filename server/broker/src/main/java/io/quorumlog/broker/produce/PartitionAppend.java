@@ -30,7 +30,6 @@ final class PartitionAppend implements Replica.AppendCallback {
   int baseSequence;
 
   private boolean usesLogAppendTime;
-  private @Nullable Replica leader;
 
   PartitionAppend(PendingProduce request, String topicName, int partitionIndex) {
     this.request = request;
@@ -47,7 +46,6 @@ final class PartitionAppend implements Replica.AppendCallback {
   /** Passes a fully validated batch to {@code leader}. */
   void appendTo(Replica leader, ByteBuffer batch, boolean usesLogAppendTime) {
     this.usesLogAppendTime = usesLogAppendTime;
-    this.leader = leader;
     logStartOffset = leader.getLog().getStartOffset();
     leader.appendBatch(Unpooled.wrappedBuffer(batch), this);
   }
@@ -69,7 +67,6 @@ final class PartitionAppend implements Replica.AppendCallback {
       this.baseOffset = baseOffset;
       logAppendTimeMillis = usesLogAppendTime ? maxTimestampMillis : -1;
     }
-    request.hasDeposedLeader |= leader != null && !leader.isLeader();
     request.handleAppendCompletion();
   }
 }

@@ -33,13 +33,8 @@ final class PendingProduce extends Deadlines.Entry {
   /** How many batches arrived for partitions that this broker did not lead. */
   int parkedCount;
 
-  /** Whether a leader was deposed between the append of a batch and its completion. */
-  boolean hasDeposedLeader;
-
   private final LeaderLookup leaders;
   private final RefusalLog refusalLog;
-  private final HandoverThrottle handoverThrottle;
-  private final long startNanos;
   private final SliceScheduler slices;
   private final int brokerId;
   private final boolean expectsResponse;
@@ -59,7 +54,6 @@ final class PendingProduce extends Deadlines.Entry {
       LeaderLookup leaders,
       SequenceGaps sequenceGaps,
       RefusalLog refusalLog,
-      HandoverThrottle handoverThrottle,
       SliceScheduler slices,
       int brokerId,
       boolean expectsResponse) {
@@ -67,8 +61,6 @@ final class PendingProduce extends Deadlines.Entry {
     this.context = context;
     this.leaders = leaders;
     this.refusalLog = refusalLog;
-    this.handoverThrottle = handoverThrottle;
-    this.startNanos = handoverThrottle.getNanos();
     this.slices = slices;
     this.brokerId = brokerId;
     this.expectsResponse = expectsResponse;
@@ -119,10 +111,6 @@ final class PendingProduce extends Deadlines.Entry {
   private void finishRequest() {
     finished = true;
     cancelTimeout();
-    if (context.getProducerProfile().isJavaClient()) {
-      throttleMillis =
-          Math.max(throttleMillis, handoverThrottle.computeThrottleMillis(startNanos, hasDeposedLeader));
-    }
     if (expectsResponse && context.ownsRecords()) {
       respondInSlices();
       return;

@@ -62,7 +62,6 @@ public final class ProduceHandler {
   private final LogStore store;
   private final LoadMeter loadMeter;
   private final RefusalLog refusalLog;
-  private final HandoverThrottle handoverThrottle;
   private final LeaderLookup leaders;
   private final Deadlines deadlines;
   private final SequenceGaps sequenceGaps;
@@ -89,7 +88,6 @@ public final class ProduceHandler {
     store = services.store();
     loadMeter = services.loadMeter();
     refusalLog = new RefusalLog(loop);
-    handoverThrottle = new HandoverThrottle(loop, replicas);
     leaders = new LeaderLookup(services);
     deadlines = new Deadlines(loop);
     sequenceGaps = new SequenceGaps(loop);
@@ -110,7 +108,7 @@ public final class ProduceHandler {
   private void handleProduce(ProduceRequestData request, RequestContext context) {
     PendingProduce pending =
         new PendingProduce(
-            context, leaders, sequenceGaps, refusalLog, handoverThrottle, slices, brokerId, request.acks() != 0);
+            context, leaders, sequenceGaps, refusalLog, slices, brokerId, request.acks() != 0);
     remainingInlineBytes = inlineDecompressionBytes;
     if (context.ownsRecords()) {
       submitInSlices(request, pending);

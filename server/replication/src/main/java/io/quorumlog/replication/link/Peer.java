@@ -111,7 +111,8 @@ public final class Peer {
     if (warmup == null) {
       meanAckLatencyNanos += (latencyNanos - meanAckLatencyNanos) / ACK_SAMPLE_COUNT;
     } else {
-      warmup.recordLatency(environment.clock().getNanos(), latencyNanos, peers.getSharedAckLatencyNanos());
+      warmup.recordLatency(
+          environment.clock().getNanos(), latencyNanos, peers.getSharedAckLatencyNanos());
     }
   }
 
@@ -277,7 +278,9 @@ public final class Peer {
     }
     if (warmup != null
         && warmup.advanceStage(
-            environment.clock().getNanos(), link != null && link.getBacklogBytes() > 0, peers.getSharedAckLatencyNanos())) {
+            environment.clock().getNanos(),
+            link != null && link.getBacklogBytes() > 0,
+            peers.getSharedAckLatencyNanos())) {
       if (warmup.getStage() == PeerWarmup.Stage.COMPLETE) {
         warmup = null;
       }

@@ -92,7 +92,8 @@ final class PeerWarmup {
     boolean isPrompt =
         excessLatencyNanos <= 0 || nowNanos - lastSampleNanos >= config.stallTimeoutNanos();
     boolean isObserved =
-        sampleCount >= MIN_SAMPLE_COUNT || nowNanos - lastBacklogNanos >= config.stallTimeoutNanos();
+        sampleCount >= MIN_SAMPLE_COUNT
+            || nowNanos - lastBacklogNanos >= config.stallTimeoutNanos();
     return (isPrompt && isObserved && nowNanos - startNanos >= config.stallTimeoutNanos())
         || nowNanos - lastBacklogNanos >= config.maxLagNanos()
         || nowNanos - startNanos >= 3 * config.maxLagNanos();

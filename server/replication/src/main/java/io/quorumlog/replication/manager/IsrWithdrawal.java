@@ -27,10 +27,6 @@ final class IsrWithdrawal {
     environment.loop().schedule(environment.config().stallTimeoutNanos(), this::complete);
   }
 
-  boolean isComplete() {
-    return isComplete;
-  }
-
   /** Called after each change of the replicas' states. */
   void checkIsrs() {
     if (!isComplete && replicas.stream().noneMatch(this::isSpareFollower)) {

@@ -158,11 +158,6 @@ public final class ReplicaManager implements Replicas {
   }
 
   @Override
-  public boolean isHandingOver() {
-    return withdrawal != null && withdrawal.isComplete();
-  }
-
-  @Override
   public long getSyncedWalPosition() {
     return environment.store().getSyncedPosition();
   }

@@ -1,13 +1,12 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.runtime.DiskFile;
-import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.runtime.VersionedFile;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.file.FileNames;
@@ -19,6 +18,7 @@ import io.quorumlog.storage.state.StoreState;
 import io.quorumlog.storage.wal.WalCursor;
 import io.quorumlog.storage.wal.WalFrame;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -103,7 +103,8 @@ record Checkpoint(
   static List<Checkpoint> readCopies(Disk disk, Consumer<String> onDamage) throws IOException {
     List<Checkpoint> copies = new ArrayList<>();
     for (String name : FILE_NAMES) {
-      // Decoding is a large part of a cold start, and the copies differ only after a crash or damage.
+      // Decoding is a large part of a cold start, and the copies differ only after a crash or
+      // damage.
       if (!copies.isEmpty() && hasContentsOfFirstCopy(disk, name)) {
         copies.add(copies.getFirst());
         continue;
