@@ -55,7 +55,7 @@ All are fixed unless the last section lists them.
 | A broker that was cut off from the controllers only, and deposed by its peers, kept naming itself as the leader in Metadata responses. | Review of a multi-machine run |
 | A leader that was the only ISR member and reached no follower [kept its partition](leader-authority.md#a-leader-without-followers-kept-its-partition), although an ELR member reached another replica. | Simulator, seeds 3002579, 3003731, 3004199 and 3005555 at ed4417fe |
 | After a network cut, an abandoned connection could deliver its heartbeat after its successor. The standby then no longer requested that broker's heartbeats, so a later fencing took up to 1.1 s instead of 0.4 s (`ReactionTimeChecksTest`, two of four seeds before the fix). | `FencingTimeCheck`, 19 of its first 120 seeds; none afterwards |
-| At `produce.max.deferred.bytes`, each refused batch visited every queue: 162,196 replica lookups for one request of 1,000 partitions, and now fewer than 2,000 (`ProduceTest`). A timeout now frees its own batches. | Review |
+| At `produce.max.deferred.bytes`, each refused batch visited every queue: 162,196 replica lookups for one request of 1,000 partitions, and now fewer than 2,000 (`ProduceBackpressureTest`). A timeout now frees its own batches. | Review |
 | An isolated broker could name itself in Metadata just after its first refused write. Withholding leaders by partition had fixed that, except that the set was cached for 50 ms. Each role change now invalidates it; no test had reached that window. | `ClientRecoveryTest` under one schedule; review |
 | A follower whose syncs took over 350 ms left an ISR that needed it for its minimum, so a delay became failed writes. | Seeded simulation |
 | Each coordinator change restarted the session of a dead member, so a partition had no owner for 138 s. | Independent check |

@@ -19,7 +19,7 @@ Many differences were generated ids, the order of entries, or the harness. The v
 
 | Defect | Test |
 |---|---|
-| Timestamp limits were ignored. One record with a timestamp in microseconds would stop a partition's retention by time. | `ProduceTest.limitsTheTimestampOfEveryRecord` |
+| Timestamp limits were ignored. One record with a timestamp in microseconds would stop a partition's retention by time. | `ProduceTimestampTest.limitsTheTimestampOfEveryRecord` |
 | LeaveGroup removed no member of a consumer group, so `removeMembersFromConsumerGroup` failed. | `ConsumerProtocolTest.administratorRemovesStaticAndDynamicMembers` |
 | A replaced static member of one got `UNKNOWN_MEMBER_ID` instead of being fenced. | `staticMemberReturnsToItsPartitions` |
 | After a revocation, a commit with the previous epoch failed for the partitions that the member had kept. | `acceptsCommitOfEarlierEpochForRetainedPartitionUntilMemberJoinsAgain` |
