@@ -2,7 +2,7 @@
 
 Each row is a failure that Kafka or another replicated system has had, and the test that stages it here. KIPs are Kafka
 Improvement Proposals, and `KAFKA-n` is at `issues.apache.org/jira/browse/KAFKA-n`. The tests restate the reports for this
-design, and some require more than the upstream fix did. [guarantees.md](guarantees.md) states what the system promises.
+design, and some require more than the upstream fix did. [guarantees.md](../docs/guarantees.md) states what the system promises.
 
     bin/maven -Dquick test -pl testing/simulation -am -Dtest='io.quorumlog.simulation.scenarios.*Test'
 
