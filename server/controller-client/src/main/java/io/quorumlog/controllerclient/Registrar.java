@@ -168,15 +168,23 @@ final class Registrar {
     if (getRegistration() != null) {
       registeredOffset = Math.min(registeredOffset, endOffset);
     } else if (endOffset >= registeredOffset) {
-      BrokerRegistration successor = metadata.getImage().getBroker(identity.nodeId());
-      runtime.halt(
-          new StartupException(
-              "the registration of node.id=%d was %s"
-                  .formatted(
-                      identity.nodeId(),
-                      successor == null
-                          ? "removed"
-                          : "replaced by the process at " + successor.internalEndpoint())));
+      runtime.halt(new StartupException(describeLostRegistration()));
     }
+  }
+
+  private String describeLostRegistration() {
+    BrokerRegistration holder = metadata.getImage().getBroker(identity.nodeId());
+    if (holder == null) {
+      return "the registration of node.id=%d was removed".formatted(identity.nodeId());
+    }
+    if (history.getPredecessors().stream()
+        .anyMatch(predecessor -> predecessor.incarnationId().equals(holder.incarnationId()))) {
+      // An ended process cannot have registered later, so the local log is not a prefix of the
+      // quorum's.
+      return "node.id=%d was registered before metadata offset %d, but its own log has other entries there: the controllers have lost committed metadata. See docs/emergencies.md before changing its data"
+          .formatted(identity.nodeId(), registeredOffset);
+    }
+    return "the registration of node.id=%d was replaced by the process at %s"
+        .formatted(identity.nodeId(), holder.internalEndpoint());
   }
 }

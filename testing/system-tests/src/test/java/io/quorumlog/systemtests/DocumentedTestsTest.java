@@ -22,7 +22,8 @@ class DocumentedTestsTest {
       Pattern.compile("@(?:Test|ParameterizedTest|Property)\\b[^;]*?\\bvoid (\\w+)\\(");
 
   @ParameterizedTest
-  @ValueSource(strings = {"docs/guarantees.md", "docs/compatibility.md", "journal/known-failures.md"})
+  @ValueSource(
+      strings = {"docs/guarantees.md", "docs/compatibility.md", "journal/known-failures.md"})
   void namesOnlyExistingTests(String page) throws IOException {
     Set<String> testNames = listTestNames();
 

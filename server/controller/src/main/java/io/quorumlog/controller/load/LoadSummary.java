@@ -96,8 +96,14 @@ public record LoadSummary(
 
   /** Reads every reported partition, so it must not run on an event loop that decides. */
   public static LoadSummary summarizeReports(ClusterImage image, List<LoadReport> allReports) {
-// The successors of a fenced broker report its partitions' traffic, which must not count twice.
-List<LoadReport> reports = allReports.stream().filter(report -> image.getBroker(report.brokerId()) instanceof BrokerRegistration broker && broker.state() != BrokerRegistration.State.FENCED).toList();
+    // The successors of a fenced broker report its partitions' traffic, which must not count twice.
+    List<LoadReport> reports =
+        allReports.stream()
+            .filter(
+                report ->
+                    image.getBroker(report.brokerId()) instanceof BrokerRegistration broker
+                        && broker.state() != BrokerRegistration.State.FENCED)
+            .toList();
     List<BrokerRow> brokers = new ArrayList<>();
     List<PartitionRow> partitions = new ArrayList<>();
     for (LoadReport report : reports) {

@@ -32,10 +32,10 @@ class LoadReportTest {
         "the read is reported", () -> summarizeLoad(active).total().recordsOut() > 0);
 
     scenario.crashAndFence(5);
-scenario.runForMillis(100);
-assertThat(summarizeLoad(active).brokers()).extracting("brokerId").doesNotContain(5);
-scenario.runForMillis(3400);
-assertThat(((ControllerNode) active.getNode()).getLoadReports().listReports()).hasSize(4);
+    scenario.runForMillis(100);
+    assertThat(summarizeLoad(active).brokers()).extracting("brokerId").doesNotContain(5);
+    scenario.runForMillis(3400);
+    assertThat(((ControllerNode) active.getNode()).getLoadReports().listReports()).hasSize(4);
     assertThat(summarizeLoad(active).brokers()).extracting("brokerId").containsExactly(1, 2, 3, 4);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
+import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulation.ClusterNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -45,6 +46,41 @@ class OperatorRecoveryTest {
     wipeControllers();
     restoreControllersFromBroker(4);
     scenario.waitUntilConverged();
+  }
+
+  @Test
+  void namesLostMetadataWhenOneBrokerMissesTheRestore() {
+    scenario.cluster.stopCheckingHistory();
+    List<ClusterNode> restoredNodes =
+        scenario.cluster.getNodes().stream()
+            .filter(node -> !node.equals(scenario.cluster.getBroker(5)))
+            .toList();
+    cutPowerOfAllNodes();
+    List<SimulatedDisk.Snapshot> backups =
+        restoredNodes.stream().map(node -> node.getMachine().getDisk().takeSnapshot()).toList();
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+    for (int index = 0; index < 30; index++) {
+      scenario.cluster.createPartition("lost-" + index, List.of(3, 4, 5));
+    }
+    scenario.runForMillis(1000);
+    cutPowerOfAllNodes();
+    for (int index = 0; index < backups.size(); index++) {
+      restoredNodes.get(index).getMachine().getDisk().restoreSnapshot(backups.get(index));
+    }
+    restoredNodes.forEach(scenario::startNode);
+    scenario.waitForActiveController();
+    scenario.simulator.allowHalts(halt -> halt.machine().equals(scenario.getMachine(5)));
+
+    scenario.startStoppedNodes();
+    scenario.runForMillis(5000);
+
+    assertThat(scenario.simulator.getHalts().getFirst().cause())
+        .hasMessageContaining("the controllers have lost committed metadata");
+  }
+
+  private void cutPowerOfAllNodes() {
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
   }
 
   private void wipeControllers() {
