@@ -126,8 +126,10 @@ def check_committed_offsets_are_current(history):
         ordered_commits = sorted(commits[group], key=lambda commit: commit.end)
         for query in queries:
             last_index = bisect.bisect_left(ordered_commits, query.start, key=lambda commit: commit.end) - 1
+            # Only acknowledgements have a time. The first one after the query may be of a commit that was in flight.
+            next_index = bisect.bisect_right(ordered_commits, query.end, key=lambda commit: commit.end)
             is_current = query.offset >= get_floor(query.start) or any(
-                commit.offset == query.offset for commit in ordered_commits[last_index:])
+                commit.offset == query.offset for commit in ordered_commits[last_index:next_index + 1])
             yield None if is_current else f"{ordered_commits[last_index]} was acknowledged before {query}"
 
 

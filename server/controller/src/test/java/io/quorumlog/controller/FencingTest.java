@@ -80,6 +80,24 @@ class FencingTest {
   }
 
   @Test
+  void restoresLeadershipPromptlyToBrokerThatWasOnlyCutOff() {
+    var cluster = new ControlPlane(3, 5, 3);
+    PartitionId partitionId = cluster.createPartition(1, 2, 3);
+    var network = cluster.simulator.getNetwork();
+
+    network.partition(cluster.controllerMachines, cluster.getBrokerMachines(1));
+    cluster.waitForState(1, State.FENCED, 410);
+    assertThat(cluster.getPartition(partitionId).leaderId()).isIn(2, 3);
+
+    network.heal();
+    cluster.waitForState(1, State.ACTIVE, 1000);
+    cluster.waitUntil(
+        "the preferred replica leads",
+        2000,
+        () -> cluster.getPartition(partitionId).leaderId() == 1);
+  }
+
+  @Test
   void extendsSessionOnlyAfterDelaysOfTheSameBroker() {
     var cluster = new ControlPlane(21, 5, 9);
     delayHeartbeats(cluster, 2, 3, 4);

@@ -43,7 +43,7 @@ class BalancerConvergenceTest {
     assertThat(cluster.load.computeRequestRate(cluster.getImage()))
         .isLessThan(1.05 * hinted.load.computeRequestRate(hinted.getImage()));
     assertThat(cluster.countLeadersPerApplication().getAverage())
-        .isLessThan(1.35 * brokerCount / applicationCount);
+        .isLessThanOrEqualTo(1.25 * brokerCount / applicationCount);
     assertThat(cluster.copiedReplicaCount).isLessThan((long) (1.05 * 1500 * brokerCount));
     assertSoundLayout(cluster);
   }

@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.scenarios;
 
+import org.apache.kafka.common.protocol.Errors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -82,6 +83,38 @@ class DiskFailureTest {
       scenario.getMachine(brokerId).crash();
       scenario.getDisk(brokerId).wipe();
     }
+    failStartOnFullDisk(scenario);
+
+    scenario.startStoppedNodes();
+
+    scenario.assertReplicasHold(values);
+  }
+
+  /** Nothing shows that the ISR committed no record without broker 1, so an operator elects it. */
+  @Test
+  void keepsRecordsOfFormerIsrMemberAfterFailedStartOnFullDisk() {
+    var scenario = new Scenario();
+    scenario.simulator.allowHalts(halt -> halt.cause() instanceof IOException);
+    List<String> values = Scenario.createValues("acknowledged", 20);
+    scenario.produceValues(values);
+    scenario.getMachine(1).losePower();
+    failStartOnFullDisk(scenario);
+    scenario.cluster.waitUntil(
+        "broker 1 is in neither the ISR nor the ELR",
+        () -> !scenario.getState().isInSync(1) && scenario.getState().elrMask() == 0);
+
+    for (int brokerId : List.of(2, 3)) {
+      scenario.getMachine(brokerId).crash();
+      scenario.getDisk(brokerId).wipe();
+    }
+    scenario.startStoppedNodes();
+    scenario.assertStaysLeaderless();
+    assertThat(scenario.electUncleanLeaders()).containsOnly(Errors.NONE);
+
+    scenario.assertReplicasHold(values);
+  }
+
+  private static void failStartOnFullDisk(Scenario scenario) {
     scenario.getDisk(1).setFull(true);
     try {
       scenario.startBrokers(1);
@@ -91,11 +124,7 @@ class DiskFailureTest {
     } catch (StartupException e) {
       assertThat(e).hasMessageContaining("No space left");
     }
-
     scenario.getDisk(1).setFull(false);
-    scenario.startStoppedNodes();
-
-    scenario.assertReplicasHold(values);
   }
 
   /**
