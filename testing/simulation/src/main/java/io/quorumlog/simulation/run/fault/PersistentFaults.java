@@ -28,7 +28,6 @@ public final class PersistentFaults {
     HOST_FAILURE,
     RACK_FAILURE,
     CONTROLLER_FAILURE,
-    /** At most one, because after two restarts a partition may have to wait for a third broker. */
     BROKER_RESTART,
     BROKER_LINK_CUTS,
     CONTROLLER_LINK_CUTS,
@@ -52,12 +51,8 @@ public final class PersistentFaults {
 
   /** Schedules one to four faults, half of them at the same instant. */
   public void beginFaults() {
-    List<Kind> kinds = new ArrayList<>(List.of(Kind.values()));
     for (int count = random.nextInt(1, 5); count > 0; count--) {
-      Kind kind = drawElement(random, kinds);
-      if (kind == Kind.BROKER_RESTART) {
-        kinds.remove(kind);
-      }
+      Kind kind = drawElement(random, List.of(Kind.values()));
       simulator.schedule(
           Duration.ofNanos(random.nextBoolean() ? 0 : random.nextLong(INJECTION_PERIOD.toNanos())),
           () -> injectFault(kind));
