@@ -1,6 +1,7 @@
 package io.quorumlog.controller;
 
 import io.quorumlog.common.ChangeCause;
+import io.quorumlog.controller.leadership.Failback;
 import io.quorumlog.controller.leadership.SlowLeaderMoves;
 import io.quorumlog.controller.liveness.BrokerContact;
 import io.quorumlog.controller.liveness.SlowBrokerDetector;
@@ -63,7 +64,13 @@ final class SlowBrokerMaintenance {
       records.add(new MetadataRecord.SetSlowBrokers(List.copyOf(slowBrokerIds)));
     }
     records.addAll(
-        SlowLeaderMoves.planBatch(image, slowBrokerIds, context.tracker()::getLeaderCount));
+        SlowLeaderMoves.planBatch(
+            image,
+            slowBrokerIds,
+            context.tracker()::getLeaderCount,
+            brokerId ->
+                context.config().failback().assessCapacity(heartbeats.get(brokerId))
+                    == Failback.Capacity.AMPLE));
     pipeline.appendRecords(ChangeCause.SLOW_BROKER, records);
     pipeline.runAfterCommit(this::scheduleRound);
   }

@@ -7,15 +7,25 @@ import io.quorumlog.metadata.PartitionState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
 /** Moves leaderships from slow brokers to other ISR members. The new leaders shrink the ISRs. */
 public final class SlowLeaderMoves {
   private SlowLeaderMoves() {}
 
-  /** {@code leaderCounts} maps a broker id to the number of partitions that it leads. */
+  /**
+   * Plans the moves.
+   *
+   * @param leaderCounts maps a broker id to the number of partitions that it leads
+   * @param hasSpareCapacity selects the preferred new leaders. More leaderships on a saturated
+   *     machine would delay writes for longer than the slow broker does.
+   */
   public static List<MetadataRecord> planBatch(
-      ClusterImage image, Set<Integer> slowBrokerIds, IntUnaryOperator leaderCounts) {
+      ClusterImage image,
+      Set<Integer> slowBrokerIds,
+      IntUnaryOperator leaderCounts,
+      IntPredicate hasSpareCapacity) {
     ChangeBatch batch = new ChangeBatch(image);
     LeaderSelector selector = new LeaderSelector(leaderCounts);
     for (int brokerId : slowBrokerIds) {
@@ -24,16 +34,24 @@ public final class SlowLeaderMoves {
       }
       for (PartitionId partitionId : image.listPartitionsOfBroker(brokerId)) {
         PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
-        int candidateMask = state.isrMask();
-        for (int replicaId : state.replicas()) {
-          candidateMask &= slowBrokerIds.contains(replicaId) ? ~state.getReplicaBit(replicaId) : ~0;
-        }
+        int candidateMask =
+            selectIsrMembers(state, replicaId -> !slowBrokerIds.contains(replicaId));
         if (state.leaderId() == brokerId && candidateMask != 0) {
-          batch.addIsrChange(
-              partitionId, state, selector.selectLeader(state, candidateMask), state.isrMask());
+          int preferredMask = candidateMask & selectIsrMembers(state, hasSpareCapacity);
+          int leaderId =
+              selector.selectLeader(state, preferredMask == 0 ? candidateMask : preferredMask);
+          batch.addIsrChange(partitionId, state, leaderId, state.isrMask());
         }
       }
     }
     return batch.buildRecords();
+  }
+
+  private static int selectIsrMembers(PartitionState state, IntPredicate condition) {
+    int replicaMask = 0;
+    for (int replicaId : state.replicas()) {
+      replicaMask |= condition.test(replicaId) ? state.getReplicaBit(replicaId) : 0;
+    }
+    return replicaMask & state.isrMask();
   }
 }

@@ -3,14 +3,16 @@ package io.quorumlog.controller.liveness;
 import io.quorumlog.common.DelayHistory;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import io.quorumlog.controllerclient.message.PeerObservation;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * Decides which live brokers are slow, from the latencies in their heartbeats. It does no I/O, and
@@ -33,6 +35,11 @@ public final class SlowBrokerDetector {
 
     /** Until when becoming slow counts as a repetition. */
     long repetitionEndNanos = Long.MIN_VALUE;
+
+    long walPosition;
+
+    /** Until when the broker counts as one that syncs writes. */
+    long writeEndNanos = Long.MIN_VALUE;
 
     History(long nowNanos) {
       this.lastConfirmedNanos = nowNanos;
@@ -61,7 +68,7 @@ public final class SlowBrokerDetector {
     Set<Integer> candidateIds = new TreeSet<>();
     int exceedingCount = 0;
     Map<Integer, Long> referenceLatencies = collectReferenceLatencies(heartbeats, nowNanos);
-    long fleetLatencyNanos = computeMedian(referenceLatencies.values().stream());
+    long fleetLatencyNanos = selectRank(referenceLatencies.values(), heartbeats.size() / 2);
     histories.forEach(
         (brokerId, history) -> {
           if (!heartbeats.containsKey(brokerId)) {
@@ -71,7 +78,8 @@ public final class SlowBrokerDetector {
     for (Heartbeat heartbeat : heartbeats.values()) {
       History history = Objects.requireNonNull(histories.get(heartbeat.brokerId()));
       boolean isSlow = slowBrokerIds.contains(heartbeat.brokerId());
-      boolean exceedsLimit = exceedsLimit(heartbeat, fleetLatencyNanos, referenceLatencies);
+      boolean exceedsLimit =
+          exceedsLimit(heartbeat, fleetLatencyNanos, referenceLatencies, nowNanos);
       exceedingCount += isSlow || exceedsLimit ? 1 : 0;
       if (exceedsLimit == isSlow) {
         history.lastConfirmedNanos = nowNanos;
@@ -110,10 +118,15 @@ public final class SlowBrokerDetector {
     heartbeats.forEach(
         (brokerId, heartbeat) -> {
           long latencyNanos = heartbeat.timing().latencyNanos();
-          DelayHistory history =
-              histories.computeIfAbsent(brokerId, _ -> new History(nowNanos)).latencies;
-          history.recordDelay(nowNanos, latencyNanos >= minLatencyNanos ? latencyNanos : 0);
-          latencies.put(brokerId, Math.max(latencyNanos, history.getMaxDelayNanos(nowNanos)));
+          History history = histories.computeIfAbsent(brokerId, _ -> new History(nowNanos));
+          if (heartbeat.walPosition() != history.walPosition) {
+            history.walPosition = heartbeat.walPosition();
+            history.writeEndNanos = nowNanos + DelayHistory.WINDOW_NANOS;
+          }
+          history.latencies.recordDelay(
+              nowNanos, latencyNanos >= minLatencyNanos ? latencyNanos : 0);
+          latencies.put(
+              brokerId, Math.max(latencyNanos, history.latencies.getMaxDelayNanos(nowNanos)));
         });
     return latencies;
   }
@@ -123,25 +136,33 @@ public final class SlowBrokerDetector {
     return heartbeat.timing().registeredNanos() >= 2 * DelayHistory.WINDOW_NANOS;
   }
 
-  /** Idle brokers measure no syncs, so the broker's peers, which share its traffic, count too. */
+  /** Idle brokers measure no syncs, so the broker is also compared with its peers that write. */
   private boolean exceedsLimit(
-      Heartbeat heartbeat, long fleetLatencyNanos, Map<Integer, Long> referenceLatencies) {
+      Heartbeat heartbeat,
+      long fleetLatencyNanos,
+      Map<Integer, Long> referenceLatencies,
+      long nowNanos) {
     long latencyNanos = heartbeat.timing().latencyNanos();
     if (latencyNanos < minLatencyNanos) {
       return false;
     }
-    long peerLatencyNanos =
-        computeMedian(
-            heartbeat.peers().stream()
-                .map(PeerObservation::brokerId)
-                .filter(referenceLatencies::containsKey)
-                .map(peerId -> Objects.requireNonNull(referenceLatencies.get(peerId))));
+    List<Long> peerLatenciesNanos = new ArrayList<>();
+    for (PeerObservation peer : heartbeat.peers()) {
+      Long peerNanos = referenceLatencies.get(peer.brokerId());
+      if (peerNanos != null
+          && (peerNanos >= minLatencyNanos
+              || nowNanos < Objects.requireNonNull(histories.get(peer.brokerId())).writeEndNanos)) {
+        peerLatenciesNanos.add(peerNanos);
+      }
+    }
+    // The lower median, because half of a broker's peers can share one saturated machine.
+    long peerLatencyNanos = selectRank(peerLatenciesNanos, (peerLatenciesNanos.size() - 1) / 2);
     return latencyNanos
         >= DelayHistory.TIMEOUT_PER_DELAY * Math.max(fleetLatencyNanos, peerLatencyNanos);
   }
 
-  private static long computeMedian(Stream<Long> latencies) {
-    long[] latenciesNanos = latencies.mapToLong(Long::longValue).sorted().toArray();
-    return latenciesNanos.length == 0 ? 0 : latenciesNanos[latenciesNanos.length / 2];
+  /** Returns 0 if {@code latenciesNanos} is empty. */
+  private static long selectRank(Collection<Long> latenciesNanos, int rank) {
+    return latenciesNanos.stream().sorted().skip(rank).findFirst().orElse(0L);
   }
 }

@@ -125,6 +125,17 @@ class SlowMachineTest {
     assertThat(scenario.getState().isInSync(1)).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 3", "3, 2"})
+  void movesLeadershipToReplicaThatHasNotBeenLate(int lateBrokerId, int expectedLeaderId) {
+    suspendRepeatedly(2, 200, 300, lateBrokerId);
+
+    setLatency(Cause.NETWORK, ADDED_LATENCY, 1);
+    produceForMillis(3000);
+
+    assertThat(scenario.getState().leaderId()).isEqualTo(expectedLeaderId);
+  }
+
   @Test
   void readmitsSlowBrokerThatMinimumIsrNeeds() {
     setLatency(Cause.NETWORK, ADDED_LATENCY, 2);
