@@ -61,6 +61,10 @@ final class BatchMover {
       if ((long) windowIndexes.topInt() + sizeBytes > window.capacity()) {
         flushWindow();
       }
+      if (sizeBytes > window.capacity()) {
+        moveLargeBatch(partitionId, log, tailIndex);
+        continue;
+      }
       if (tailIndex == 0 || runs.isEmpty()) {
         runs.add(new Run(partitionId, log, tailIndex, positions.size()));
       }
@@ -71,25 +75,50 @@ final class BatchMover {
 
   void flushWindow() throws IOException {
     int windowBytes = windowIndexes.topInt();
-    boolean fitsWindow = windowBytes <= window.capacity();
-    ByteBuffer target = fitsWindow ? window : ByteBuffer.allocate(windowBytes);
-    readBatches(target);
+    readBatches(window);
     for (int index = 0; index < runs.size(); index++) {
       indexRun(
           runs.get(index),
           index + 1 < runs.size() ? runs.get(index + 1).firstBatchIndex() : positions.size(),
-          target.duplicate());
+          window.duplicate());
     }
-    if (fitsWindow) {
-      writer.commitFreeSpace(windowBytes);
-    } else {
-      writer.writeBytes(target);
-    }
+    writer.commitFreeSpace(windowBytes);
     window = writer.getFreeSpace();
     runs.clear();
     positions.clear();
     windowIndexes.size(1);
     damageByBatchIndex.clear();
+  }
+
+  /**
+   * Passes one batch through the empty window in pieces. A heap array of its size would start a
+   * garbage collection cycle, whose pauses wait for the allocation.
+   */
+  private void moveLargeBatch(PartitionId partitionId, LogState log, int tailIndex)
+      throws IOException {
+    long position = log.tail.getPosition(tailIndex);
+    long endPosition = position + log.tail.getSizeBytes(tailIndex);
+    WalFrame frame = WalFrame.findFrame(frames, position);
+    writer.indexBatch(
+        partitionId,
+        log.tail.getEndOffset(tailIndex),
+        log.tail.getMaxTimestamp(tailIndex),
+        window.slice(0, 0),
+        false);
+    while (position < endPosition) {
+      int pieceBytes = (int) Math.min(window.capacity(), endPosition - position);
+      boolean isDamaged = false;
+      try {
+        reader.readRange(frame, position, pieceBytes, endPosition, window, 0);
+      } catch (DamagedDataException e) {
+        log.markUnreadable(partitionId, e);
+        isDamaged = true;
+      }
+      writer.extendBatch(window.slice(0, pieceBytes), isDamaged);
+      writer.commitFreeSpace(pieceBytes);
+      window = writer.getFreeSpace();
+      position += pieceBytes;
+    }
   }
 
   private void indexRun(Run run, int endBatchIndex, ByteBuffer view) {

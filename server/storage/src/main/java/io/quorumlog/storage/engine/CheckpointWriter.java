@@ -86,6 +86,7 @@ final class CheckpointWriter {
   private record TailBatch(PartitionId partitionId, LogState log, long position, int sizeBytes) {}
 
   private static final int WINDOW_BUFFER_COUNT = 16;
+  private static final int HEAP_PIECE_BYTES = 64 * 1024;
 
   private final Disk disk;
   private final int indexIntervalBytes;
@@ -355,19 +356,10 @@ final class CheckpointWriter {
       file.truncate(0);
       FrameWriter writer = new FrameWriter(disk, window.slice(0, halfBytes), file, -number, 0);
       for (TailBatch batch : batches) {
-        ByteBuffer bytes =
-            batch.sizeBytes() <= halfBytes
-                ? window.slice(halfBytes, batch.sizeBytes())
-                : ByteBuffer.allocate(batch.sizeBytes());
         try {
-          reader.readRange(
-              WalFrame.findFrame(frames, batch.position()),
-              batch.position(),
-              batch.sizeBytes(),
-              0,
-              bytes,
-              0);
-          tailFrames.add(writer.addFrame(batch.position(), List.of(bytes)));
+          List<ByteBuffer> pieces =
+              readPieces(reader, frames, batch, window.slice(halfBytes, halfBytes));
+          tailFrames.add(writer.addFrame(batch.position(), pieces));
         } catch (DamagedDataException e) {
           batch.log().markUnreadable(batch.partitionId(), e);
         }
@@ -375,5 +367,25 @@ final class CheckpointWriter {
       writer.syncFile();
     }
     return tailFrames;
+  }
+
+  /**
+   * Reads {@code batch} into {@code firstBuffer}, and the rest into heap buffers that are small
+   * enough not to start a garbage collection cycle.
+   */
+  private static List<ByteBuffer> readPieces(
+      FrameReader reader, List<WalFrame> frames, TailBatch batch, ByteBuffer firstBuffer)
+      throws IOException {
+    WalFrame frame = WalFrame.findFrame(frames, batch.position());
+    long endPosition = batch.position() + batch.sizeBytes();
+    List<ByteBuffer> pieces = new ArrayList<>();
+    for (long position = batch.position(); position < endPosition; ) {
+      ByteBuffer piece = pieces.isEmpty() ? firstBuffer : ByteBuffer.allocate(HEAP_PIECE_BYTES);
+      int pieceBytes = (int) Math.min(piece.capacity(), endPosition - position);
+      reader.readRange(frame, position, pieceBytes, endPosition, piece, 0);
+      pieces.add(piece.limit(pieceBytes));
+      position += pieceBytes;
+    }
+    return pieces;
   }
 }

@@ -78,10 +78,15 @@ public final class SegmentWriter implements Closeable {
       finishBlock();
       blockPartitionId = partitionId;
     }
-    blockSizeBytes += batch.remaining();
-    blockChecksum.update(batch);
     blockEndOffset = endOffset;
     blockMaxTimestampMillis = Math.max(blockMaxTimestampMillis, maxTimestampMillis);
+    extendBatch(batch, isDamaged);
+  }
+
+  /** Adds {@code piece} to the batch that was indexed last. */
+  public void extendBatch(ByteBuffer piece, boolean isDamaged) {
+    blockSizeBytes += piece.remaining();
+    blockChecksum.update(piece);
     isBlockDamaged |= isDamaged;
   }
 
