@@ -25,6 +25,9 @@ final class NodeProcess {
     ConfigReport report = ConfigReport.checkStart(role, configFile, overrides);
     Settings settings = report.getSettings();
     report.logRemarks();
+    if (role == NodeRole.BROKER) {
+      CompilerPriority.lowerOptimizerPriority();
+    }
     RunningNode node = RunningNode.start(role, settings);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(node), "shutdown"));
     ClassPreloader.preloadClasses(role);

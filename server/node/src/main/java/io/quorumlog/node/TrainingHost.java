@@ -30,6 +30,7 @@ final class TrainingHost implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    CompilerPriority.lowerOptimizerPriority();
     var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       String[] words = line.split(" ", 2);
