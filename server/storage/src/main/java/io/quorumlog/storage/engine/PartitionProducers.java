@@ -133,9 +133,19 @@ final class PartitionProducers {
 
   /** Evicts spilled producers if memory is short, and returns how many producers it visited. */
   int evictProducers() {
-    return memory.needsEviction() && state.spill.endOffset() > 0
-        ? removeProducers(memory.getEvictionCutoffMillis(), state.spill.endOffset())
-        : 0;
+    long endOffset = state.spill.endOffset();
+    if (!memory.needsEviction() || endOffset <= 0) {
+      return 0;
+    }
+    return switch (memory.getEvictionPass()) {
+      case IDLE_PRODUCERS -> removeProducers(memory.getIdleCutoffMillis(), endOffset);
+      case OLDER_BATCHES -> {
+        state.producers.removeOlderBatches(endOffset);
+        handleRemoval();
+        yield state.producers.getProducerCount();
+      }
+      case ALL_PRODUCERS -> removeProducers(Long.MAX_VALUE, endOffset);
+    };
   }
 
   private int removeProducers(long cutoffMillis, long endOffset) {

@@ -4,13 +4,20 @@ import io.quorumlog.common.Timing;
 
 /** Accounts for the producer state that the event loop holds, and decides what to evict. */
 final class ProducerMemory {
+  /** What a pass over the logs evicts. Each runs only if the passes before it did not suffice. */
+  enum EvictionPass {
+    IDLE_PRODUCERS,
+    /** All but a producer's newest batch. Only a retry then needs a disk read. */
+    OLDER_BATCHES,
+    ALL_PRODUCERS
+  }
+
   private final ProducerLimits limits;
   private final RunningClock clock;
   private final GrowthLimit growth;
   private long usedBytes;
 
-  /** Whether evicting the idle producers did not suffice after the last checkpoint. */
-  private boolean evictsActiveProducers;
+  private EvictionPass pass = EvictionPass.IDLE_PRODUCERS;
 
   ProducerMemory(ProducerLimits limits, RunningClock clock) {
     this.limits = limits;
@@ -40,16 +47,23 @@ final class ProducerMemory {
     return usedBytes > limits.cacheBytes();
   }
 
-  /** Returns the time before which a producer must have last written to be evicted. */
-  long getEvictionCutoffMillis() {
-    return evictsActiveProducers
-        ? Long.MAX_VALUE
-        : clock.getMillis() - Timing.PRODUCER_RETRY_PERIOD_MILLIS;
+  EvictionPass getEvictionPass() {
+    return pass;
   }
 
-  /** Returns whether a second pass over the logs must follow, which spares no spilled producer. */
+  /** Returns the time before which an idle producer has last written. */
+  long getIdleCutoffMillis() {
+    return clock.getMillis() - Timing.PRODUCER_RETRY_PERIOD_MILLIS;
+  }
+
+  /** Returns whether another pass over the logs must follow. */
   boolean finishEvictionPass() {
-    evictsActiveProducers = !evictsActiveProducers && needsEviction();
-    return evictsActiveProducers;
+    pass =
+        switch (needsEviction() ? pass : EvictionPass.ALL_PRODUCERS) {
+          case IDLE_PRODUCERS -> EvictionPass.OLDER_BATCHES;
+          case OLDER_BATCHES -> EvictionPass.ALL_PRODUCERS;
+          case ALL_PRODUCERS -> EvictionPass.IDLE_PRODUCERS;
+        };
+    return pass != EvictionPass.IDLE_PRODUCERS;
   }
 }

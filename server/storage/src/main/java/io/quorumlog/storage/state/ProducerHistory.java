@@ -246,6 +246,16 @@ public final class ProducerHistory {
     removeFirstBatches(obsoleteCount);
   }
 
+  /** Keeps only the newest of the batches that end at or below {@code endOffset}. */
+  void removeOlderBatches(long endOffset) {
+    int olderCount = 0;
+    while (olderCount + 1 < getBatchCount() && getEndOffset(olderCount + 1) <= endOffset) {
+      olderCount++;
+    }
+    removeFirstBatches(olderCount);
+    setSize(getBatchCount(), getBatchCount());
+  }
+
   private void removeFirstBatches(int removedCount) {
     setSize(getBatchCapacity(), getBatchCount() - removedCount);
     System.arraycopy(

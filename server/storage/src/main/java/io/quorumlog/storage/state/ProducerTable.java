@@ -120,6 +120,12 @@ public final class ProducerTable {
                 && history.getLastEndOffset() <= endOffset);
   }
 
+  /** Keeps, of each producer's batches that end at or below {@code endOffset}, only the newest. */
+  public void removeOlderBatches(long endOffset) {
+    producers.forEach(history -> history.removeOlderBatches(endOffset));
+    producers.releaseUnusedSpace();
+  }
+
   /** Classifies a batch by its producer's history in memory, or returns null if there is none. */
   public @Nullable SequenceCheck checkHistory(
       long producerId, short producerEpoch, int baseSequence, int lastSequence) {

@@ -78,6 +78,26 @@ class ProducerSpillTest {
         .isInstanceOfAny(SequenceCheck.Duplicate.class, SequenceCheck.OldDuplicate.class);
   }
 
+  /** The newest batches of 900 histories fit in the cache, but five batches of each do not. */
+  @Test
+  void readsDiskOnlyForRetriesWhileNewestBatchesFitInMemory() {
+    for (int sequence = 0; sequence < 12; sequence++) {
+      for (int producerId = 1; producerId <= 30; producerId++) {
+        harness.simulator.waitUntil("appends are accepted", harness.store::isAcceptingAppends);
+        for (int partitionIndex = 0; partitionIndex < PARTITION_COUNT; partitionIndex++) {
+          assertThat(checkSequence(partitionIndex, producerId, sequence)).isEqualTo(ACCEPTED);
+          appendBatch(partitionIndex, producerId, sequence);
+        }
+        harness.syncStore();
+      }
+    }
+
+    assertThat(harness.simulator.getEventCount("storage.producer_lookup")).isZero();
+    appends.removeIf(append -> append.batch().baseSequence() < 7);
+    assertRetriesAreDuplicates();
+    assertThat(harness.simulator.getEventCount("storage.producer_lookup")).isPositive();
+  }
+
   @Test
   void forgetsSpilledProducersOfResetAndDeletedLogs() {
     appendBatch(0, 1, 0);
