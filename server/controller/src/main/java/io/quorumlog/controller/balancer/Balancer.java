@@ -44,14 +44,7 @@ public final class Balancer {
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
   private static final int MIN_SAMPLE_COUNT = 2;
 
-  /** The intervals for which a cell is left alone after one of its brokers has changed state. */
-  private static final int SETTLING_INTERVAL_COUNT = 4;
-
-  /**
-   * The intervals' worth of copies that may wait for one broker. More would start after their plan
-   * is stale.
-   */
-  private static final int BACKLOG_INTERVAL_COUNT = 3;
+  
 
   /** Planned copies outlast a pause of this many intervals, so that their topics move only once. */
   private static final int MAX_HELD_INTERVAL_COUNT = 12;
@@ -61,7 +54,12 @@ public final class Balancer {
   private record Incarnation(long brokerEpoch, BrokerRegistration.State state, long sinceNanos) {}
 
   private final PlacementConfig config;
-  private final long intervalNanos;
+  
+/**
+ * How long a measurement describes the cluster. A cell is left alone for that long after one of its brokers has changed state, and only as many copies wait for a broker as it can start meanwhile.
+ */
+private final long lifetimeNanos;
+
   private final int minLoad;
   private final LoadHistory history = new LoadHistory();
   private final HostSpeeds hostSpeeds = new HostSpeeds();
@@ -78,7 +76,7 @@ public final class Balancer {
 
   public Balancer(Settings settings, PlacementConfig placement) {
     config = placement;
-    intervalNanos = settings.get(LoadReport.INTERVAL).toNanos();
+    long intervalNanos = settings.get(LoadReport.INTERVAL).toNanos(); lifetimeNanos = LoadReport.getLifetimeNanos(settings);
     minLoad = settings.get(MIN_LOAD);
     hysteresis = new Hysteresis(intervalNanos);
     queue = new MoveQueue(intervalNanos);
@@ -160,7 +158,7 @@ public final class Balancer {
         new BalanceLimits(
             minLoad,
             blocker == null,
-            (long) Math.ceil(copyRate * (BACKLOG_INTERVAL_COUNT * intervalNanos / 1e9)));
+            (long) Math.ceil(copyRate * (lifetimeNanos / 1e9)));
     ClusterModel model = builder.buildModel(config, locations, reports, moves);
     // A broker that has just started runs code that is not yet compiled.
     List<LoadReport> warmReports =
@@ -208,7 +206,7 @@ public final class Balancer {
     // The brokers that a new active controller finds count as settled.
     long sinceNanos =
         history.getSampleCount() == 1
-            ? nowNanos - SETTLING_INTERVAL_COUNT * intervalNanos
+            ? nowNanos - lifetimeNanos
             : nowNanos;
     for (BrokerRegistration broker : findChangedBrokers(image)) {
       incarnations.put(
@@ -236,7 +234,7 @@ public final class Balancer {
   private boolean isSettling(int brokerId, long nowNanos) {
     Incarnation incarnation = incarnations.get(brokerId);
     return incarnation == null
-        || nowNanos - incarnation.sinceNanos < SETTLING_INTERVAL_COUNT * intervalNanos;
+        || nowNanos - incarnation.sinceNanos < lifetimeNanos;
   }
 
   private List<BrokerRegistration> findChangedBrokers(ClusterImage image) {

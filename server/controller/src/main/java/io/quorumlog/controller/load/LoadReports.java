@@ -13,8 +13,7 @@ import java.util.TreeMap;
 
 /** Keeps the latest {@link LoadReport} of each broker, on the active controller and on standbys. */
 public final class LoadReports {
-  /** A report is discarded after this many intervals without a successor. */
-  private static final int MAX_AGE_INTERVAL_COUNT = 3;
+  
 
   private record Received(LoadReport report, long receiveNanos) {}
 
@@ -24,7 +23,7 @@ public final class LoadReports {
 
   public LoadReports(EventLoop loop, Settings settings) {
     this.loop = loop;
-    maxAgeNanos = MAX_AGE_INTERVAL_COUNT * settings.get(LoadReport.INTERVAL).toNanos();
+    maxAgeNanos = LoadReport.getLifetimeNanos(settings);
     loop.getNetwork().serve(Service.LOAD_REPORT, ReportHandler::new);
   }
 

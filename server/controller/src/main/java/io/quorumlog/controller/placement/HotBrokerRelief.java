@@ -127,7 +127,7 @@ final class HotBrokerRelief {
   private String explainPressure(BrokerModel broker) {
     double capacity = scale.referenceLoad / broker.host.costFactor;
     String load =
-        broker.load / capacity > LoadScale.HOT_PRESSURE
+        broker.load / capacity >= scale.computePressure(broker)
             ? "broker %d carries %.0f%% of its share of the load"
                 .formatted(broker.getId(), 100 * broker.load / capacity)
             : "the brokers on %s carry %.0f%% of their share of the load"

@@ -1,5 +1,6 @@
 package io.quorumlog.protocol.load;
 
+import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.protocol.ClientIdentity;
@@ -31,7 +32,9 @@ public record LoadReport(
           100,
           "How often brokers report their traffic and the balancer plans. Keep it equal on all nodes.");
 
-  public LoadReport {
+  private static final int LIFETIME_INTERVAL_COUNT = 4;
+
+ public LoadReport {
     if (durationNanos <= 0) {
       throw new IllegalArgumentException(
           "durationNanos=%d is not positive".formatted(durationNanos));
@@ -44,6 +47,11 @@ public record LoadReport(
         }
       }
     }
+  }
+
+  /** Returns how long a report describes its broker if no later one arrives. */
+  public static long getLifetimeNanos(Settings settings) {
+    return LIFETIME_INTERVAL_COUNT * settings.get(INTERVAL).toNanos();
   }
 
   /** Returns {@code count} as a rate per second of this report's interval. */

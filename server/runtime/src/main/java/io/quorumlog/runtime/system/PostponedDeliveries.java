@@ -22,14 +22,14 @@ final class PostponedDeliveries {
   static final class DeliveryCost {
     private static final int AVERAGED_DELIVERY_COUNT = 16;
 
-    /** A delivery that the scheduler or the collector interrupts must not decide alone. */
-    private static final long MAX_SAMPLE_NANOS = 4 * SHORT_DELIVERY_NANOS;
+    
 
     private long averageNanos = 2 * SHORT_DELIVERY_NANOS;
 
-    void recordDelivery(long durationNanos) {
+    /** A delivery that the scheduler or the collector interrupts must not decide alone. */
+ void recordDelivery(long durationNanos) {
       averageNanos +=
-          (Math.min(durationNanos, MAX_SAMPLE_NANOS) - averageNanos) / AVERAGED_DELIVERY_COUNT;
+          (Math.min(durationNanos, SystemEventLoop.CLIENT_INPUT_NANOS) - averageNanos) / AVERAGED_DELIVERY_COUNT;
     }
   }
 

@@ -38,7 +38,7 @@ final class SystemEventLoop implements EventLoop {
    * The time per iteration after which further client input, or large output, waits for the next
    * one.
    */
-  private static final long CLIENT_INPUT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  static final long CLIENT_INPUT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   /** Bounds the time per iteration for shared frames. */
   private static final int MAX_SHARED_CHUNKS_PER_ITERATION = 8;
