@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Decides when woken fetches examine their sessions. Under light load they do so after the
  * available input. On a busy broker they do so together, shortly after the first commit of a
  * replication tick, so that a consumer gets one response for the acknowledgements of all followers.
- * After a run with many small responses, ticks are skipped: a response costs the broker and the
+ * After a run with many small responses, one tick is skipped: a response costs the broker and the
  * consumer far more than a record in it does.
  */
 final class FetchScheduler {
@@ -27,8 +27,7 @@ final class FetchScheduler {
   /** The records of a larger response cost more than its round trip, so waiting saves little. */
   private static final int MAX_SMALL_RESPONSE_BYTES = 16 << 10;
 
-  /** The tick is short under light load, so this keeps the interval short too. */
-  private static final int MAX_TICKS_PER_RUN = 4;
+  
 
   /** Bounds the responses of one loop iteration, which other input waits for. */
   private static final int FETCHES_PER_SLICE = 128;
@@ -133,14 +132,11 @@ final class FetchScheduler {
 
   private void planNextRun() {
     long tickNanos = replicas.getTickIntervalNanos();
-    long limitNanos =
-        Math.min(smallResponseCount * INTERVAL_PER_RESPONSE_NANOS, MAX_TICKS_PER_RUN * tickNanos);
-    long intervalNanos = maxIntervalNanos;
-    while (intervalNanos > limitNanos) {
-      intervalNanos /= 2;
-    }
-
-    skipsTicks = intervalNanos > tickNanos;
+    long intervalNanos = 2 * tickNanos;
+    skipsTicks =
+        tickNanos > 0
+            && intervalNanos
+                <= Math.min(maxIntervalNanos, smallResponseCount * INTERVAL_PER_RESPONSE_NANOS);
     if (skipsTicks) {
       // Other brokers choose the same multiples, so a consumer wakes once for all their responses.
       earliestRunNanos = (lastRunNanos / intervalNanos + 1) * intervalNanos;

@@ -144,8 +144,10 @@ public final class FlushScheduler {
     Trigger(Runnable action) {
       task =
           () -> {
-            timer = null;
-            queued = false;
+            if (timer != null) {
+ interval.recordLateness(loop.getNanos() - deadlineNanos);
+}
+timer = null; queued = false;
             action.run();
           };
     }

@@ -15,12 +15,24 @@ public final class TickInterval {
 
   private static final int MAX_HALVING_COUNT = 6;
 
+  /**
+   * A write passes about ten hand-offs between threads, and each waits as long as a tick is late.
+   * An interval of up to twice their sum saves more queueing than it adds waiting.
+   */
+  private static final int INTERVAL_PER_LATENESS = 20;
+
+  /** Bounds the interval of an overloaded broker, as a multiple of the full one. */
+  private static final int MAX_STRETCH = 4;
+
   private final long nominalNanos;
   private final int busyAppendsPerSecond;
   private long intervalNanos;
   private long appendCount;
   private long sampleStartNanos;
   private double appendsPerSecond;
+  private long latenessSumNanos;
+  private int latenessCount;
+  private double meanLatenessNanos;
 
   public TickInterval(ReplicationConfig config, long nowNanos) {
     this.nominalNanos = config.maxTickNanos();
@@ -35,6 +47,12 @@ public final class TickInterval {
   /** Counts one append to a log toward the load. */
   public void countAppend() {
     appendCount++;
+  }
+
+  /** Records by how much a tick or a sync has missed its time. */
+  void recordLateness(long latenessNanos) {
+    latenessSumNanos += Math.min(latenessNanos, nominalNanos);
+    latenessCount++;
   }
 
   /** Returns the last multiple of the interval that is not after {@code timeNanos}. */
@@ -54,6 +72,22 @@ public final class TickInterval {
     // The square keeps the interval short for a lone producer, whose rate the round trip limits.
     long halvingCount = Math.round(-Math.log(load * load) / Math.log(2));
     long fullNanos = peerCount > MAX_NOMINAL_PEER_COUNT ? 2 * nominalNanos : nominalNanos;
-    intervalNanos = halvingCount > MAX_HALVING_COUNT ? 0 : fullNanos >> halvingCount;
+    meanLatenessNanos += (latenessSumNanos / Math.max(1.0, latenessCount) - meanLatenessNanos) / 8;
+    latenessSumNanos = 0;
+    latenessCount = 0;
+    intervalNanos =
+        halvingCount > MAX_HALVING_COUNT
+            ? 0
+            : stretchInterval(fullNanos >> halvingCount, MAX_STRETCH * fullNanos);
+  }
+
+  private long stretchInterval(long baseNanos, long maxNanos) {
+    long stretchedNanos = baseNanos;
+    while (stretchedNanos < maxNanos
+        && INTERVAL_PER_LATENESS * meanLatenessNanos
+            >= (stretchedNanos < intervalNanos ? 1.5 : 2) * stretchedNanos) {
+      stretchedNanos *= 2;
+    }
+    return stretchedNanos;
   }
 }
