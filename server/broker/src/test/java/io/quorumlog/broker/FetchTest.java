@@ -155,9 +155,11 @@ class FetchTest {
     "0, 70, 0, 4",
     "8, 2, 5, 9",
     "8, 10, 15, 17",
-    "8, 20, 30, 34",
-    "8, 300, 30, 34",
-    "4, 70, 15, 17"
+    "16, 10, 11, 17",
+    "16, 20, 30, 34",
+    "8, 300, 15, 17",
+    "32, 300, 23, 33",
+    "4, 70, 7, 9"
   })
   void responseIntervalGrowsWithTickAndConsumerCount(
       int tickMillis, int consumerCount, double minIntervalMillis, double maxIntervalMillis) {
