@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * together, so a write waits for one tick instead of one on the leader and one on the follower.
  */
 public final class FlushScheduler {
-  /** The sync waits for the peers' frames for at most the interval divided by this. */
+  
+
+  /** The sync waits for the peers' frames for at most the nominal interval divided by this. */
   private static final int SYNC_DELAY_DIVISOR = 4;
 
   /** Keeps a rounding or an adjustment of the clock from putting the input after its tick. */
@@ -62,16 +64,18 @@ public final class FlushScheduler {
   }
 
   /**
-   * Schedules the sync for a frame that a link has delivered. Only a link's first frame in the
-   * first half of an interval can cause a sync before the next tick.
+   * Schedules the sync for a frame that a link has delivered. A late frame gets a sync of its own, because waiting for the next tick would add a whole interval to the slowest writes. A link's further frames in one interval wait longer, to share one.
    *
    * @param lastCountedTickNanos what this method last returned to the link
    */
   public long handlePeerFrame(long lastCountedTickNanos) {
     long nowNanos = clock.getNanos();
     long startNanos = interval.roundDown(nowNanos);
-    if (startNanos == lastCountedTickNanos || nowNanos - startNanos >= interval.getNanos() / 2) {
+    if (interval.getNanos() == 0 || startNanos == lastCountedTickNanos) {
       requestSync();
+      if (interval.getNanos() > interval.getNominalNanos()) {
+        syncTrigger.runWithin(interval.getNominalNanos());
+      }
       return lastCountedTickNanos;
     }
     if (startNanos == tickStartNanos) {
@@ -125,7 +129,7 @@ public final class FlushScheduler {
 
   private void scheduleSync() {
     syncTrigger.runWithin(
-        activeLinkCount >= expectedLinkCount ? 0 : interval.getNanos() / SYNC_DELAY_DIVISOR);
+        activeLinkCount >= expectedLinkCount ? 0 : Math.min(interval.getNanos(), interval.getNominalNanos()) / SYNC_DELAY_DIVISOR);
   }
 
   private void startSync() {

@@ -44,6 +44,11 @@ public final class TickInterval {
     return intervalNanos;
   }
 
+  /** Returns {@code replica.tick.max.ms}, which many peers or a late loop multiply. */
+  long getNominalNanos() {
+    return nominalNanos;
+  }
+
   /** Counts one append to a log toward the load. */
   public void countAppend() {
     appendCount++;
