@@ -113,6 +113,11 @@ public final class PeerLink {
     return acks.getReceivedSequence();
   }
 
+  void recordAckLatency(long latencyNanos) {
+    peer.recordAckLatency(latencyNanos);
+    scheduler.recordAckLatency(latencyNanos);
+  }
+
   boolean isWritable() {
     return connection.isWritable();
   }

@@ -194,8 +194,7 @@ public final class PushStream {
               .formatted(sequence, ackedSequence, ackedSequence + unackedFrames.size()));
     }
     recordProgress();
-    link.getPeer()
-        .recordAckLatency(environment.clock().getNanos() - unackedFrames.element().sendNanos);
+    link.recordAckLatency(environment.clock().getNanos() - unackedFrames.element().sendNanos);
     while (ackedSequence < sequence) {
       SentFrame frame = unackedFrames.remove();
       ackedSequence++;

@@ -101,6 +101,11 @@ public final class FlushScheduler {
     return loop.getNanos() + interval.roundDown(nowNanos) + interval.getNanos() - nowNanos;
   }
 
+  /** Records how long a peer took to acknowledge a frame. */
+  public void recordAckLatency(long latencyNanos) {
+    interval.recordAckLatency(latencyNanos);
+  }
+
   private void beginTick(long startNanos) {
     tickStartNanos = startNanos;
     expectedLinkCount = Math.max(activeLinkCount, previousActiveLinkCount);
@@ -148,9 +153,7 @@ public final class FlushScheduler {
     Trigger(Runnable action) {
       task =
           () -> {
-            if (timer != null) {
- interval.recordLateness(loop.getNanos() - deadlineNanos);
-}
+            
 timer = null; queued = false;
             action.run();
           };

@@ -15,13 +15,9 @@ public final class TickInterval {
 
   private static final int MAX_HALVING_COUNT = 6;
 
-  /**
-   * A write passes about ten hand-offs between threads, and each waits as long as a tick is late.
-   * An interval of up to twice their sum saves more queueing than it adds waiting.
-   */
-  private static final int INTERVAL_PER_LATENESS = 20;
+  
 
-  /** Bounds the interval of an overloaded broker, as a multiple of the full one. */
+  /** Bounds the interval while acknowledgements are slow, as a multiple of that for the load. */
   private static final int MAX_STRETCH = 4;
 
   private final long nominalNanos;
@@ -30,9 +26,7 @@ public final class TickInterval {
   private long appendCount;
   private long sampleStartNanos;
   private double appendsPerSecond;
-  private long latenessSumNanos;
-  private int latenessCount;
-  private double meanLatenessNanos;
+  private long latencySumNanos; private int latencyCount; private double meanLatencyNanos;
 
   public TickInterval(ReplicationConfig config, long nowNanos) {
     this.nominalNanos = config.maxTickNanos();
@@ -44,7 +38,7 @@ public final class TickInterval {
     return intervalNanos;
   }
 
-  /** Returns {@code replica.tick.max.ms}, which many peers or a late loop multiply. */
+  /** Returns {@code replica.tick.max.ms}, which many peers or slow acknowledgements multiply. */
   long getNominalNanos() {
     return nominalNanos;
   }
@@ -54,10 +48,9 @@ public final class TickInterval {
     appendCount++;
   }
 
-  /** Records by how much a tick or a sync has missed its time. */
-  void recordLateness(long latenessNanos) {
-    latenessSumNanos += Math.min(latenessNanos, nominalNanos);
-    latenessCount++;
+  void recordAckLatency(long latencyNanos) {
+    latencySumNanos += Math.min(latencyNanos, 2 * MAX_STRETCH * nominalNanos);
+    latencyCount++;
   }
 
   /** Returns the last multiple of the interval that is not after {@code timeNanos}. */
@@ -77,20 +70,22 @@ public final class TickInterval {
     // The square keeps the interval short for a lone producer, whose rate the round trip limits.
     long halvingCount = Math.round(-Math.log(load * load) / Math.log(2));
     long fullNanos = peerCount > MAX_NOMINAL_PEER_COUNT ? 2 * nominalNanos : nominalNanos;
-    meanLatenessNanos += (latenessSumNanos / Math.max(1.0, latenessCount) - meanLatenessNanos) / 8;
-    latenessSumNanos = 0;
-    latenessCount = 0;
-    intervalNanos =
-        halvingCount > MAX_HALVING_COUNT
-            ? 0
-            : stretchInterval(fullNanos >> halvingCount, MAX_STRETCH * fullNanos);
+    if (latencyCount > 0) {
+      meanLatencyNanos += ((double) latencySumNanos / latencyCount - meanLatencyNanos) / 8;
+    }
+    latencySumNanos = 0;
+    latencyCount = 0;
+    intervalNanos = halvingCount > MAX_HALVING_COUNT ? 0 : stretchInterval(fullNanos >> halvingCount);
   }
 
-  private long stretchInterval(long baseNanos, long maxNanos) {
+  /**
+   * Doubles the interval while a round of replication takes most of it. Further ticks would only
+   * queue on the machines that delay the round, and take their CPU time.
+   */
+  private long stretchInterval(long baseNanos) {
     long stretchedNanos = baseNanos;
-    while (stretchedNanos < maxNanos
-        && INTERVAL_PER_LATENESS * meanLatenessNanos
-            >= (stretchedNanos < intervalNanos ? 1.5 : 2) * stretchedNanos) {
+    while (stretchedNanos < MAX_STRETCH * baseNanos
+        && meanLatencyNanos >= (stretchedNanos < intervalNanos ? 0.6 : 0.75) * stretchedNanos) {
       stretchedNanos *= 2;
     }
     return stretchedNanos;

@@ -36,24 +36,24 @@ class TickIntervalTest {
 
   @ParameterizedTest
   @CsvSource({
-    "100000, 1000, 1000, 16",
-    "100000, 1400, 1400, 16",
-    "100000, 2000, 2000, 32",
-    "100000, 2000, 1400, 32",
-    "100000, 2000, 1000, 16",
-    "100000, 500000, 500000, 64",
-    "3000, 2000, 2000, 32",
-    "1000, 500000, 500000, 0"
+    "100000, 4, 4, 16",
+    "100000, 11, 11, 16",
+    "100000, 13, 13, 32",
+    "100000, 13, 11, 32",
+    "100000, 13, 9, 16",
+    "100000, 500, 500, 64",
+    "3000, 500, 500, 8",
+    "1000, 500, 500, 0"
   })
-  void stretchesWithLatenessAndShrinksWithHysteresis(
-      int appendsPerSecond, long firstLatenessMicros, long lastLatenessMicros, long expectedMillis) {
+  void stretchesWithAckLatencyAndShrinksWithHysteresis(
+      int appendsPerSecond, long firstLatencyMillis, long lastLatencyMillis, long expectedMillis) {
     var interval = new TickInterval(ReplicationConfig.parseSettings(new Settings(Map.of())), 0);
 
     for (long second = 1; second <= 100; second++) {
       for (int count = 0; count < appendsPerSecond; count++) {
         interval.countAppend();
       }
-      interval.recordLateness(1000 * (second <= 50 ? firstLatenessMicros : lastLatenessMicros));
+      interval.recordAckLatency(1_000_000 * (second <= 50 ? firstLatencyMillis : lastLatencyMillis));
       interval.adaptToLoad(second * 1_000_000_000, 4);
     }
 
