@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class FlushScheduler {
   
 
-  /** The sync waits for the peers' frames for at most the nominal interval divided by this. */
-  private static final int SYNC_DELAY_DIVISOR = 4;
+  
 
   /** Keeps a rounding or an adjustment of the clock from putting the input after its tick. */
   private static final long INPUT_LEAD_NANOS = 100_000;
@@ -64,29 +63,27 @@ public final class FlushScheduler {
   }
 
   /**
-   * Schedules the sync for a frame that a link has delivered. A late frame gets a sync of its own, because waiting for the next tick would add a whole interval to the slowest writes. A link's further frames in one interval wait longer, to share one.
+   * Schedules the sync for a frame that a link has delivered. A late frame gets a sync of its own, because waiting for the next tick would add a whole interval to the slowest writes. A link's further frames in one unstretched interval wait for the next tick.
    *
    * @param lastCountedTickNanos what this method last returned to the link
    */
   public long handlePeerFrame(long lastCountedTickNanos) {
     long nowNanos = clock.getNanos();
     long startNanos = interval.roundDown(nowNanos);
-    if (interval.getNanos() == 0 || startNanos == lastCountedTickNanos) {
+    long peerStartNanos = interval.roundDownUnstretched(nowNanos);
+    if (interval.getNanos() == 0 || peerStartNanos == lastCountedTickNanos) {
       requestSync();
-      if (interval.getNanos() > interval.getNominalNanos()) {
-        syncTrigger.runWithin(interval.getNominalNanos());
-      }
       return lastCountedTickNanos;
     }
-    if (startNanos == tickStartNanos) {
-      activeLinkCount++;
+    if (peerStartNanos != startNanos) {
+      syncTrigger.runWithin(interval.getSyncDelayNanos());
+    } else if (startNanos == tickStartNanos) { activeLinkCount++;
       scheduleSync();
     } else {
       beginTick(startNanos);
       activeLinkCount++;
       tickTrigger.runWithin(0);
-    }
-    return startNanos;
+    } return peerStartNanos;
   }
 
   /**
@@ -134,7 +131,7 @@ public final class FlushScheduler {
 
   private void scheduleSync() {
     syncTrigger.runWithin(
-        activeLinkCount >= expectedLinkCount ? 0 : Math.min(interval.getNanos(), interval.getNominalNanos()) / SYNC_DELAY_DIVISOR);
+        activeLinkCount >= expectedLinkCount ? 0 : interval.getSyncDelayNanos());
   }
 
   private void startSync() {

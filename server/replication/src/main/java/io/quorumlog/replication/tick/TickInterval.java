@@ -14,6 +14,7 @@ public final class TickInterval {
   private static final int MAX_NOMINAL_PEER_COUNT = 2;
 
   private static final int MAX_HALVING_COUNT = 6;
+ private static final int SYNC_DELAY_DIVISOR = 4;
 
   
 
@@ -22,7 +23,7 @@ public final class TickInterval {
 
   private final long nominalNanos;
   private final int busyAppendsPerSecond;
-  private long intervalNanos;
+  private long unstretchedNanos; private long intervalNanos;
   private long appendCount;
   private long sampleStartNanos;
   private double appendsPerSecond;
@@ -38,9 +39,9 @@ public final class TickInterval {
     return intervalNanos;
   }
 
-  /** Returns {@code replica.tick.max.ms}, which many peers or slow acknowledgements multiply. */
-  long getNominalNanos() {
-    return nominalNanos;
+  /** Returns how long a sync waits for the frames of further peers. */
+  long getSyncDelayNanos() {
+    return Math.min(intervalNanos, nominalNanos) / SYNC_DELAY_DIVISOR;
   }
 
   /** Counts one append to a log toward the load. */
@@ -55,7 +56,16 @@ public final class TickInterval {
 
   /** Returns the last multiple of the interval that is not after {@code timeNanos}. */
   long roundDown(long timeNanos) {
-    return intervalNanos == 0 ? timeNanos : timeNanos - Math.floorMod(timeNanos, intervalNanos);
+    return roundDown(timeNanos, intervalNanos);
+  }
+
+  /** Returns when a peer with the same load and prompt acknowledgements has last ticked. */
+  long roundDownUnstretched(long timeNanos) {
+    return roundDown(timeNanos, unstretchedNanos);
+  }
+
+  private static long roundDown(long timeNanos, long stepNanos) {
+    return stepNanos == 0 ? timeNanos : timeNanos - Math.floorMod(timeNanos, stepNanos);
   }
 
   /** Derives the interval from the load since the previous call. */
@@ -75,16 +85,16 @@ public final class TickInterval {
     }
     latencySumNanos = 0;
     latencyCount = 0;
-    intervalNanos = halvingCount > MAX_HALVING_COUNT ? 0 : stretchInterval(fullNanos >> halvingCount);
+    unstretchedNanos = halvingCount > MAX_HALVING_COUNT ? 0 : fullNanos >> halvingCount; intervalNanos = stretchInterval();
   }
 
   /**
    * Doubles the interval while a round of replication takes most of it. Further ticks would only
    * queue on the machines that delay the round, and take their CPU time.
    */
-  private long stretchInterval(long baseNanos) {
-    long stretchedNanos = baseNanos;
-    while (stretchedNanos < MAX_STRETCH * baseNanos
+  private long stretchInterval() {
+    long stretchedNanos = unstretchedNanos;
+    while (stretchedNanos < MAX_STRETCH * unstretchedNanos
         && meanLatencyNanos >= (stretchedNanos < intervalNanos ? 0.6 : 0.75) * stretchedNanos) {
       stretchedNanos *= 2;
     }
