@@ -24,7 +24,7 @@ public final class ReplicationSettings {
           "replica.tick.max.ms",
           8,
           0,
-          "The interval at which a busy broker syncs, sends and acknowledges. A longer one saves CPU and adds up to its length to produce latency. A lightly loaded broker does not wait. A broker with more than two replication peers uses twice this interval. Give all brokers the same value.");
+          "The interval at which a busy broker syncs, sends and acknowledges. A longer one saves CPU and adds up to its length to produce latency. A lightly loaded broker does not wait. A broker with more than two replication peers uses twice this interval, and up to four times that while they are slow to acknowledge. Give all brokers the same value.");
   public static final Setting<Integer> BUSY_APPEND_RATE =
       Setting.ofInt(
           "replica.tick.busy.appends.per.second",

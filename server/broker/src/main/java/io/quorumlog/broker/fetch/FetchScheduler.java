@@ -27,8 +27,6 @@ final class FetchScheduler {
   /** The records of a larger response cost more than its round trip, so waiting saves little. */
   private static final int MAX_SMALL_RESPONSE_BYTES = 16 << 10;
 
-  
-
   /** Bounds the responses of one loop iteration, which other input waits for. */
   private static final int FETCHES_PER_SLICE = 128;
 

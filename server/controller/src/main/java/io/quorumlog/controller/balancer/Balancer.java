@@ -44,8 +44,6 @@ public final class Balancer {
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
   private static final int MIN_SAMPLE_COUNT = 2;
 
-  
-
   /** Planned copies outlast a pause of this many intervals, so that their topics move only once. */
   private static final int MAX_HELD_INTERVAL_COUNT = 12;
 
@@ -54,11 +52,13 @@ public final class Balancer {
   private record Incarnation(long brokerEpoch, BrokerRegistration.State state, long sinceNanos) {}
 
   private final PlacementConfig config;
-  
-/**
- * How long a measurement describes the cluster. A cell is left alone for that long after one of its brokers has changed state, and only as many copies wait for a broker as it can start meanwhile.
- */
-private final long lifetimeNanos;
+
+  /**
+   * How long a measurement describes the cluster. A cell is left alone for that long after one of
+   * its brokers has changed state, and only as many copies wait for a broker as it can start
+   * meanwhile.
+   */
+  private final long lifetimeNanos;
 
   private final int minLoad;
   private final LoadHistory history = new LoadHistory();
@@ -76,7 +76,8 @@ private final long lifetimeNanos;
 
   public Balancer(Settings settings, PlacementConfig placement) {
     config = placement;
-    long intervalNanos = settings.get(LoadReport.INTERVAL).toNanos(); lifetimeNanos = LoadReport.getLifetimeNanos(settings);
+    long intervalNanos = settings.get(LoadReport.INTERVAL).toNanos();
+    lifetimeNanos = LoadReport.getLifetimeNanos(settings);
     minLoad = settings.get(MIN_LOAD);
     hysteresis = new Hysteresis(intervalNanos);
     queue = new MoveQueue(intervalNanos);
@@ -156,9 +157,7 @@ private final long lifetimeNanos;
             .getValue(BrokerConfigs.CLUSTER_DEFAULT, BrokerConfigs.BALANCER_COPY_RATE);
     var limits =
         new BalanceLimits(
-            minLoad,
-            blocker == null,
-            (long) Math.ceil(copyRate * (lifetimeNanos / 1e9)));
+            minLoad, blocker == null, (long) Math.ceil(copyRate * (lifetimeNanos / 1e9)));
     ClusterModel model = builder.buildModel(config, locations, reports, moves);
     // A broker that has just started runs code that is not yet compiled.
     List<LoadReport> warmReports =
@@ -204,10 +203,7 @@ private final long lifetimeNanos;
       ClusterImage image, List<LoadReport> reports, long nowNanos) {
     incarnations.keySet().removeIf(brokerId -> image.getBroker(brokerId) == null);
     // The brokers that a new active controller finds count as settled.
-    long sinceNanos =
-        history.getSampleCount() == 1
-            ? nowNanos - lifetimeNanos
-            : nowNanos;
+    long sinceNanos = history.getSampleCount() == 1 ? nowNanos - lifetimeNanos : nowNanos;
     for (BrokerRegistration broker : findChangedBrokers(image)) {
       incarnations.put(
           broker.brokerId(), new Incarnation(broker.brokerEpoch(), broker.state(), sinceNanos));
@@ -233,8 +229,7 @@ private final long lifetimeNanos;
 
   private boolean isSettling(int brokerId, long nowNanos) {
     Incarnation incarnation = incarnations.get(brokerId);
-    return incarnation == null
-        || nowNanos - incarnation.sinceNanos < lifetimeNanos;
+    return incarnation == null || nowNanos - incarnation.sinceNanos < lifetimeNanos;
   }
 
   private List<BrokerRegistration> findChangedBrokers(ClusterImage image) {

@@ -13,7 +13,6 @@ import java.util.TreeMap;
 
 /** Keeps the latest {@link LoadReport} of each broker, on the active controller and on standbys. */
 public final class LoadReports {
-  
 
   private record Received(LoadReport report, long receiveNanos) {}
 

@@ -1,7 +1,7 @@
 package io.quorumlog.protocol.load;
 
-import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.config.Setting;
+import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.protocol.ClientIdentity;
 import java.time.Duration;
@@ -34,7 +34,7 @@ public record LoadReport(
 
   private static final int LIFETIME_INTERVAL_COUNT = 4;
 
- public LoadReport {
+  public LoadReport {
     if (durationNanos <= 0) {
       throw new IllegalArgumentException(
           "durationNanos=%d is not positive".formatted(durationNanos));

@@ -115,7 +115,10 @@ public final class PeerLink {
 
   void recordAckLatency(long latencyNanos) {
     peer.recordAckLatency(latencyNanos);
-    scheduler.recordAckLatency(latencyNanos);
+    // Writes do not wait for a cold or slow peer, so it must not stretch the tick.
+    if (!peer.isWarmingUp() && !peer.isSlow()) {
+      scheduler.recordAckLatency(latencyNanos);
+    }
   }
 
   boolean isWritable() {

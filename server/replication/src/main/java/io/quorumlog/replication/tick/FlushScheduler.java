@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * together, so a write waits for one tick instead of one on the leader and one on the follower.
  */
 public final class FlushScheduler {
-  
-
-  
 
   /** Keeps a rounding or an adjustment of the clock from putting the input after its tick. */
   private static final long INPUT_LEAD_NANOS = 100_000;
@@ -63,7 +60,9 @@ public final class FlushScheduler {
   }
 
   /**
-   * Schedules the sync for a frame that a link has delivered. A late frame gets a sync of its own, because waiting for the next tick would add a whole interval to the slowest writes. A link's further frames in one unstretched interval wait for the next tick.
+   * Schedules the sync for a frame that a link has delivered. A late frame gets a sync of its own,
+   * because waiting for the next tick would add a whole interval to the slowest writes. A link's
+   * further frames in one unstretched interval wait for the next tick.
    *
    * @param lastCountedTickNanos what this method last returned to the link
    */
@@ -77,13 +76,15 @@ public final class FlushScheduler {
     }
     if (peerStartNanos != startNanos) {
       syncTrigger.runWithin(interval.getSyncDelayNanos());
-    } else if (startNanos == tickStartNanos) { activeLinkCount++;
+    } else if (startNanos == tickStartNanos) {
+      activeLinkCount++;
       scheduleSync();
     } else {
       beginTick(startNanos);
       activeLinkCount++;
       tickTrigger.runWithin(0);
-    } return peerStartNanos;
+    }
+    return peerStartNanos;
   }
 
   /**
@@ -130,8 +131,7 @@ public final class FlushScheduler {
   }
 
   private void scheduleSync() {
-    syncTrigger.runWithin(
-        activeLinkCount >= expectedLinkCount ? 0 : interval.getSyncDelayNanos());
+    syncTrigger.runWithin(activeLinkCount >= expectedLinkCount ? 0 : interval.getSyncDelayNanos());
   }
 
   private void startSync() {
@@ -150,8 +150,8 @@ public final class FlushScheduler {
     Trigger(Runnable action) {
       task =
           () -> {
-            
-timer = null; queued = false;
+            timer = null;
+            queued = false;
             action.run();
           };
     }

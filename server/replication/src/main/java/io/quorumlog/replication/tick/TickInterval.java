@@ -4,7 +4,9 @@ import io.quorumlog.replication.ReplicationConfig;
 
 /**
  * The interval between the ticks of {@link FlushScheduler}. It is 0 under light load and grows with
- * the append rate in powers of two, so the ticks of a busier broker are also ticks of its peers.
+ * the append rate in powers of two, so the ticks of a busier broker are also ticks of its peers. It
+ * is stretched further while the peers are slow to acknowledge, so that a shortage of CPU time
+ * makes batches larger (journal/messages-per-record.md).
  */
 public final class TickInterval {
   /** The share of the busy rate below which the interval is 0. */
@@ -14,20 +16,21 @@ public final class TickInterval {
   private static final int MAX_NOMINAL_PEER_COUNT = 2;
 
   private static final int MAX_HALVING_COUNT = 6;
- private static final int SYNC_DELAY_DIVISOR = 4;
-
-  
+  private static final int SYNC_DELAY_DIVISOR = 4;
 
   /** Bounds the interval while acknowledgements are slow, as a multiple of that for the load. */
   private static final int MAX_STRETCH = 4;
 
   private final long nominalNanos;
   private final int busyAppendsPerSecond;
-  private long unstretchedNanos; private long intervalNanos;
+  private long unstretchedNanos;
+  private long intervalNanos;
   private long appendCount;
   private long sampleStartNanos;
   private double appendsPerSecond;
-  private long latencySumNanos; private int latencyCount; private double meanLatencyNanos;
+  private long latencySumNanos;
+  private int latencyCount;
+  private double meanLatencyNanos;
 
   public TickInterval(ReplicationConfig config, long nowNanos) {
     this.nominalNanos = config.maxTickNanos();
@@ -85,7 +88,8 @@ public final class TickInterval {
     }
     latencySumNanos = 0;
     latencyCount = 0;
-    unstretchedNanos = halvingCount > MAX_HALVING_COUNT ? 0 : fullNanos >> halvingCount; intervalNanos = stretchInterval();
+    unstretchedNanos = halvingCount > MAX_HALVING_COUNT ? 0 : fullNanos >> halvingCount;
+    intervalNanos = stretchInterval();
   }
 
   /**

@@ -53,7 +53,8 @@ class TickIntervalTest {
       for (int count = 0; count < appendsPerSecond; count++) {
         interval.countAppend();
       }
-      interval.recordAckLatency(1_000_000 * (second <= 50 ? firstLatencyMillis : lastLatencyMillis));
+      interval.recordAckLatency(
+          1_000_000 * (second <= 50 ? firstLatencyMillis : lastLatencyMillis));
       interval.adaptToLoad(second * 1_000_000_000, 4);
     }
 

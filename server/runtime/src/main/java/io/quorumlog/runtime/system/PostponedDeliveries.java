@@ -22,14 +22,13 @@ final class PostponedDeliveries {
   static final class DeliveryCost {
     private static final int AVERAGED_DELIVERY_COUNT = 16;
 
-    
-
     private long averageNanos = 2 * SHORT_DELIVERY_NANOS;
 
     /** A delivery that the scheduler or the collector interrupts must not decide alone. */
- void recordDelivery(long durationNanos) {
+    void recordDelivery(long durationNanos) {
       averageNanos +=
-          (Math.min(durationNanos, SystemEventLoop.CLIENT_INPUT_NANOS) - averageNanos) / AVERAGED_DELIVERY_COUNT;
+          (Math.min(durationNanos, SystemEventLoop.CLIENT_INPUT_NANOS) - averageNanos)
+              / AVERAGED_DELIVERY_COUNT;
     }
   }
 
