@@ -48,15 +48,7 @@ import org.slf4j.LoggerFactory;
 final class BenchRun {
   private static final Logger LOG = LoggerFactory.getLogger(BenchRun.class);
 
-  /** The time between two steps. It is fixed, so that the steps of all shards coincide. */
-  private static final Duration STEP_TRANSITION = Duration.ofSeconds(3);
-
-  /** The part of the transition in which the earlier step's last records may complete. */
-  private static final Duration STEP_DRAIN_TIMEOUT = Duration.ofSeconds(2);
-
   private static final Duration FAULT_INTERVAL = Duration.ofMillis(500);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final double OVERLOAD_P50_MILLIS = 1000;
 
   private final Workload workload;
   private final RunOptions options;
@@ -69,6 +61,7 @@ final class BenchRun {
   private final Violations violations = new Violations();
   private final Traffic stock;
   private final Traffic lean;
+  private final OfferedLoad load;
   private final List<StepResult> steps = new ArrayList<>();
   private final List<FaultResult> faults = new ArrayList<>();
   private MessageCounts initialCounts = MessageCounts.NONE;
@@ -106,6 +99,7 @@ final class BenchRun {
             workload.groupsPerTopic() + workload.globalGroups(),
             violations,
             seeds.split());
+    load = new OfferedLoad(workload, options, cluster, stock, lean, violations);
   }
 
   BenchResult runBenchmark() throws IOException, InterruptedException {
@@ -246,9 +240,7 @@ final class BenchRun {
   private void checkRecords(TopicAdministrator administrator)
       throws InterruptedException, TimeoutException {
     long startNanos = System.nanoTime();
-    setRate(0);
-    // A producer thread may be creating one last record.
-    Thread.sleep(POLL_INTERVAL);
+    load.stopLoad();
     for (Traffic traffic : List.of(stock, lean)) {
       RecoveryWaiter.drainRecords(traffic);
       administrator.checkEndOffsets(traffic);
@@ -269,10 +261,10 @@ final class BenchRun {
       ScheduledFaultObserver observer)
       throws IOException, InterruptedException, TimeoutException {
     if (options.isSheddingDisabled) {
-      disableShedding();
+      load.disableShedding();
     }
     LOG.info("Warming up for {} s", workload.warmupSeconds());
-    setRate(workload.recordsPerSecond());
+    load.setRate(workload.recordsPerSecond());
 
     ClusterView initialView = fetchWholeView(client);
     if (isFirstShard() && options.getShard().count() > 1) {
@@ -281,14 +273,14 @@ final class BenchRun {
           initialView.countColocatedPartitions(),
           initialView.partitions().size());
     }
-    holdLoadUntil(timeline, workload.warmupSeconds());
+    load.holdLoadUntil(timeline, workload.warmupSeconds());
     // The members of one group join one after another, which rebalances it.
     stock.rebalanceCount.reset();
     try (PauseNoise _ =
         cluster == null || options.noiseIntervalMillis == null
             ? null
             : new PauseNoise(cluster, Duration.ofMillis(options.noiseIntervalMillis), random)) {
-      measureSteps(timeline);
+      load.measureSteps(timeline, steps, !scheduledFaults.isEmpty());
     }
     steps.add(steps.removeLast().withMessages(readMessageCounts().subtractCounts(initialCounts)));
     if (cluster != null && backlog != null && violations.getCount() == 0) {
@@ -296,7 +288,7 @@ final class BenchRun {
           new BacklogPhases(backlog, cluster, client, stock, lean).runPhases(steps.getLast());
     }
     if (!options.faultKinds.isEmpty() || !scheduledFaults.isEmpty()) {
-      disableShedding();
+      load.disableShedding();
     }
     if (cluster != null && !options.faultKinds.isEmpty()) {
       injectFaults(
@@ -340,50 +332,13 @@ final class BenchRun {
     return ClusterView.fromMetadata(client.fetchMetadata(isFirstShard() ? null : List.of()));
   }
 
-  private void measureSteps(Timeline timeline) throws IOException, InterruptedException {
-    List<Integer> rates =
-        options.rates.isEmpty() ? List.of(workload.recordsPerSecond()) : options.rates;
-    long periodSeconds = workload.durationSeconds() + STEP_TRANSITION.toSeconds();
-    for (int index = 0; index < rates.size(); index++) {
-      int rate = rates.get(index);
-      setRate(rate);
-      if (index == 1 && workload.hotTopicFactor() > 1 && isFirstShard()) {
-        Traffic traffic = lean.producerCount > 0 ? lean : stock;
-        LOG.info("Topic {} turns hot", traffic.multiplyTopicRate(workload.hotTopicFactor()));
-      }
-      holdLoadUntil(timeline, workload.warmupSeconds() + index * periodSeconds);
-      LOG.info("Measuring {} records/s for {} s", rate, workload.durationSeconds());
-      double startSeconds = timeline.getSeconds();
-      StepMeasurement measurement = new StepMeasurement(stock, lean, cluster);
-      holdLoad(Duration.ofSeconds(workload.durationSeconds()));
-      boolean isLast = index == rates.size() - 1;
-      StepResult step =
-          measurement.finishStep(
-              startSeconds,
-              isLast && scheduledFaults.isEmpty()
-                  ? StepMeasurement.LAST_DRAIN_TIMEOUT
-                  : STEP_DRAIN_TIMEOUT);
-      steps.add(step);
-      // One of several shards cannot stop alone: the others would measure a lower load.
-      boolean endsRisingRates =
-          !isLast
-              && rates.get(index + 1) > rate
-              && options.getShard().count() == 1
-              && Math.max(step.stock().produce().p50(), step.lean().produce().p50())
-                  > OVERLOAD_P50_MILLIS;
-      if (violations.getCount() > 0 || endsRisingRates) {
-        return;
-      }
-    }
-  }
-
   private void injectFaults(FaultRunner runner)
       throws IOException, InterruptedException, TimeoutException {
 
     for (int index = 0;
         index < options.repeatCount * options.faultKinds.size() && violations.getCount() == 0;
         index++) {
-      holdLoad(FAULT_INTERVAL);
+      load.holdLoad(FAULT_INTERVAL);
       addFault(
           runner.runFault(
               options.faultKinds.get(index % options.faultKinds.size()),
@@ -418,29 +373,6 @@ final class BenchRun {
     }
     Thread.sleep(startMillis - nowMillis);
     return startMillis;
-  }
-
-  private void holdLoadUntil(Timeline timeline, long seconds) throws InterruptedException {
-    holdLoad(Duration.ofMillis(Math.round(1000 * (seconds - timeline.getSeconds()))));
-  }
-
-  /** Returns early once the run has failed. */
-  private void holdLoad(Duration duration) throws InterruptedException {
-    long endNanos = System.nanoTime() + duration.toNanos();
-    while (violations.getCount() == 0 && System.nanoTime() - endNanos < 0) {
-      Thread.sleep(
-          Duration.ofNanos(Math.min(POLL_INTERVAL.toNanos(), endNanos - System.nanoTime())));
-    }
-  }
-
-  private void disableShedding() {
-    stock.shedder.disableShedding();
-    lean.shedder.disableShedding();
-  }
-
-  private void setRate(int recordsPerSecond) {
-    stock.setWorkloadRate(recordsPerSecond);
-    lean.setWorkloadRate(recordsPerSecond);
   }
 
   private List<NodeEntry> listNodes() {

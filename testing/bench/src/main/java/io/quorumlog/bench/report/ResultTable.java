@@ -1,13 +1,10 @@
 package io.quorumlog.bench.report;
 
-import io.quorumlog.bench.report.ControllerHistory.Change;
 import io.quorumlog.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -93,7 +90,7 @@ final class ResultTable {
                 result.topicCreationSeconds()));
     if (!result.steps().isEmpty()) {
       appendSteps();
-      appendStepChanges();
+      appendRows(ChangeTable.listRows(result.controllerHistory(), result.steps()));
       appendMinutes(result.steps().getFirst());
       appendUsage(result.steps().getLast());
     }
@@ -146,57 +143,6 @@ final class ResultTable {
                       .collect(Collectors.joining(", ")),
                   fencings.size() > MAX_FENCING_COUNT ? ", ..." : ""));
     }
-  }
-
-  /** Each row covers the time from its own start to the next row's, so no change is omitted. */
-  private void appendStepChanges() {
-    ControllerHistory history = result.controllerHistory();
-    if (!history.coversAllVoters() || history.changes().isEmpty()) {
-      return;
-    }
-    List<List<String>> rows = new ArrayList<>();
-    rows.add(
-        List.of(
-            "changes",
-            "seconds",
-            "fencings",
-            "isrShrinks",
-            "isrExpansions",
-            "leaderMoves",
-            "plannedLeaderMoves",
-            "plannedEpochs"));
-    List<StepResult> steps = result.steps();
-    rows.add(formatChanges("warm-up", 0, steps.getFirst().startSeconds()));
-    for (int index = 0; index < steps.size(); index++) {
-      StepResult step = steps.get(index);
-      rows.add(
-          formatChanges(
-              "step " + (index + 1),
-              step.startSeconds(),
-              index + 1 < steps.size()
-                  ? steps.get(index + 1).startSeconds()
-                  : step.startSeconds() + step.seconds()));
-    }
-    appendRows(rows);
-  }
-
-  private List<String> formatChanges(String name, double startSeconds, double endSeconds) {
-    List<Change> changes = result.controllerHistory().listChanges(startSeconds, endSeconds);
-    Predicate<Change> isUnplanned = change -> !change.isPlanned();
-    return List.of(
-        name,
-        "%.0f-%.0f".formatted(startSeconds, endSeconds),
-        sumChanges(changes, isUnplanned, change -> change.fencedIds().size()),
-        sumChanges(changes, isUnplanned, Change::isrShrinks),
-        sumChanges(changes, isUnplanned, Change::isrExpansions),
-        sumChanges(changes, isUnplanned, Change::leaders),
-        sumChanges(changes, Change::isPlanned, Change::leaders),
-        sumChanges(changes, Change::isPlanned, Change::leaderEpochs));
-  }
-
-  private static String sumChanges(
-      List<Change> changes, Predicate<Change> condition, ToIntFunction<Change> count) {
-    return Integer.toString(changes.stream().filter(condition).mapToInt(count).sum());
   }
 
   private void appendSteps() {
@@ -361,7 +307,7 @@ final class ResultTable {
   }
 
   private void appendRows(List<List<String>> rows) {
-    int[] widths = new int[rows.getFirst().size()];
+    int[] widths = new int[rows.isEmpty() ? 0 : rows.getFirst().size()];
     Arrays.setAll(
         widths, column -> rows.stream().mapToInt(row -> row.get(column).length()).max().orElse(0));
     for (List<String> row : rows) {

@@ -150,7 +150,7 @@ final class StockClients {
 
   private ProducerLoop createProducerLoop(
       String compressionType, ProducerLoop.RecordSource source, Violations loopFailures) {
-    // A batch that expires may still be stored later, which would excuse a reordering, so none may
+    // A batch that expires may still be stored later, which would hide a reordering, so none may
     // expire.
     Map<String, Object> overrides =
         Map.of("compression.type", compressionType, "delivery.timeout.ms", Integer.MAX_VALUE);
