@@ -118,8 +118,11 @@ final class MetadataFetcher {
         runtime.countEvent("raft.snapshot_chunk_buffered");
       }
       selector.handleProgress(snapshot != null);
-    } else if (links.findLink(voterId) instanceof VoterLink<FetchMessage> link) {
-      link.sendMessage(new FetchMessage.CancelTransfer());
+    } else {
+      VoterLink<FetchMessage> link = links.findLink(voterId);
+      if (link != null) {
+        link.sendMessage(new FetchMessage.CancelTransfer());
+      }
     }
     sendFetch();
   }
