@@ -107,6 +107,8 @@ All are fixed unless the last section lists them.
 | A commit that crossed a heartbeat failed with `STALE_MEMBER_EPOCH` for partitions that the member had kept. | Comparison with Kafka |
 | Two retriable conditions had codes that clients do not retry: a full disk in Produce version 3, and an unregistered broker in InitProducerId. | Review against the protocol |
 | A broker that ran for 10 ms in every 200 reached no timeout, and writers fell 12 s behind. | Benchmark |
+| On a saturated machine, [CPU queueing hid a slow network](slow-machines-and-noise.md#a-slow-machine). Such a machine also made a slow peer flap, and received its leaderships (`SlowMachineTest`, `SlowBrokerDetectorTest`). | Benchmark on separate machines |
+| A live broker was [fenced 1.5 s after a controller crash](slow-machines-and-noise.md#a-broker-that-was-fenced-after-a-controller-crash), by a successor that knew few of its delays (`FalseFencingTest`). | Benchmark with 400 brokers |
 | A follower that made progress but fell ever further behind stayed in the ISR until 10 s after its window had filled. | Review |
 | The connection of a client that left with unread responses and undelivered requests was not closed. | Benchmark |
 
@@ -142,7 +144,6 @@ All are fixed unless the last section lists them.
 | The first acknowledgement after a controller failover can take over 1 s if the nodes share a saturated scheduler group with other processes. | 4 of 60 trials. None with the scheduling of `cluster start` or of the systemd unit: see [saturated machines](saturated-machines.md#where-the-second-goes). |
 | A librdkafka 2.14 consumer hung in a synchronous commit while brokers failed. | Probably a [deadlock in the client](dependency-contracts.md#a-librdkafka-consumer-that-hangs-in-a-commit), which scripted brokers reproduce. |
 | With 12 brokers per core, overload or noise still causes an occasional election or false fencing. | See [the measurements of 0.1](measurements-of-0.1.md#400-brokers-on-one-machine). |
-| A machine with 100 ms of delay, or a capped disk, kept its leaderships and ISR memberships. | One run each on separate machines at ed4417fe. The detector of slow brokers did not fire, although its simulated tests pass. Not diagnosed. |
 | After a power loss of all machines at full load, one generator's consumers fell further behind for 90 s. | The topic's other group had the missing record, so nothing was lost. Reads of a backlog probably cost more CPU than the slowest machine had left. Not profiled. |
 | With random topic names, records waited for over 90 s while the balancer was still gathering each application's topics. | One machine stayed saturated for four minutes. The benchmark offers the full rate to cold brokers at once. |
 | The mixed and scattered workloads overload the eighth layout. | Placement cannot narrow an application that needs 30 brokers, or one that writes everywhere. The scattered run also reported 4,930 truncated logs. Its check compared an end offset with records that other generators wrote after the answer. That race is fixed, but the run was not repeated. |

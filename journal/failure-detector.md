@@ -60,8 +60,7 @@ one a second and request more. The active one gets ten. The timeout counts from 
 | Times that it was scheduled, per second | 42, 54, 57 | 22, 21, 23 |
 
 Both builds ran cold code there, so the CPU figures overstate the steady state. The main loop now supplies each sample on its own timer, which makes
-the peers' observations an interval fresher. No phase offset was added: timers align to each machine's monotonic clock, so only the brokers of one
-machine send together.
+the peers' observations an interval fresher. No phase offset was added. Timers align to the wall clock, so all brokers send together.
 
 After a power loss a partition is writable in 325-418 ms (eight seeds, median 363). Under 200 ms pauses, thread stalls, 50 ms syncs and 1% packet loss,
 four runs of eight minutes fenced nobody.
@@ -75,7 +74,7 @@ separate machines, and nothing reacted. Every write waits for the slowest ISR me
 |---|---|
 | The acknowledgement latency that peers measure | Not built. It includes the queueing in both event loops, so the busiest broker of an overloaded cluster would look slow. It would also see a slow link between two brokers, which the chosen signal misses |
 | The broker's shortest round trip to a controller, plus its sync time and pauses; the median of seven samples (2881fd54) | Leaderships move 1.5-1.9 s after the delay begins. On separate machines with no fault injected, the brokers of a machine that was 89% busy were found slow eight times in 35 s |
-| The third lowest of ten samples, less four times the lateness of the event loop (ef50e2a9) | Kept. A simulated machine with saturated CPUs was found slow before, and is not now. Not yet confirmed on separate machines |
+| The third lowest of ten samples, less four times the lateness of the event loop (ef50e2a9) | Kept. A simulated machine with saturated CPUs was found slow before, and is not now. [Changed since](slow-machines-and-noise.md) |
 
 **Wrong guess: that round trips and syncs do not depend on load.** Both wait for a CPU, in the kernel and in their threads.
 

@@ -78,9 +78,9 @@ Release 0.1.0 carried a tenth of the keyed load, because every client talked to 
 | p99 rose from about 150 to 1,100 ms in the first run (fd3f8ed3) | The balancer moved 150 topics at one instant, when every machine's speed estimate took effect. A leader change runs cold code at both ends, and the sources were the machines with no CPU to spare. | Each machine now gives or takes one topic per round. The second run's p99 was 281 ms, with the balancer still moving topics. |
 | A rack's return stalled producers for 11 s | Seven cold JVMs on each machine entered ISRs before they could keep up. | 6 s in the second run. Its ISRs took 50 s to fill. |
 | p99 is five times the median | The brokers use 38% of the cores, but the busiest machine is at 92%. Machines differ twofold, and a write waits for the slowest of three. | Open. The balancer moves leaderships and whole topics too slowly to follow CPU steal. |
-| A live broker was fenced 1.5 s after a controller crash | Its heartbeats to all controllers were 444 ms overdue. Its own log was not kept, so a stall of its machine is not excluded. | Open. |
+| A live broker was fenced 1.5 s after a controller crash | Its process stood still for 338 ms on a saturated machine, while every broker recompiled code. | [The timeout is longer after a failover](slow-machines-and-noise.md#a-broker-that-was-fenced-after-a-controller-crash). |
 | The first metadata change after one controller crash took 2 s | Each election took under 250 ms. Crashes were 5 s apart, and a restarted controller replays for 4 to 5 s, but that link is not proven. | Open. |
-| After one machine's power loss, some partitions took writes only after 30 s | The time equals the clients' default request timeout. Not diagnosed. | Open. |
+| After one machine's power loss, some partitions took writes only after 30 s | The previous machine had not rejoined the ISRs, so they had one replica. | [The schedule was too dense](slow-machines-and-noise.md#a-silent-broker). |
 
 The benchmark also reported leader changes during the loss of the controller majority. They followed its end: a broker that had registered just before was unfenced, and took its leaderships back.
 

@@ -136,13 +136,16 @@ final class FailureDetector {
       BrokerRegistration broker = suspect.broker();
       Heartbeat heartbeat = table.getHeartbeat(broker.incarnationId());
       FencingRule.BrokerReports reports = suspect.reports();
-      // The last heartbeats of brokers that fell silent together are up to one interval apart.
-      if (heartbeat != null && silentRacks.contains(broker.rack())) {
-        reports =
-            reports.addSilence(
-                Math.min(heartbeat.timing().intervalNanos(), timeouts.sessionNanos() / 3));
-      }
       String reason = FencingRule.findFailure(reports, fleet);
+      // The last heartbeats of brokers that fell silent together are up to one interval apart.
+      if (reason == null && heartbeat != null && silentRacks.contains(broker.rack())) {
+        long creditNanos =
+            Math.min(heartbeat.timing().intervalNanos(), timeouts.sessionNanos() / 3);
+        if (FencingRule.findFailure(reports.addSilence(creditNanos), fleet) != null) {
+          reason =
+              "its heartbeats to all controllers are overdue, and another broker of its rack has failed";
+        }
+      }
       if (reason == null) {
         suspectedBrokerIds.add(broker.brokerId());
       } else {
