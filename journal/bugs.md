@@ -99,6 +99,8 @@ All are fixed unless the last section lists them.
 | Creating 200,000 partitions on one machine made leaders hand over 1,390 partitions, because their followers' loops were late. | First start of 400 brokers |
 | A new active controller linked its request code while the first change waited, for 350 to 490 ms on a saturated machine. | Independent check, then a trace |
 | A broker's Metadata cache kept every deleted topic that a client had asked about. | The soak test |
+| Rewrites used up the allowance for merges, so a broker with small batches kept every remainder as a file. | The soak test |
+| After a crash, the dashboard counted the dead broker's traffic twice for 15 s. | [Running the manual](manual-trial.md) |
 | A partition with a long retention kept a small segment file of every checkpoint, up to 1,024 files. | The soak test |
 | Retention by time never deleted a log whose records had no timestamps. | Rereading the documented caveats |
 | Nothing bounded the number of groups. | Rereading the documented caveats |
@@ -149,7 +151,6 @@ All are fixed unless the last section lists them.
 | The mixed and scattered workloads overload the eighth layout. | Placement cannot narrow an application that needs 30 brokers, or one that writes everywhere. The scattered run also reported 4,930 truncated logs. Its check compared an end offset with records that other generators wrote after the answer. That race is fixed, but the run was not repeated. |
 | Leaders moved during controller crashes, and one metadata change took 2 s after one. | At full size a live broker was fenced: see [the keyed run](full-size.md#the-keyed-load-with-cells). On 48 brokers up to 80 partitions moved during the first two of 20 controller faults. The benchmark cannot tell a balancer's move or a failback from a violation. |
 | Four client loads and three largest requests delay an unrelated producer by over 100 ms. | `bench stress` at ed4417fe. The worst is slow consumers, at 502 ms. |
-| In an hour's soak of fd3f8ed3, one broker that was never restarted went from 47 to 60 files, so the run failed. | The other 27 series, its disk bytes among them, were flat. Not diagnosed. |
 
 ## Found by seeded runs of ed4417fe
 

@@ -47,3 +47,20 @@ standard input.
 That left the tools' classes out of the cache, and `cluster start-node` took 1.1 s with the nodes' cache (three runs, on a busy machine). The
 training command now records a second cache of itself. With it the command used 0.7 s of user CPU time, against 0.9 s with the nodes' cache
 and 1.2 to 1.4 s with none (three runs each). The price is a longer build and 57 MB.
+
+## The page's instructions
+
+docs/containers.md and the systemd unit had never been run. No container engine or image registry was available, so their parts were run separately, at
+facb5b76 and shortly before, on a Debian 12 directory from `debootstrap`.
+
+| Part | How | Result |
+|---|---|---|
+| The unit | `systemd-analyze verify`, then installation.md's commands without the AOT cache, under systemd 252 in `systemd-nspawn` | Both roles served zstd and snappy, restarted after SIGKILL, read the `.env` file and stopped with status 0. `LimitNOFILE` was capped at the host's 20,000 |
+| The Dockerfile's `RUN` | In a chroot with a `jlink` image of Temurin 25 that has no compiler, then copied through `tar` as a layer is | The nodes used the AOT cache |
+| The entry point and the pod settings | Six nodes, each as process 1 in its own namespaces: user 1000, a read-only root and `/tmp`, a root-owned volume with `lost+found` and group 2000, a secret of mode 0440 behind symbolic links, a private `/dev/shm`, `-XX:MaxRAM=512m` | All became ready, and exited with 0 on SIGTERM |
+| NAT and a rolling update | Clients in another network, through DNAT to an `OUTSIDE` listener. Each node was replaced on a new address once the last was ready, and one was then killed | 45,336 records: no failed send, none missing or duplicated. The longest gap between acknowledgements was 2.5 s, on an overloaded machine |
+
+A memory limit needs a cgroup, for which a virtual machine was tried. KVM printed nothing, and under emulation `create-secret` alone took 125 s, so that was abandoned.
+
+One thing failed: in a chroot whose root is not a mount point, the JDK's `Files.getFileStore` throws "Mount point not found", and a broker does not start. A container's
+root and its volumes are always mount points, so the trial got a bind mount and the code is unchanged.

@@ -8,7 +8,7 @@ forces a full collection and also names what grows. Medians of thirds are compar
 
 ## Runs
 
-All ran on one 4-vCPU machine. Heaps are those of a broker that was never restarted.
+The first five ran on one 4-vCPU machine. Heaps are those of a broker that was never restarted.
 
 | Run | Length | Live heap | Cause |
 |---|---|---|---|
@@ -17,6 +17,7 @@ All ran on one 4-vCPU machine. Heaps are those of a broker that was never restar
 | 3 | One hour | 11.7 to 12.5 MB, and 12.1 MB on the other broker | Exited with 1: a broker's file count went from 35 to 41. The merge threshold was lowered to 32 |
 | 4 | One hour, at 72322ee, with every node setting at its default | 15.6 to 17.0 MB | Exited with 1: file counts went from 36 to 41 and from 35 to 42, and both heaps grew |
 | 5 | One hour, with the merge rule below and the default merge threshold | 12.3 MB, flat | Passed, with 31 and 30 files |
+| 6 | One hour, at fd3f8ed3, on a shared 32-core machine like the later runs | Flat | Exited with 1: a broker's file count went from 47 to 60. See [the starved merges](#the-starved-merges) |
 
 **The heap in run 4** grew by what the defaults promise to keep: groups for seven days and producers for one. In the second half hour, broker 1 went
 from 1,867 to 3,772 groups and from 3,972 to 7,766 producer histories, about 1.1 KB per group with its producers. No hour of this churn can be flat with
@@ -34,6 +35,19 @@ bounded, but would have grown for three days. Run 3 had the same cause: lowering
 | Merge any segments up to 1 MiB | Write amplification in `SegmentCleanerTest` rose from 2.8 to 6.9, above its limit of 4. Not committed |
 | Merge runs of eight, up to 512 KiB (3693a62) | Passed that test, but rested on a wrong guess of a few KB per remainder. Eight real ones never fit |
 | Merge up to 1/32 of the store, and of `log.segment.bytes` (c80d250) | Chosen. It passes that test, and never copies the 32 MiB segments of a busy broker |
+
+## The starved merges
+
+The limit on write amplification came after run 5: merges use only what a ratio of 2.6 leaves, plus 32 MiB per hour. A repeat of run 6 listed all files every
+30 s. One broker's segments below 500 kB went from 2 to 17 in 15 minutes, and they were again the remainders of rewrites.
+
+Small batches exceed that ratio by their padding alone, so the hourly allowance is such a broker's only credit. But every rewrite was charged to the same
+balance, and reset it to zero about once per checkpoint. It never reached the size of two remainders.
+
+| Option | Result |
+|---|---|
+| Charge rewrites nothing | Not built: a busy broker's merges would then add to its rewrites, beyond the ratio |
+| A balance of its own for the allowance (0993f645) | Chosen. `SegmentCleanerTest.mergesRemaindersWhileRewritesUseAllCredit` had 61 segments before, and has fewer than 20 (simulated) |
 
 ## What still grows
 
