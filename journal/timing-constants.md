@@ -34,10 +34,10 @@ factors such as `/ 2`, as the review did, and a few thresholds such as `TickInte
 | A callback instead of a timer | A stopping broker's wait ends when it has left the ISRs |
 | One mechanism instead of two | The quorum's links share their timeouts, and the slow-broker detector uses the window of `DelayHistory` |
 
-Sharing removes names, not timers: about half of the reduction is of that kind. It also changed some values, none of which safety depends on. A
+Sharing removes names, not timers: at least half of the reduction is of that kind. It also changed some values, none of which safety depends on. A
 throttled warning repeats after 5 s instead of 1 s, and a gap in a producer's sequence is remembered for five minutes instead of one.
 
 ## What went wrong
 
 A merge conflict in the commit that added `Timing` (a6def705) was resolved with a pattern that also deleted an unrelated line, the one that starts replica
-repairs. Only the unit tests had been run, and before that merge. [Running the manual](manual-trial.md) found the fault 15 minutes later.
+repairs. The server modules' tests passed without it, and the simulated scenarios had not been run. [Running the manual](manual-trial.md) found the fault 15 minutes later.
