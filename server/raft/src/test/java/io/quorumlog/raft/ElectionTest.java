@@ -300,8 +300,26 @@ class ElectionTest {
     assertThat(quorum.waitForLeader().state.endOffset).isGreaterThan(committedEndOffset);
   }
 
+  /** The voters' timeouts would otherwise have expired by the time that their votes leave. */
   @Test
-  void electsLeaderOnDisksSlowerThanElectionTimeout() {
+  void electsInOneRoundWhenStoringVotesOutlastsTimeout() {
+    var quorum = startQuorum(9, 5, 3);
+    SimulatedNode leader = quorum.waitForLeader();
+    quorum.runForMillis(1000);
+    quorum.simulator.getNetwork().setDelay(Duration.ofMillis(10), Duration.ofMillis(10));
+    Duration syncLatency = Duration.ofMillis(400);
+    quorum.getNodes().forEach(node -> node.machine.getDisk().setSyncLatency(syncLatency, syncLatency));
+    SimulatedNode candidate = quorum.voters.get(leader.nodeId % quorum.voters.size());
+    candidate.machine.getDisk().setSyncLatency(syncLatency.plusMillis(50), syncLatency.plusMillis(50));
+    long electionCount = quorum.getEventCount("election_started");
+
+    leader.machine.crash();
+
+    assertThat(quorum.waitForLeader()).isSameAs(candidate);
+    assertThat(quorum.getEventCount("election_started")).isEqualTo(electionCount + 1);
+  }
+
+  @Test void electsLeaderOnDisksSlowerThanElectionTimeout() {
     var quorum = startQuorum(9, 3, 0);
     quorum.voters.forEach(
         node ->
