@@ -38,14 +38,19 @@ public final class PartitionTracker {
             new PartitionId(topicId, partitionIndex), topic.getLeaderId(partitionIndex));
       }
     }
+    TopicImage changedTopic = null;
+    TopicImage previousTopic = null;
     for (PartitionId partitionId : delta.changedPartitions()) {
-      TopicImage previousTopic = delta.previousImage().getTopic(partitionId.topicId());
+      // The partitions of a topic are adjacent, so they share the lookups.
+      if (changedTopic == null || !changedTopic.getId().equals(partitionId.topicId())) {
+        changedTopic = Objects.requireNonNull(delta.image().getTopic(partitionId.topicId()));
+        previousTopic = delta.previousImage().getTopic(partitionId.topicId());
+      }
       if (previousTopic != null
           && partitionId.partitionIndex() < previousTopic.getPartitionCount()) {
         removePartition(partitionId, previousTopic.getLeaderId(partitionId.partitionIndex()));
       }
-      PartitionState state = Objects.requireNonNull(delta.image().getPartition(partitionId));
-      var lastChange =
+      PartitionState state = changedTopic.getPartition(partitionId.partitionIndex()); var lastChange =
           new LastChange(state.partitionEpoch(), delta.image().getEndOffset(), nowNanos);
       addPartition(partitionId, state, lastChange);
       if (state.reassignment() != null) {
