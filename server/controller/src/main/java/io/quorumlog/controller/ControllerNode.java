@@ -117,7 +117,7 @@ public final class ControllerNode implements Node {
             adminOperations);
 
     loop.getNetwork().serve(Service.CONTROLLER, RequestHandler::new);
-loop.execute(() -> RequestPathLinker.linkRequestPath(adminOperations));
+    loop.execute(() -> RequestPathLinker.linkRequestPath(adminOperations));
   }
 
   /**

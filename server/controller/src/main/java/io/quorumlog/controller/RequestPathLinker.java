@@ -16,9 +16,9 @@ import java.util.UUID;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 
 /**
- * Links the call sites of the brokers' requests, which a standby never receives. The AOT cache cannot
- * hold reflective accessors or pattern switches, so they would be generated right after a takeover,
- * when the machine is saturated. See journal/controller-takeover.md.
+ * Links the call sites of the brokers' requests, which a standby never receives. The AOT cache
+ * cannot hold reflective accessors or pattern switches, so they would be generated right after a
+ * takeover, when the machine is saturated. See journal/controller-takeover.md.
  */
 final class RequestPathLinker {
   private static final UUID SCRATCH_ID = new UUID(1, 1);
@@ -27,28 +27,41 @@ final class RequestPathLinker {
 
   /** Works on a scratch image, and changes no state. */
   static void linkRequestPath(AdminOperations operations) {
-    var proposal = new IsrProposal(new PartitionId(SCRATCH_ID, 0), 0, 0, List.of(new IsrProposal.Member(0, 0)));
+    var proposal =
+        new IsrProposal(
+            new PartitionId(SCRATCH_ID, 0), 0, 0, List.of(new IsrProposal.Member(0, 0)));
     var origin = new ControllerRequest.Origin(0, SCRATCH_ID, 0);
-    for (ControllerRequest request : List.of(
-        new ControllerRequest.ReadCommitOffset(),
-        new ControllerRequest.ProposeRemovals(0, 0, new int[0]),
-        new ControllerRequest.ChangeIsrs(0, 0, List.of(proposal)),
-        new ControllerRequest.Administer(new byte[0]))) {
-      linkCodec(ControllerRequest.Envelope.CODEC, new ControllerRequest.Envelope(0, origin, request));
+    for (ControllerRequest request :
+        List.of(
+            new ControllerRequest.ReadCommitOffset(),
+            new ControllerRequest.ProposeRemovals(0, 0, new int[0]),
+            new ControllerRequest.ChangeIsrs(0, 0, List.of(proposal)),
+            new ControllerRequest.Administer(new byte[0]))) {
+      linkCodec(
+          ControllerRequest.Envelope.CODEC, new ControllerRequest.Envelope(0, origin, request));
     }
-    for (ControllerResponse response : List.of(
-        new ControllerResponse.Completed(),
-        new ControllerResponse.IsrOutcomes(List.of(IsrProposal.Outcome.COMMITTED)),
-        new ControllerResponse.AdminResult(decideScratchChange(operations)))) {
+    for (ControllerResponse response :
+        List.of(
+            new ControllerResponse.Completed(),
+            new ControllerResponse.IsrOutcomes(List.of(IsrProposal.Outcome.COMMITTED)),
+            new ControllerResponse.AdminResult(decideScratchChange(operations)))) {
       linkCodec(ControllerResponse.Envelope.CODEC, new ControllerResponse.Envelope(0, 0, response));
     }
   }
 
   private static byte[] decideScratchChange(AdminOperations operations) {
-    ClusterImage image = ClusterImages.createEmpty().applyRecords(1, List.of(new MetadataRecord.CreateTopic(SCRATCH_ID, "scratch", Map.of()))).image();
+    ClusterImage image =
+        ClusterImages.createEmpty()
+            .applyRecords(
+                1, List.of(new MetadataRecord.CreateTopic(SCRATCH_ID, "scratch", Map.of())))
+            .image();
     var change = new AdminRequest.ConfigChange("retention.ms", OpType.SET.id(), "-1");
-    var request = new AdminRequest.ConfigureResources(List.of(new AdminRequest.TopicConfiguration(SCRATCH_ID, false, List.of(change))), false);
-    Decision<byte[]> decision = operations.decideRequest(image, (_, _) -> null, AdminRequest.CODEC.encodeToBytes(request));
+    var request =
+        new AdminRequest.ConfigureResources(
+            List.of(new AdminRequest.TopicConfiguration(SCRATCH_ID, false, List.of(change))),
+            false);
+    Decision<byte[]> decision =
+        operations.decideRequest(image, (_, _) -> null, AdminRequest.CODEC.encodeToBytes(request));
     var _ = image.applyBatch(2, MetadataBatches.encode(decision.records()));
     return decision.response();
   }

@@ -6,10 +6,10 @@ import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.raft.QuorumDescription;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 
 /** Keeps the quorum's witnesses on running brokers, during one leadership. */
 final class WitnessMaintenance {
@@ -59,7 +59,7 @@ final class WitnessMaintenance {
   private void proposeSet(QuorumDescription quorum, Map<Integer, BrokerContact> contacts) {
     isUpdateRunning = false;
     ClusterImage image = context.committed().getImage();
-    Set<Integer> liveIds = new TreeSet<>();
+    Set<Integer> liveIds = new HashSet<>();
     for (BrokerRegistration broker : image.getBrokers()) {
       if (broker.state() == BrokerRegistration.State.ACTIVE) {
         BrokerContact contact = contacts.get(broker.brokerId());

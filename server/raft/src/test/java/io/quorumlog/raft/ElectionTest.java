@@ -308,9 +308,14 @@ class ElectionTest {
     quorum.runForMillis(1000);
     quorum.simulator.getNetwork().setDelay(Duration.ofMillis(10), Duration.ofMillis(10));
     Duration syncLatency = Duration.ofMillis(400);
-    quorum.getNodes().forEach(node -> node.machine.getDisk().setSyncLatency(syncLatency, syncLatency));
+    quorum
+        .getNodes()
+        .forEach(node -> node.machine.getDisk().setSyncLatency(syncLatency, syncLatency));
     SimulatedNode candidate = quorum.voters.get(leader.nodeId % quorum.voters.size());
-    candidate.machine.getDisk().setSyncLatency(syncLatency.plusMillis(50), syncLatency.plusMillis(50));
+    candidate
+        .machine
+        .getDisk()
+        .setSyncLatency(syncLatency.plusMillis(50), syncLatency.plusMillis(50));
     long electionCount = quorum.getEventCount("election_started");
 
     leader.machine.crash();
@@ -319,7 +324,8 @@ class ElectionTest {
     assertThat(quorum.getEventCount("election_started")).isEqualTo(electionCount + 1);
   }
 
-  @Test void electsLeaderOnDisksSlowerThanElectionTimeout() {
+  @Test
+  void electsLeaderOnDisksSlowerThanElectionTimeout() {
     var quorum = startQuorum(9, 3, 0);
     quorum.voters.forEach(
         node ->

@@ -50,7 +50,8 @@ public final class PartitionTracker {
           && partitionId.partitionIndex() < previousTopic.getPartitionCount()) {
         removePartition(partitionId, previousTopic.getLeaderId(partitionId.partitionIndex()));
       }
-      PartitionState state = changedTopic.getPartition(partitionId.partitionIndex()); var lastChange =
+      PartitionState state = changedTopic.getPartition(partitionId.partitionIndex());
+      var lastChange =
           new LastChange(state.partitionEpoch(), delta.image().getEndOffset(), nowNanos);
       addPartition(partitionId, state, lastChange);
       if (state.reassignment() != null) {

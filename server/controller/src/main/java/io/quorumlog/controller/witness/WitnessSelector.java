@@ -2,13 +2,12 @@ package io.quorumlog.controller.witness;
 
 import io.quorumlog.metadata.BrokerRegistration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -93,39 +92,54 @@ public final class WitnessSelector {
     return candidates;
   }
 
-  /** Prefers live brokers, then the least used rack and host, and then the current witnesses. */
   private List<BrokerRegistration> selectUpTo(int size) {
     int maxPerDomain = (size - 1) / 2;
     List<BrokerRegistration> selected = new ArrayList<>();
+    List<BrokerRegistration> remaining = new ArrayList<>(candidates);
     while (selected.size() < size) {
-      Map<String, Integer> domainCounts = countBrokers(selected, getDomain);
-      Map<String, Integer> rackCounts = countBrokers(selected, BrokerRegistration::rack);
-      Map<String, Integer> hostCounts = countBrokers(selected, WitnessSelector::getHost);
-      Optional<BrokerRegistration> next =
-          candidates.stream()
-              .filter(broker -> !selected.contains(broker))
-              .filter(
-                  broker ->
-                      broker.rack().equals(unlimitedRack)
-                          || domainCounts.getOrDefault(getDomain.apply(broker), 0) < maxPerDomain)
-              .min(
-                  Comparator.comparing(
-                          (BrokerRegistration broker) -> !liveIds.contains(broker.brokerId()))
-                      .thenComparingInt(broker -> rackCounts.getOrDefault(broker.rack(), 0))
-                      .thenComparingInt(broker -> hostCounts.getOrDefault(getHost(broker), 0))
-                      .thenComparing(broker -> !currentIds.contains(broker.brokerId()))
-                      .thenComparingInt(BrokerRegistration::brokerId));
-      if (next.isEmpty()) {
+      int index = findBestIndex(remaining, selected, maxPerDomain);
+      if (index < 0) {
         break;
       }
-      selected.add(next.get());
+      selected.add(remaining.remove(index));
     }
     return selected;
   }
 
+  /**
+   * Prefers live brokers, then the least used rack and host, and then the current witnesses.
+   * Returns -1 if none may be added. Every takeover runs this as cold code, so it is a plain loop.
+   */
+  private int findBestIndex(
+      List<BrokerRegistration> remaining, List<BrokerRegistration> selected, int maxPerDomain) {
+    Map<String, Integer> domainCounts = countBrokers(selected, getDomain);
+    Map<String, Integer> rackCounts = countBrokers(selected, BrokerRegistration::rack);
+    Map<String, Integer> hostCounts = countBrokers(selected, WitnessSelector::getHost);
+    int bestIndex = -1;
+    int[] bestRank = {};
+    for (int index = 0; index < remaining.size(); index++) {
+      BrokerRegistration broker = remaining.get(index);
+      if (broker.rack().equals(unlimitedRack)
+          || domainCounts.getOrDefault(getDomain.apply(broker), 0) < maxPerDomain) {
+        int[] rank = {
+          liveIds.contains(broker.brokerId()) ? 0 : 1,
+          rackCounts.getOrDefault(broker.rack(), 0),
+          hostCounts.getOrDefault(getHost(broker), 0),
+          currentIds.contains(broker.brokerId()) ? 0 : 1,
+          broker.brokerId()
+        };
+        if (bestIndex < 0 || Arrays.compare(rank, bestRank) < 0) {
+          bestIndex = index;
+          bestRank = rank;
+        }
+      }
+    }
+    return bestIndex;
+  }
+
   private static Map<String, Integer> countBrokers(
       List<BrokerRegistration> brokers, Function<BrokerRegistration, String> getKey) {
-    Map<String, Integer> counts = new TreeMap<>();
+    Map<String, Integer> counts = new HashMap<>();
     brokers.forEach(broker -> counts.merge(getKey.apply(broker), 1, Integer::sum));
     return counts;
   }

@@ -145,15 +145,16 @@ public final class Election {
       effects.add(new Respond(createResponse(request.roundId(), false)));
     } else {
       epoch = request.epoch();
-role = new Voted(event.senderId(), NEVER);
-deadlineNanos = NEVER;
+      role = new Voted(event.senderId(), NEVER);
+      deadlineNanos = NEVER;
       effects.add(new StoreVote(epoch, event.senderId(), createResponse(request.roundId(), true)));
     }
   }
 
   /** Vote timeouts start after the sync, so that elections succeed on disks of any speed. */
   private void handleStoredVote(int votedEpoch, int candidateId) {
-    if (votedEpoch == epoch && role instanceof Voted) { role = new Voted(candidateId, restartTimeout(candidateId, view.voteTimeoutNanos()));
+    if (votedEpoch == epoch && role instanceof Voted) {
+      role = new Voted(candidateId, restartTimeout(candidateId, view.voteTimeoutNanos()));
     } else if (votedEpoch == epoch && role instanceof Candidate(VoteTally tally)) {
       deadlineNanos =
           CandidacyTiming.drawDeadlineNanos(
@@ -176,9 +177,7 @@ deadlineNanos = NEVER;
     role = new Follower(leaderId, restartTimeout(leaderId, view.silenceTimeoutNanos()));
   }
 
-  
-
-/**
+  /**
    * Lets the next voter after {@code voterId} start first. Returns the end of the stickiness, which
    * comes a heartbeat earlier so that this first candidate finds support.
    */
