@@ -149,7 +149,6 @@ All are fixed unless the last section lists them.
 | After a power loss of all machines at full load, one generator's consumers fell further behind for 90 s. | The topic's other group had the missing record, so nothing was lost. Reads of a backlog probably cost more CPU than the slowest machine had left. Not profiled. |
 | With random topic names, records waited for over 90 s while the balancer was still gathering each application's topics. | One machine stayed saturated for four minutes. The benchmark offers the full rate to cold brokers at once. |
 | The mixed and scattered workloads overload the eighth layout. | Placement cannot narrow an application that needs 30 brokers, or one that writes everywhere. The scattered run also reported 4,930 truncated logs. Its check compared an end offset with records that other generators wrote after the answer. That race is fixed, but the run was not repeated. |
-| Leaders moved during controller crashes, and one metadata change took 2 s after one. | At full size a live broker was fenced: see [the keyed run](full-size.md#the-keyed-load-with-cells). On 48 brokers up to 80 partitions moved during the first two of 20 controller faults. The benchmark cannot tell a balancer's move or a failback from a violation. |
 | Four client loads and three largest requests delay an unrelated producer by over 100 ms. | `bench stress` at ed4417fe. The worst is slow consumers, at 502 ms. |
 
 ## Found by seeded runs of ed4417fe

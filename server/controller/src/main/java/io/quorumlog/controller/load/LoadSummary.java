@@ -100,9 +100,10 @@ public record LoadSummary(
     List<LoadReport> reports =
         allReports.stream()
             .filter(
-                report ->
-                    image.getBroker(report.brokerId()) instanceof BrokerRegistration broker
-                        && broker.state() != BrokerRegistration.State.FENCED)
+                report -> {
+                  BrokerRegistration broker = image.getBroker(report.brokerId());
+                  return broker != null && broker.state() != BrokerRegistration.State.FENCED;
+                })
             .toList();
     List<BrokerRow> brokers = new ArrayList<>();
     List<PartitionRow> partitions = new ArrayList<>();
