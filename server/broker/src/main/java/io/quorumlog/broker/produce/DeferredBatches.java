@@ -285,7 +285,7 @@ final class DeferredBatches {
   }
 
   private boolean isStoreAccepting(PartitionAppend append) {
-    return append.producerId >= 0 && append.baseSequence == 0
+    return (append.producerId >= 0 && append.baseSequence == 0)
         ? store.isAcceptingNewProducers()
         : store.isAcceptingAppends();
   }

@@ -36,7 +36,10 @@ final class FollowerProgress implements Follower, PeerReplica {
   /** Whether the follower cannot replicate this partition, even if its link is healthy. */
   private boolean faulty;
 
-  /** Whether the latest session reported an undamaged log. A leader's read failure does not reset it. */
+  /**
+   * Whether the latest session reported an undamaged log. A leader's read failure does not reset
+   * it.
+   */
   private boolean reportedIntact;
 
   private boolean hasHadSession;
