@@ -100,8 +100,33 @@ Metadata requests still wait for the controller's barrier. The plan was to skip 
 asks after a crash is usually no peer of the crashed one and suspects nothing, and a stale answer costs the client 100 ms. With cells only the crashed broker's
 own 30 or so clients ask, instead of all 8,200, so the barrier's load no longer follows the cluster's size.
 
+## A tick that follows the acknowledgements
+
+The p99 was still 75 to 230 ms, depending on the machines. Counters in each broker showed where a write waits. On a quiet machine a timer is 0.7 ms late, a sync takes 1.5 ms and
+a peer's acknowledgement 10 to 13. While the hypervisor takes a quarter of a machine's time, they are 5, 15 and 30 ms. Five of eight machines take part in each Produce request, so that one sets the p99.
+**Wrong guess: that checkpoints cause the tail.** On a quiet machine the longest sync of a second rarely exceeded 20 ms.
+
+Two rules made a late machine later. A frame that arrived in the second half of an interval waited for the next tick. And the tick stayed at 16 ms although a round took longer,
+so the machine that was short of CPU time received frames as fast as before.
+
+Each column is one cluster at 250,000 records/s, on which the variants took turns in steps of 6 to 12 s. Cells are medians of the stock producers' p50 and p99 in ms, and of all nodes' cores.
+Single steps of one variant differed threefold, so only what repeats across columns counts.
+
+| Variant | 3 rounds, noisy hosts | 7 rounds, noisy | 8 rounds, quieter | 3 rounds, topics scattered over all cells |
+|---|---|---|---|---|
+| Before | 55, 216, 12.1 | 50, 224, 12.3 | 36, 99, 11.5 | 51, 138, 13.1 |
+| A late frame is synced at once | 62, 205, 12.7 | 51, 186, 12.2 | | |
+| A tick of 32 ms alone | 71, 295, 9.5 | | | |
+| Both, and a sync waits 2 ms for other peers instead of 8 | 54, 173, 10.5 | 47, 143, 9.8 | 42, 92, 9.9 | |
+| Late frames, and a tick of 20 times the loop's own lateness (145fad10, replaced in f60956ac) | 78, 221, 11.8 | 44, 158, 12.0 | | |
+| Late frames, and a tick that doubles while acknowledgements take three quarters of it (f60956ac) | | | 41, 113, 11.7 | 48, 107, 11.7 |
+| That, with a throttle time of 50 ms | | | | 77, 200, 11.6 |
+| A tick of 128 ms | | | | 150, 338, 6.7 |
+
+The loop's lateness stretches only the late machine, whose peers go on sending. The acknowledgements reach all of them. But three quarters of 16 ms is just what these machines need
+when they are quiet, so the interval kept changing and saved nothing. The rule that was kept doubles it at 8 ms, which makes it the fourth row here, and again at 32 ms. A fixed 32 ms would
+cost hardware with prompt acknowledgements 8 ms on average for nothing. The last row is the floor: half of the CPU time is per tick or per request, and half per record.
+
 ## What it costs on one machine
 
-Against 0d59a36, records per CPU-second rose 15% on `quarter` and 23% on `standard`. But `quarter`'s end-to-end p99 rose from 28 to 46 ms, which is more than the
-fifth that a trade may cost. The interval of 32 ms between a connection's Fetch responses is the likely cause: it applies whether or not the broker is short of CPU.
-Scaling it with the loop's load was not tried. A restarted broker also takes 39% longer to fill its ISRs.
+The interval of 32 ms between a connection's Fetch responses raised `quarter`'s end-to-end p99 from 28 to 46 ms, whether or not the broker was short of CPU. It is now two ticks, which is 16 ms there.

@@ -66,3 +66,9 @@ Eight ended with a replica outside its ISR, as seeds of the unchanged build did.
 
 **An omission in the first version.** A leader sends a rebuilt replica the state of producers whose batches are deleted, and took it from
 memory, which is empty after a spill and a restart. The session now waits while a worker reads the files.
+
+## Many producers that all stay active
+
+With 200 producers that each write to all of a broker's 1,500 replicas, 300,000 histories of five batches did not fit in the cache, which then evicted whole histories. Most batches waited for a disk read: on 48 brokers
+those reads took 1.7 cores. A second pass now shortens each spilled history to its newest batch, a third of the size, before any is evicted. Only a retry needs the older ones.
+In `ProducerSpillTest` that took the lookups for 10,800 batches from 2,459 to 0.

@@ -24,6 +24,7 @@ public final class TickInterval {
   private final long nominalNanos;
   private final int busyAppendsPerSecond;
   private long unstretchedNanos;
+  private int stretch = 1;
   private long intervalNanos;
   private long appendCount;
   private long sampleStartNanos;
@@ -89,19 +90,21 @@ public final class TickInterval {
     latencySumNanos = 0;
     latencyCount = 0;
     unstretchedNanos = halvingCount > MAX_HALVING_COUNT ? 0 : fullNanos >> halvingCount;
-    intervalNanos = stretchInterval();
+    stretch = computeStretch();
+    intervalNanos = stretch * unstretchedNanos;
   }
 
   /**
-   * Doubles the interval while a round of replication takes most of it. Further ticks would only
-   * queue on the machines that delay the round, and take their CPU time.
+   * Returns 2 once acknowledgements take the nominal interval, and 4 at four times that. Further
+   * ticks would only queue on the machines that delay a round, and take their CPU time.
    */
-  private long stretchInterval() {
-    long stretchedNanos = unstretchedNanos;
-    while (stretchedNanos < MAX_STRETCH * unstretchedNanos
-        && meanLatencyNanos >= (stretchedNanos < intervalNanos ? 0.6 : 0.75) * stretchedNanos) {
-      stretchedNanos *= 2;
+  private int computeStretch() {
+    int newStretch = 1;
+    while (newStretch < MAX_STRETCH
+        && meanLatencyNanos
+            >= (newStretch < stretch ? 0.7 : 1) * newStretch * newStretch * nominalNanos) {
+      newStretch *= 2;
     }
-    return stretchedNanos;
+    return newStretch;
   }
 }
