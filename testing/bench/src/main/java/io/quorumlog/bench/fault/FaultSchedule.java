@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DescribeQuorumResponseData.ReplicaState;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public record FaultSchedule(List<Entry> faults) {
   /** How long before a fault its targets are resolved and its probes are prepared. */
   static final Duration PREPARATION_TIME = Duration.ofSeconds(1);
+
+  /** The default interval of heartbeats. */
+  private static final int MAX_OFFSET_MILLIS = 100;
 
   /** What happens to the targets. Another tool injects and undoes an {@code external} fault. */
   public enum Action {
@@ -84,12 +88,20 @@ public record FaultSchedule(List<Entry> faults) {
       return 2 * controllerCount >= voterCount;
     }
 
+    /**
+     * Adds an offset that every machine derives from {@code atSeconds}. Heartbeats are aligned to
+     * the wall clock, so faults at whole seconds would all directly follow one.
+     */
     Instant getFaultTime(Instant startTime) {
-      return startTime.plusSeconds(atSeconds);
+      int offsetMillis =
+          action == Action.EXTERNAL
+              ? 0
+              : new SplittableRandom(atSeconds).nextInt(MAX_OFFSET_MILLIS);
+      return startTime.plusSeconds(atSeconds).plusMillis(offsetMillis);
     }
 
     Instant getUndoTime(Instant startTime) {
-      return getFaultTime(startTime).plusSeconds(outageSeconds);
+      return startTime.plusSeconds(atSeconds).plusSeconds(outageSeconds);
     }
 
     Instant getEndTime(Instant startTime) {
@@ -112,7 +124,7 @@ public record FaultSchedule(List<Entry> faults) {
     /** Sleeps until the preparation begins, and returns the ids of the targets at that time. */
     Set<Integer> awaitTargetIds(Instant startTime, ClusterClient client)
         throws IOException, InterruptedException {
-      sleepUntil(getFaultTime(startTime).minus(PREPARATION_TIME));
+      sleepUntil(startTime.plusSeconds(atSeconds).minus(PREPARATION_TIME));
       Set<Integer> targetIds = new TreeSet<>(brokerIds);
       if (leaderOf != null) {
         int separatorIndex = leaderOf.lastIndexOf('-');

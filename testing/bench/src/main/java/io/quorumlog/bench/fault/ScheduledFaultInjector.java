@@ -70,7 +70,7 @@ public final class ScheduledFaultInjector {
         lateFaultCount++;
       }
       LOG.info(
-          "{}: sent SIG{} to {}, {} ms after atSeconds={}",
+          "{}: sent SIG{} to {}, {} ms late, for atSeconds={}",
           fault.name(),
           signal,
           targets.stream().map(NodeEntry::id).toList(),
