@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * restarted broker has neither compiled code nor client connections, so all its leaderships at once
  * would stall its event loop.
  *
- * <p>A step moves all the partitions of a topic together. Their clients are then redirected once,
- * and no refusal waits in a response for the commit of a partition that has stayed.
+ * <p>A step that is large enough moves all the partitions of a topic together. Their clients are
+ * then redirected once, and no refusal waits in a response for the commit of a partition that has
+ * stayed.
  *
  * @param delayNanos how long a partition must have been unchanged, with its preferred replica in
  *     sync
@@ -37,20 +38,26 @@ public record Failback(
   public enum Capacity {
     /** It has failed, is slow, or has recently stalled, as while it starts on a busy machine. */
     NONE,
-    /** Its event loop or disk has recently been late, so its steps keep their initial size. */
+    /** Its event loop or disk has recently been late, so the size of its steps is limited. */
     LIMITED,
     /** Each step may double its leaderships. */
     AMPLE
   }
 
+  /**
+   * A restarted broker interprets the code of its first requests, at a fraction of its later speed.
+   * The first steps bring just enough traffic to get that code compiled.
+   */
+  private static final int INITIAL_STEP_SIZE = 4;
+
   /** Two topics of the most partitions that placement gives to one leader. */
-  private static final int INITIAL_STEP_SIZE = 128;
+  private static final int LIMITED_STEP_SIZE = 128;
 
   /**
-   * Bounds the task that plans an entry, and those that apply it. It admits the first steps of a
+   * Bounds the task that plans an entry, and those that apply it. It admits the limited steps of a
    * rack of 64 brokers.
    */
-  private static final int MAX_ENTRY_CHANGE_COUNT = 64 * INITIAL_STEP_SIZE;
+  private static final int MAX_ENTRY_CHANGE_COUNT = 64 * LIMITED_STEP_SIZE;
 
   /** A step is chosen from the broker's oldest candidates, at most this many times its size. */
   private static final int CANDIDATES_PER_CHANGE = 5;
@@ -93,11 +100,12 @@ public record Failback(
       if (isCatchingUp(tracker, brokerId, broker.getValue().size())) {
         continue;
       }
+      int doublingSize = Math.max(INITIAL_STEP_SIZE, tracker.getLeaderCount(brokerId));
       int stepSize =
           switch (capacities.apply(brokerId)) {
             case NONE -> 0;
-            case LIMITED -> INITIAL_STEP_SIZE;
-            case AMPLE -> Math.max(INITIAL_STEP_SIZE, tracker.getLeaderCount(brokerId));
+            case LIMITED -> Math.min(doublingSize, LIMITED_STEP_SIZE);
+            case AMPLE -> doublingSize;
           };
       stepSize = Math.min(stepSize, Math.min(maxChangeCount, freeCount));
       var topics =

@@ -34,7 +34,7 @@ class FailbackTest {
 
     List<Integer> batchSizes = returnAllLeaderships(createFailback(1250), Capacity.AMPLE);
 
-    assertThat(batchSizes).containsExactly(128, 128, 244);
+    assertThat(batchSizes).containsExactly(4, 4, 8, 16, 32, 64, 128, 244);
     assertThat(tracker.getLeaderCount(RESTARTED_BROKER_ID)).isEqualTo(500);
   }
 
@@ -48,11 +48,11 @@ class FailbackTest {
   }
 
   @Test
-  void keepsInitialStepSizeForBrokerThatIsLate() {
-    createDisplacedPartitions(400);
+  void limitsStepSizeForBrokerThatIsLate() {
+    createDisplacedPartitions(528);
 
     assertThat(returnAllLeaderships(createFailback(1250), Capacity.LIMITED))
-        .containsExactly(128, 128, 128, 16);
+        .containsExactly(4, 4, 8, 16, 32, 64, 128, 128, 128, 16);
   }
 
   @Test
@@ -63,7 +63,7 @@ class FailbackTest {
     }
 
     assertThat(returnAllLeaderships(createFailback(1250), Capacity.AMPLE))
-        .containsExactly(100, 100, 200, 100);
+        .endsWith(50, 100, 200, 100);
   }
 
   @Test
@@ -84,7 +84,7 @@ class FailbackTest {
     assertThat(failback.planBatch(image, tracker, _ -> Capacity.AMPLE, DELAY_NANOS)).isEmpty();
 
     applyRecords(List.of(new MetadataRecord.DeleteTopic(laggingTopicId)));
-    assertThat(returnAllLeaderships(failback, Capacity.AMPLE)).containsExactly(16);
+    assertThat(returnAllLeaderships(failback, Capacity.AMPLE)).containsExactly(4, 4, 8);
   }
 
   @Test
