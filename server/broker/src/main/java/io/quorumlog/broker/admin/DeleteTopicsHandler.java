@@ -30,6 +30,14 @@ final class DeleteTopicsHandler {
   }
 
   void handleRequest(DeleteTopicsRequestData request, RequestContext context) {
+    worker.runSizedTask(
+        context,
+        request.topicNames().size() + request.topics().size(),
+        () -> createEntries(request),
+        topics -> deleteTopics(topics, request.timeoutMs(), context));
+  }
+
+  private static List<DeletableTopicResult> createEntries(DeleteTopicsRequestData request) {
     List<DeletableTopicResult> topics = new ArrayList<>();
     for (String name : request.topicNames()) {
       topics.add(new DeletableTopicResult().setName(name));
@@ -37,6 +45,11 @@ final class DeleteTopicsHandler {
     for (DeleteTopicState topic : request.topics()) {
       topics.add(new DeletableTopicResult().setName(topic.name()).setTopicId(topic.topicId()));
     }
+    return topics;
+  }
+
+  private void deleteTopics(
+      List<DeletableTopicResult> topics, int timeoutMillis, RequestContext context) {
     Translation<DeletableTopicResult, UUID> translation =
         new Translation<>(
             topics,
@@ -45,7 +58,7 @@ final class DeleteTopicsHandler {
             DeleteTopics::new);
     controller.resolveAndForwardItems(
         translation,
-        request.timeoutMs(),
+        timeoutMillis,
         results ->
             worker.sendSizedResponse(context, results.size(), () -> createResponse(results)));
   }

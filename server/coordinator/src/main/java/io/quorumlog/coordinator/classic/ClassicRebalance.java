@@ -137,10 +137,12 @@ final class ClassicRebalance {
       phase = Phase.PREPARING_REBALANCE;
       writingGeneration = false;
       writingAssignment = false;
-      for (ClassicMember member : roster.selectMembers(ClassicMember::hasParkedRequest)) {
-        member.failSync(Errors.REBALANCE_IN_PROGRESS);
-        member.renewSession();
-      }
+      answerMembers(
+          ClassicMember::hasParkedRequest,
+          member -> {
+            member.failSync(Errors.REBALANCE_IN_PROGRESS);
+            member.renewSession();
+          });
       startPhaseTimeout();
     }
     completeJoinPhaseIfReady();
