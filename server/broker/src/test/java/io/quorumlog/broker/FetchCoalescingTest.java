@@ -1,0 +1,123 @@
+package io.quorumlog.broker;
+
+import static io.quorumlog.broker.BrokerFixture.TOPIC;
+import static io.quorumlog.broker.BrokerFixture.createElectionRecords;
+import static io.quorumlog.broker.TestRequests.createFetch;
+import static io.quorumlog.broker.TestRequests.createPosition;
+import static io.quorumlog.broker.TestRequests.produceValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** How a busy broker spaces its Fetch responses. */
+class FetchCoalescingTest extends FetchFixture {
+
+  @Test
+  void doesNotDelayAConsumerThatValidatesItsPosition() {
+    TestClient consumer = broker.connectClient();
+    var request = createFetch(TOPIC, createPosition(0, 0));
+    var earlierFetch = consumer.sendRequest(request, 16, FetchResponseData.class);
+    broker.runForMillis(50);
+    assertThat(earlierFetch.isAnswered()).isFalse();
+
+    var query =
+        consumer.sendRequest(
+            new OffsetForLeaderEpochRequestData(), 4, OffsetForLeaderEpochResponseData.class);
+    broker.runForMillis(20);
+    assertThat(query.isAnswered()).isTrue();
+
+    var nextFetch = consumer.sendRequest(request, 16, FetchResponseData.class);
+    broker.runForMillis(20);
+    assertThat(nextFetch.isAnswered()).isTrue();
+
+    var laterFetch = consumer.sendRequest(request, 16, FetchResponseData.class);
+    broker.runForMillis(100);
+    assertThat(laterFetch.isAnswered()).isFalse();
+  }
+
+  @Test
+  void busyBrokerAnswersASessionOncePerTick() {
+    openSession(PARTITION_COUNT);
+    broker.tickIntervalNanos = 200_000_000;
+    var first = sendFetch(createIncrementalFetch());
+    produceValue(broker, "a", 3);
+    produceValue(broker, "b", 7);
+    assertThat(listValues(first.waitForResponse())).containsExactly("3:a", "7:b");
+
+    produceValue(broker, "c", 3);
+    var second = sendFetch(createIncrementalFetch(createPosition(3, 1), createPosition(7, 1)));
+    broker.runForMillis(50);
+    produceValue(broker, "d", 3);
+    broker.runForMillis(150);
+
+    assertThat(second.isAnswered()).isTrue();
+    assertThat(listValues(second.waitForResponse())).containsExactly("3:c", "3:d");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 70, 0, 4",
+    "8, 2, 5, 9",
+    "8, 10, 15, 17",
+    "16, 10, 11, 17",
+    "16, 20, 30, 34",
+    "8, 300, 15, 17",
+    "32, 300, 23, 33",
+    "4, 70, 7, 9"
+  })
+  void responseIntervalGrowsWithTickAndConsumerCount(
+      int tickMillis, int consumerCount, double minIntervalMillis, double maxIntervalMillis) {
+    int roundCount = 20;
+    List<TestClient> consumers =
+        Stream.generate(broker::connectClient).limit(consumerCount).toList();
+    broker.tickIntervalNanos = tickMillis * 1_000_000L;
+    long startNanos = broker.simulator.getNanos();
+
+    for (int offset = 0; offset < roundCount; offset++) {
+      var request = createFetch(TOPIC, createPosition(0, offset));
+      var calls =
+          consumers.stream()
+              .map(consumer -> consumer.sendRequest(request, 16, FetchResponseData.class))
+              .toList();
+      broker.runForMillis(1);
+      produceValue(broker, "value-" + offset, 0);
+      for (var call : calls) {
+        assertThat(listValues(call.waitForResponse())).containsExactly("0:value-" + offset);
+      }
+    }
+
+    assertThat((broker.simulator.getNanos() - startNanos) / 1e6 / (roundCount - 1))
+        .isBetween(minIntervalMillis, maxIntervalMillis);
+  }
+
+  @Test
+  void tickDelaysNeitherABacklogNorALeaderChangeNorTheEndOfAWait() {
+    openSession(PARTITION_COUNT);
+    broker.tickIntervalNanos = 2_000_000_000;
+    var first = sendFetch(createIncrementalFetch());
+    produceValue(broker, "a", 3);
+    produceValue(broker, "b", 3);
+    first.waitForResponse();
+    long startNanos = broker.simulator.getNanos();
+
+    var backlog = sendFetch(createIncrementalFetch(createPosition(3, 0).setPartitionMaxBytes(1)));
+    assertThat(listValues(backlog.waitForResponse())).containsExactly("3:a");
+    var shortWait = sendFetch(createIncrementalFetch(createPosition(3, 1)).setMaxWaitMs(10));
+    assertThat(listValues(shortWait.waitForResponse())).containsExactly("3:b");
+    var moved = sendFetch(createIncrementalFetch(createPosition(3, 2)));
+    broker.runForMillis(10);
+    broker.applyRecords(createElectionRecords(3, 2));
+
+    assertThat(listPartitions(moved.waitForResponse()).getFirst().errorCode())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(broker.simulator.getNanos() - startNanos).isLessThan(100_000_000);
+  }
+}
