@@ -21,7 +21,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClientRecoveryTest {
   private static final String GROUP_ID = "billing";
 
-  /** Clients reach a leader that the cluster does not, and ask it who leads (KIP-343). */
   /** Each seed gives the timeouts of the broker's peers and controllers another order. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
@@ -45,6 +44,7 @@ class ClientRecoveryTest {
     assertThat(response.isSuccess()).isFalse();
   }
 
+  /** Clients reach a leader that the cluster does not, and ask it who leads (KIP-343). */
   @Test
   void stopsNamingItselfAsLeaderWhileIsolated() {
     var scenario = new Scenario();
