@@ -73,8 +73,10 @@ public record Decommission(
     }
   }
 
-  /** Lets the brokers receive replicas again. */
-  /** Returns the brokers that keep their cordon, because they are down. */
+  /**
+   * Lets the brokers receive replicas again, and returns those that keep their cordon, because they
+   * are down.
+   */
   public List<Integer> removeCordons() throws InterruptedException {
     ClusterState state = ClusterState.readBrokers(admin);
     changeCordons(state, AlterConfigOp.OpType.DELETE);

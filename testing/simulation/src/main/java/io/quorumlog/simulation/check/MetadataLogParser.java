@@ -63,7 +63,7 @@ public final class MetadataLogParser {
       votersByOffset.put(
           offset,
           VoterSet.CODEC.decodeFully(
-              Unpooled.wrappedBuffer(bytes.array(), position + HEADER_BYTES, payloadBytes)));
+              Unpooled.wrappedBuffer(bytes.slice(position + HEADER_BYTES, payloadBytes))));
     }
     epochs.add(markedEpoch & Integer.MAX_VALUE);
     position += HEADER_BYTES + payloadBytes;
