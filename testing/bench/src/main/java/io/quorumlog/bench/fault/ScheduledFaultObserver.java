@@ -7,6 +7,7 @@ import io.quorumlog.bench.report.FaultMeasure;
 import io.quorumlog.bench.report.FaultResult;
 import io.quorumlog.bench.report.Timeline;
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.StartupException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -110,6 +111,11 @@ public final class ScheduledFaultObserver {
       affected = initialView.selectPartitionsOn(targetIds);
       measurements = new FaultMeasurements(stock, lean, affected);
       survivors = initialView.listBrokersExcept(targetIds);
+      if (survivors.isEmpty()) {
+        throw new StartupException(
+            "the fault %s would leave no broker to observe: inject it during a step, with --no-shedding and without --schedule"
+                .formatted(fault.name()));
+      }
       isQuorumLost = fault.isQuorumLost(stock.workload.controllers());
       measurements.recordMaximum(
           FaultMeasure.DEGRADED,
