@@ -38,6 +38,20 @@ broker's load lands on two others.
 - **Weighting a leader's own rotation** over its copysets, to keep whole ranges of other leaders from confusing the replica counts, gave the fullest
   broker 25% more than the mean with 8 peers. Counting only followers gave 11%.
 
+### The size of a cell
+
+One run each of c4b8bf63, one after the other on the same machines: 48 brokers, 250,000 records/s, measured from 60 s after a cold start, then three crashes.
+Times are in ms, with the worst crash in parentheses.
+
+| Brokers per cell | Produce p50 / p99 | Broker cores | Writable after a crash | Stall | Full ISRs after the restart | Leaders moved in 80 s |
+|---|---|---|---|---|---|---|
+| 6 | 45 / 109 | 11.3 | 316 (474) | 628 (759) | 5,228 (10,375) | 770 |
+| **12** | 31 / 107 | 12.2 | 257 (527) | 465 (559) | 4,463 (7,843) | 855 |
+| 48, that is no cells | 168 / 844 | 17.2 | 447 (491) | 573 (762) | 6,281 (7,321) | 13,133 |
+
+A failover and a restart involve the four peers in any cell, so they hardly depend on its size, and 6 and 12 differ by less than runs do. Twelve stay, because a drained broker's replicas then have three
+others of its rack to go to instead of one. Without cells the hints have nothing to point at, and the balancer was still gathering the applications. The rebuild of an empty broker was not timed.
+
 ## Measuring
 
 Brokers count batches, records and bytes per partition and per pair of connection and topic, in hash maps that each report replaces. Reports go to all
