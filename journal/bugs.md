@@ -108,6 +108,8 @@ All are fixed unless the last section lists them.
 | `removeMembersFromConsumerGroup` removed nobody from a `group.protocol=consumer` group, and a replaced static member of one was told to rejoin instead of being fenced. | Comparison with Kafka |
 | A commit that crossed a heartbeat failed with `STALE_MEMBER_EPOCH` for partitions that the member had kept. | Comparison with Kafka |
 | Two retriable conditions had codes that clients do not retry: a full disk in Produce version 3, and an unregistered broker in InitProducerId. | Review against the protocol |
+| A restarted controller's accept queue filled with abandoned connections of 400 brokers, and [kept its voters out](controller-takeover.md) for up to 15 s. | Logs of the full-size run, then a trace |
+| On slow disks a voter supported a rival as soon as it had stored its vote, which deposed the winner. | `SlowDiskTest` |
 | A broker that ran for 10 ms in every 200 reached no timeout, and writers fell 12 s behind. | Benchmark |
 | On a saturated machine, [CPU queueing hid a slow network](slow-machines-and-noise.md#a-slow-machine). Such a machine also made a slow peer flap, and received its leaderships (`SlowMachineTest`, `SlowBrokerDetectorTest`). | Benchmark on separate machines |
 | A live broker was [fenced 1.5 s after a controller crash](slow-machines-and-noise.md#a-broker-that-was-fenced-after-a-controller-crash), by a successor that knew few of its delays (`FalseFencingTest`). | Benchmark with 400 brokers |

@@ -79,7 +79,7 @@ Release 0.1.0 carried a tenth of the keyed load, because every client talked to 
 | A rack's return stalled producers for 11 s | Seven cold JVMs on each machine entered ISRs before they could keep up. | 6 s in the second run. Its ISRs took 50 s to fill. |
 | p99 is five times the median | The brokers use 38% of the cores, but the busiest machine is at 92%. Machines differ twofold, and a write waits for the slowest of three. | Open. The balancer moves leaderships and whole topics too slowly to follow CPU steal. |
 | A live broker was fenced 1.5 s after a controller crash | Its process stood still for 338 ms on a saturated machine, while every broker recompiled code. | [The timeout is longer after a failover](slow-machines-and-noise.md#a-broker-that-was-fenced-after-a-controller-crash). |
-| The first metadata change after one controller crash took 2 s | Each election took under 250 ms. Crashes were 5 s apart, and a restarted controller replays for 4 to 5 s, but that link is not proven. | Open. |
+| The first metadata change after one controller crash took 2 s | The benchmark's probe started late: the successor was active after 224 ms. | See [the takeover](controller-takeover.md), which also found that restarted controllers took seconds to rejoin. |
 | After one machine's power loss, some partitions took writes only after 30 s | The previous machine had not rejoined the ISRs, so they had one replica. | [The schedule was too dense](slow-machines-and-noise.md#a-silent-broker). |
 
 The benchmark also reported leader changes during the loss of the controller majority. They followed its end: a broker that had registered just before was unfenced, and took its leaderships back.

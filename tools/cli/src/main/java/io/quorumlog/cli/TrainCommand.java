@@ -34,8 +34,8 @@ import picocli.CommandLine.Mixin;
  * The training run for the JVM's ahead-of-time cache (JEP 483 and JEP 515). The cache is recorded
  * from a process that runs a whole cluster, and this command takes that cluster through the events
  * that must be fast in a cold JVM: start-up, failover, recovery, catch-up and failback. It is the
- * only warm-up: a node that starts with the cache has those classes linked, and compiles their hot
- * methods before it needs them.
+ * only JIT warm-up: a node that starts with the cache has those classes linked, and compiles their
+ * hot methods before it needs them.
  */
 @Command(
     name = "train",
