@@ -115,6 +115,7 @@ All are fixed unless the last section lists them.
 | A live broker was [fenced 1.5 s after a controller crash](slow-machines-and-noise.md#a-broker-that-was-fenced-after-a-controller-crash), by a successor that knew few of its delays (`FalseFencingTest`). | Benchmark with 400 brokers |
 | A follower that made progress but fell ever further behind stayed in the ISR until 10 s after its window had filled. | Review |
 | The connection of a client that left with unread responses and undelivered requests was not closed. | Benchmark |
+| A restarted broker queued thousands of eager compilations, so its catch-up ran interpreted and the other brokers of its machine stalled writes for seconds. | Benchmark on separate machines, then a profile |
 
 ## Bad input and tools
 
@@ -148,7 +149,7 @@ All are fixed unless the last section lists them.
 | The first acknowledgement after a controller failover can take over 1 s if the nodes share a saturated scheduler group with other processes. | 4 of 60 trials. None with the scheduling of `cluster start` or of the systemd unit: see [saturated machines](saturated-machines.md#where-the-second-goes). |
 | A librdkafka 2.14 consumer hung in a synchronous commit while brokers failed. | Probably a [deadlock in the client](dependency-contracts.md#a-librdkafka-consumer-that-hangs-in-a-commit), which scripted brokers reproduce. |
 | With 12 brokers per core, overload or noise still causes an occasional election or false fencing. | See [the measurements of 0.1](measurements-of-0.1.md#400-brokers-on-one-machine). |
-| After a power loss of all machines at full load, one generator's consumers fell further behind for 90 s. | The topic's other group had the missing record, so nothing was lost. Reads of a backlog probably cost more CPU than the slowest machine had left. Not profiled. |
+| After a power loss of all machines at full load, one generator's consumers fell further behind for 90 s. | Not reproduced on 24 brokers. The compilers, not the reads, saturated the machines, and each Fetch then read its partitions one at a time. Both were changed ([a broker's return](broker-return.md)), but the run on 48 brokers was not repeated. |
 | With random topic names, records waited for over 90 s while the balancer was still gathering each application's topics. | One machine stayed saturated for four minutes. The benchmark offers the full rate to cold brokers at once. |
 | The mixed and scattered workloads overload the eighth layout. | Placement cannot narrow an application that needs 30 brokers, or one that writes everywhere. The scattered run also reported 4,930 truncated logs. Its check compared an end offset with records that other generators wrote after the answer. That race is fixed, but the run was not repeated. |
 | Four client loads and three largest requests delay an unrelated producer by over 100 ms. | `bench stress` at ed4417fe. The worst is slow consumers, at 502 ms. |

@@ -41,6 +41,8 @@ From the source of kafka-clients 4.4:
 
 ## Cold code
 
+[A later entry](broker-return.md) ends eager compilation on brokers, and changes the ISR entry and the failback below.
+
 Three warm-up classes ran parts of the metadata work on a worker, and none ran a role change. They are removed (18851026). The AOT training run is the one warm-up, now with 1,000 partitions and a crash and return of each broker.
 
 The wrong guess was that this would suffice. In local runs, planning the first fencing then took 21, 47 and 24, against 6 before. JDK 25 applies a training profile only at a method's first use.
