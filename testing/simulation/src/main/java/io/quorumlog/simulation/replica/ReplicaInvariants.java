@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Each replica that the latest committed metadata lets a controller elect without a
  *       comparison, the leader included, has synced every committed record.
  *   <li>No ISR member is fenced, because nothing would remove it or replace it as the leader.
+ *   <li>A reassignment that ends by removing an in-sync replica leaves the min ISR.
  * </ul>
  */
 public final class ReplicaInvariants {
@@ -33,6 +34,7 @@ public final class ReplicaInvariants {
   private final Map<Long, BrokerObserver> observersByBrokerEpoch = new HashMap<>();
   private final Set<PartitionId> changedPartitions = new LinkedHashSet<>();
   private ClusterImage image = ClusterImages.createEmpty();
+  private ClusterImage previousImage = image;
 
   private ReplicaInvariants() {}
 
@@ -45,6 +47,7 @@ public final class ReplicaInvariants {
 
   private void checkNode(ClusterNode node) {
     if (node.getImage().getEndOffset() > image.getEndOffset()) {
+      previousImage = image;
       image = node.getImage();
       image
           .getBrokers()
@@ -75,6 +78,7 @@ public final class ReplicaInvariants {
     if (state == null) {
       return;
     }
+    checkReassignmentEnd(partitionId, state);
     int electableMask = state.isrMask() | (state.elrMask() & ~state.unverifiedMask());
     for (int brokerId : state.selectReplicas(electableMask)) {
       String defect =
@@ -84,6 +88,24 @@ public final class ReplicaInvariants {
             "ReplicaInvariants: broker %d %s, but is electable for %s with %s"
                 .formatted(brokerId, defect, getCommittedLog(partitionId), state));
       }
+    }
+  }
+
+  /** Only the change of a single entry is checked, because a later one may shrink the ISR. */
+  private void checkReassignmentEnd(PartitionId partitionId, PartitionState state) {
+    if (image.getEndOffset() != previousImage.getEndOffset() + 1 || state.reassignment() != null) {
+      return;
+    }
+    PartitionState previous = previousImage.getPartition(partitionId);
+    if (previous == null || (previous.isrMask() & ~previous.computeMask(state.replicas())) == 0) {
+      return;
+    }
+    int minIsr =
+        Objects.requireNonNull(image.getTopic(partitionId.topicId())).getConfig().minInSyncReplicas();
+    if (Integer.bitCount(state.isrMask()) < Math.min(minIsr, state.replicas().length)) {
+      throw new AssertionError(
+          "ReplicaInvariants: %s has lost an in-sync replica and is below minIsr=%d: from %s to %s"
+              .formatted(getCommittedLog(partitionId), minIsr, previous, state));
     }
   }
 
