@@ -101,7 +101,9 @@ public final class ReplicaInvariants {
       return;
     }
     int minIsr =
-        Objects.requireNonNull(image.getTopic(partitionId.topicId())).getConfig().minInSyncReplicas();
+        Objects.requireNonNull(image.getTopic(partitionId.topicId()))
+            .getConfig()
+            .minInSyncReplicas();
     if (Integer.bitCount(state.isrMask()) < Math.min(minIsr, state.replicas().length)) {
       throw new AssertionError(
           "ReplicaInvariants: %s has lost an in-sync replica and is below minIsr=%d: from %s to %s"
