@@ -44,6 +44,9 @@ public final class Balancer {
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
   private static final int MIN_SAMPLE_COUNT = 2;
 
+  /** The intervals for which a cell is left alone after one of its brokers has changed state. */
+  private static final int SETTLING_INTERVAL_COUNT = 4;
+
   /** Planned copies outlast a pause of this many intervals, so that their topics move only once. */
   private static final int MAX_HELD_INTERVAL_COUNT = 12;
 
@@ -53,12 +56,10 @@ public final class Balancer {
 
   private final PlacementConfig config;
 
-  /**
-   * How long a measurement describes the cluster. A cell is left alone for that long after one of
-   * its brokers has changed state, and only as many copies wait for a broker as it can start
-   * meanwhile.
-   */
-  private final long lifetimeNanos;
+  /** The copies that may wait for one broker take this long. More would start on a stale plan. */
+  private final long backlogNanos;
+
+  private final long settlingNanos;
 
   private final int minLoad;
   private final LoadHistory history = new LoadHistory();
@@ -77,7 +78,8 @@ public final class Balancer {
   public Balancer(Settings settings, PlacementConfig placement) {
     config = placement;
     long intervalNanos = settings.get(LoadReport.INTERVAL).toNanos();
-    lifetimeNanos = LoadReport.getLifetimeNanos(settings);
+    backlogNanos = LoadReport.getLifetimeNanos(settings);
+    settlingNanos = SETTLING_INTERVAL_COUNT * intervalNanos;
     minLoad = settings.get(MIN_LOAD);
     hysteresis = new Hysteresis(intervalNanos);
     queue = new MoveQueue(intervalNanos);
@@ -157,7 +159,7 @@ public final class Balancer {
             .getValue(BrokerConfigs.CLUSTER_DEFAULT, BrokerConfigs.BALANCER_COPY_RATE);
     var limits =
         new BalanceLimits(
-            minLoad, blocker == null, (long) Math.ceil(copyRate * (lifetimeNanos / 1e9)));
+            minLoad, blocker == null, (long) Math.ceil(copyRate * (backlogNanos / 1e9)));
     ClusterModel model = builder.buildModel(config, locations, reports, moves);
     // A broker that has just started runs code that is not yet compiled.
     List<LoadReport> warmReports =
@@ -203,7 +205,7 @@ public final class Balancer {
       ClusterImage image, List<LoadReport> reports, long nowNanos) {
     incarnations.keySet().removeIf(brokerId -> image.getBroker(brokerId) == null);
     // The brokers that a new active controller finds count as settled.
-    long sinceNanos = history.getSampleCount() == 1 ? nowNanos - lifetimeNanos : nowNanos;
+    long sinceNanos = history.getSampleCount() == 1 ? nowNanos - settlingNanos : nowNanos;
     for (BrokerRegistration broker : findChangedBrokers(image)) {
       incarnations.put(
           broker.brokerId(), new Incarnation(broker.brokerEpoch(), broker.state(), sinceNanos));
@@ -229,7 +231,7 @@ public final class Balancer {
 
   private boolean isSettling(int brokerId, long nowNanos) {
     Incarnation incarnation = incarnations.get(brokerId);
-    return incarnation == null || nowNanos - incarnation.sinceNanos < lifetimeNanos;
+    return incarnation == null || nowNanos - incarnation.sinceNanos < settlingNanos;
   }
 
   private List<BrokerRegistration> findChangedBrokers(ClusterImage image) {

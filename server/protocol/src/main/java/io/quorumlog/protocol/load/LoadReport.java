@@ -32,7 +32,7 @@ public record LoadReport(
           100,
           "How often brokers report their traffic and the balancer plans. Keep it equal on all nodes.");
 
-  private static final int LIFETIME_INTERVAL_COUNT = 4;
+  private static final int LIFETIME_INTERVAL_COUNT = 3;
 
   public LoadReport {
     if (durationNanos <= 0) {

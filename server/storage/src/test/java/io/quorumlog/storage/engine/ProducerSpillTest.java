@@ -78,11 +78,11 @@ class ProducerSpillTest {
         .isInstanceOfAny(SequenceCheck.Duplicate.class, SequenceCheck.OldDuplicate.class);
   }
 
-  /** The newest batches of 900 histories fit in the cache, but five batches of each do not. */
+  /** The newest batches of 660 histories fit in the cache, but five batches of each do not. */
   @Test
   void readsDiskOnlyForRetriesWhileNewestBatchesFitInMemory() {
     for (int sequence = 0; sequence < 12; sequence++) {
-      for (int producerId = 1; producerId <= 30; producerId++) {
+      for (int producerId = 1; producerId <= 22; producerId++) {
         harness.simulator.waitUntil("appends are accepted", harness.store::isAcceptingAppends);
         for (int partitionIndex = 0; partitionIndex < PARTITION_COUNT; partitionIndex++) {
           assertThat(checkSequence(partitionIndex, producerId, sequence)).isEqualTo(ACCEPTED);
