@@ -26,7 +26,7 @@ record ProducerLimits(
     long poolBytes =
         Math.min(
             budget.getLimitBytes(MemoryBudget.Pool.PRODUCER_STATE),
-            11L * settings.get(StorageSettings.CACHE_BYTES));
+            8L * settings.get(StorageSettings.CACHE_BYTES));
     long maxGrowthBytes = Math.min(MAX_GROWTH_BYTES, poolBytes / 3);
     return new ProducerLimits(
         poolBytes / 4,
