@@ -39,3 +39,24 @@ A `writable` of 30 s after a power loss was first blamed on the probe. The previ
 
 Dropping the oldest queued record would bound the latency exactly, but a stock producer cannot do it, and it leaves a gap in the sequence numbers that the checker relies on. So a producer drops the new record, before it has a number.
 With all brokers paused for 20 s at 2,000 records/s, 20,470 records were shed, the steps kept their times, and every other record was delivered.
+
+## The stages of a failover
+
+The journal's breakdowns of a failover use these columns of the benchmark.
+
+| After the signal | The time until |
+|---|---|
+| `closed` | a peer saw the connection close. The kernel frees a killed process's memory first |
+| `decided` | the active controller decided to fence, or the stopping broker had left its followed ISRs and asked for the handover |
+| `appended`, `committed` | the batch with the new leaders was appended to the metadata log, and committed |
+| `applied` | the last new leader had taken over |
+| `confirmed` | the last leader whose removal proposal came too late for that batch stopped waiting for the failed broker; usually empty |
+| `reconciled` | the last new leader had been acknowledged by its whole ISR, and could commit |
+| `spread` | (from `committed`) the last broker had applied the batch |
+| `rerouted` | no stock producer's metadata named a killed broker as a leader |
+| `outageConsumer` | (a latency) `consumer`, before the undo only |
+
+| After the undo | The time until |
+|---|---|
+| `started`, `replayed`, `serving` | the JVM ran the node, the WAL was replayed, and the client port opened |
+| `failback`, `recovery` | the first leaderships returned, and the last |

@@ -56,3 +56,16 @@ These were not timed alternately.
 
 Holding a failover's batch back from unaffected brokers would let the affected ones finish first on a shared machine. On separate machines
 it would only delay the metadata that clients need.
+
+## The phases of the control-plane benchmark
+
+| Phase | What is measured |
+|---|---|
+| `idle` | Each node's CPU and RSS, after `warmupSeconds` |
+| `kill-broker` | `writable` and `spread`, and the time from the restart until the broker lists itself in Metadata |
+| `kill-controller` | `metadata`, and the time from the restart until the controller has applied the whole log |
+| `request-overload` | The answered rate of `--request-rate` further heartbeats and observer requests to the active controller |
+| `topic-overload` | The rate at which 16 clients create and delete topics |
+| `history` | The time to write `--history-records` topic configuration records |
+| `restart-all` | All brokers are killed and started at once: the time until they serve, and until all leaders and ISRs are restored |
+| `snapshot-all` | The same without their copies of the metadata, so that each fetches a snapshot if the log has been trimmed |

@@ -85,3 +85,21 @@ The cost of the accounting per request has not been measured.
 - OffsetFetch answers a repeated group or partition each time, so its response can be far larger than its request.
 - The guard admits up to 300 million probes for a request with 20,000 keys, because consecutive integer keys need that many.
 - Node-to-node frames have no checksum of their own. A changed frame that still decodes is believed, apart from record batches.
+
+## The targets
+
+| Target | Input | Property |
+|---|---|---|
+| `requests` | Sequences of every advertised API and version, to a simulated cluster | No node halts, no handler throws, and the cluster restarts and serves |
+| `authentication` | Changed PLAIN and SCRAM exchanges, then any requests as a user with few ACLs | Only a client with the password is served, and it changes no metadata without an ACL |
+| `batches` | Record batches in every codec | Kafka's consumer code reads every accepted batch, at consecutive offsets |
+| `peers` | Changed frames of every node-to-node service, during failovers | A rejected frame costs only its connection |
+| `sockets` | Handshakes and frames, to a real runtime on loopback | The runtime does not halt, and closes its end |
+| `metadata` | Metadata batches and snapshots | Each is refused, or gives an image that its snapshot reproduces |
+| `offsets` | Records and checkpoints of the offsets log | Each is refused, or gives a state that its checkpoint reproduces |
+| `store` | Changed WAL, checkpoint, segment and tail files, to recovery and to `dump` | A log returns a prefix of its batches, and all of them unless it reports damage |
+| `disks` | Any changed file of one node, the metadata log included | The node refuses to start, or the cluster converges and keeps every promise |
+
+The simulated targets also fail if one event allocates more than 48 MiB or if events never end. Half of the file changes
+recompute the checksums. Such a file, like a changed frame that its handler accepts, is a false statement that a node
+cannot always detect. The node may then stop with an error that names the cause, but may not fail in any other way.

@@ -102,3 +102,21 @@ A consumer group can now contain classic members, as in KIP-848. Each is taken t
 coordinator does not know what cooperative members hold. It is converted back only once all remaining members have reached the group's epoch, so none loses its generation.
 The first version refused any assignment with user data, and librdkafka's cooperative members then never converted in `GroupProtocolTest`. User data is now ignored for the four standard
 assignors, which fixed it.
+
+## The loads of the stress mode
+
+| Load | What it does |
+|---|---|
+| `idle` | Nothing: the machine's own noise |
+| `producer-restarts` | 3,000 idempotent producers each write to 1,500 partitions of one broker |
+| `slow-consumers` | 200 consumers fetch 12 MB each and read 200 kB/s |
+| `metadata-requests`, `new-connections` | 1,500 clients ask one broker for all topics at once; 5,000 connect and ask for one |
+| `group-joins` | 400 members with `group.protocol=consumer` join within 2 s, on 16,000 partitions |
+| `pattern-groups` | 600 groups on one broker subscribe by pattern while topics are created |
+| `classic-rebalance`, `live-groups` | 1,500 members join one classic group; all groups get a member that commits |
+| `group-on-all-topics` | One member gets and commits every partition, and a second takes half |
+| `lag-monitors` | Three monitors read all groups, offsets, log sizes and metrics |
+| `topic-churn`, `one-large-topic` | 400 topics, or one with 20,000 partitions, are created and deleted |
+| `large-compacted-partition`, `compacted-updates` | 1.3 GB, or 50,000 updates per second to 2 million keys, go to one compacted partition |
+| `sparse-replay` | 6 MB in 1,500 partitions are read back from among 600 MB |
+| `largest-`*API* | One request with the most entries that the broker accepts, for each API that has an array |
