@@ -77,10 +77,7 @@ class FormatSampleGenerator {
       waitUntil("broker 1 leads", () -> Clients.fetchLeaderId(admin, "pending") == 1);
       cluster.startStoppedNodes();
       produceOrder(3);
-      admin
-          .alterConsumerGroupOffsets("manual", Map.of(ORDERS, new OffsetAndMetadata(3)))
-          .all()
-          .get();
+      commitAndDeleteOffsets();
       startReassignmentToStoppedBroker();
 
       killAllNodes();
@@ -239,6 +236,13 @@ class FormatSampleGenerator {
         consumer.commitSync(Map.of(ORDERS, new OffsetAndMetadata(offset, protocol)));
       }
     }
+  }
+
+  /** The group keeps only its offset for {@link FormatSample#ORDERS}. */
+  private void commitAndDeleteOffsets() throws Exception {
+    var offsets = Map.of(ORDERS, new OffsetAndMetadata(3), RECOVERED, new OffsetAndMetadata(1));
+    admin.alterConsumerGroupOffsets("manual", offsets).all().get();
+    admin.deleteConsumerGroupOffsets("manual", Set.of(RECOVERED)).all().get();
   }
 
   /**
