@@ -51,7 +51,7 @@ final class AdminQueue {
     return true;
   }
 
-  /** Continues with the queued requests if the pipeline has room. */
+  /** Continues with the queued requests if the pipeline has capacity. */
   void scheduleDrain() {
     if (!drainScheduled
         && !requests.isEmpty()

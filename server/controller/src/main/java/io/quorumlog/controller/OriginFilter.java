@@ -9,7 +9,7 @@ import java.util.UUID;
  * change of the same object: a delayed copy of an answered creation would undo a later deletion.
  */
 final class OriginFilter {
-  /** Beyond this many broker processes, the one that has been quiet for longest is forgotten. */
+  /** Beyond this many broker processes, the one that has been idle for longest is evicted. */
   private static final int MAX_CHANNEL_COUNT = 65_536;
 
   private final int leaderEpoch;

@@ -70,7 +70,7 @@ final class SlowBrokerMaintenance {
             context.tracker()::getLeaderCount,
             brokerId ->
                 context.config().failback().assessCapacity(heartbeats.get(brokerId))
-                    == Failback.Capacity.AMPLE));
+                    == Failback.Capacity.HIGH));
     pipeline.appendRecords(ChangeCause.SLOW_BROKER, records);
     pipeline.runAfterCommit(this::scheduleRound);
   }

@@ -27,11 +27,11 @@ class MemberSessionTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1100, 1900, 3000, 9000})
-  void removesSilentClassicMemberHoweverOftenTheCoordinatorMoves(int tenureMillis) {
+  void removesSilentClassicMemberHoweverOftenTheCoordinatorMoves(int moveIntervalMillis) {
     rebalanceGroup(live, silent);
 
     int elapsedMillis =
-        moveCoordinatorWhile(tenureMillis, () -> live.sendHeartbeat() == Errors.NONE);
+        moveCoordinatorWhile(moveIntervalMillis, () -> live.sendHeartbeat() == Errors.NONE);
 
     assertThat(elapsedMillis)
         .isBetween(SESSION_TIMEOUT_MILLIS - 200, 5 * SESSION_TIMEOUT_MILLIS / 2);
@@ -41,14 +41,14 @@ class MemberSessionTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1100, 1900, 3000, 9000})
-  void removesSilentConsumerMemberHoweverOftenTheCoordinatorMoves(int tenureMillis) {
+  void removesSilentConsumerMemberHoweverOftenTheCoordinatorMoves(int moveIntervalMillis) {
     ConsumerClient liveConsumer = new ConsumerClient(fixture, "live");
     ConsumerClient silentConsumer = new ConsumerClient(fixture, "silent");
     ConsumerClient.convergeGroup(List.of(liveConsumer, silentConsumer));
 
     int elapsedMillis =
         moveCoordinatorWhile(
-            tenureMillis,
+            moveIntervalMillis,
             () ->
                 liveConsumer.sendHeartbeat() == Errors.NONE
                     && liveConsumer.countPartitions() < CoordinatorFixture.PARTITION_COUNT);
@@ -118,12 +118,12 @@ class MemberSessionTest {
   }
 
   /** Evaluates {@code condition} every 100 ms, and returns for how many milliseconds it held. */
-  private int moveCoordinatorWhile(int tenureMillis, BooleanSupplier condition) {
+  private int moveCoordinatorWhile(int moveIntervalMillis, BooleanSupplier condition) {
     int elapsedMillis = 0;
     while (elapsedMillis < 10 * SESSION_TIMEOUT_MILLIS && condition.getAsBoolean()) {
       elapsedMillis += 100;
       fixture.runForMillis(90);
-      if (elapsedMillis % tenureMillis == 0) {
+      if (elapsedMillis % moveIntervalMillis == 0) {
         fixture.failOver();
       } else {
         fixture.runForMillis(10);

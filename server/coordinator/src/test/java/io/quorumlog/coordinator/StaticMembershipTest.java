@@ -63,8 +63,8 @@ class StaticMembershipTest {
 
   @Test
   void staticMemberOutlastsTheRebalanceTimeout() {
-    GroupClient newcomer = createStaticClient("c");
-    newcomer.startJoin();
+    GroupClient newMember = createStaticClient("c");
+    newMember.startJoin();
     follower.startJoin();
     leader.sendHeartbeatsFor(GroupClient.REBALANCE_TIMEOUT_MILLIS);
 

@@ -250,20 +250,20 @@ class KafkaServerTest {
   @Test
   void pausesAndThenClosesClientsThatReadNoResponses() {
     Client slow = new Client();
-    Client bystander = new Client();
+    Client otherClient = new Client();
     slow.connection.setReadEnabled(false);
     slow.sendHeartbeats(1);
     completeRequest(0, 2_500_000);
 
     slow.sendHeartbeats(1);
     assertThat(contexts).hasSize(1);
-    bystander.sendHeartbeats(1);
+    otherClient.sendHeartbeats(1);
     assertThat(contexts).hasSize(2);
 
     completeRequest(1, 2_600_000);
     assertThat(contexts.getFirst().isConnected()).isFalse();
-    assertThat(bystander.frames).hasSize(1);
-    assertThat(bystander.closed).isFalse();
+    assertThat(otherClient.frames).hasSize(1);
+    assertThat(otherClient.closed).isFalse();
   }
 
   @Test

@@ -32,7 +32,7 @@ final class RandomFaultRun {
    * The last voter with a disk fault, or observer with a rollback. No other gets one until it is
    * verified again.
    */
-  private SimulatedNode forgetfulNode;
+  private SimulatedNode dataLossNode;
 
   private final Map<Integer, SimulatedDisk.Snapshot> diskImages = new TreeMap<>();
   private boolean isLoadRunning = true;
@@ -49,7 +49,7 @@ final class RandomFaultRun {
             voterCount,
             random.nextBoolean() ? 3 : 5,
             random.nextInt(4) == 0 ? Map.of() : SimulatedQuorum.SMALL_LIMITS);
-    forgetfulNode = pickNode(quorum.voters);
+    dataLossNode = pickNode(quorum.voters);
     simulator.getNetwork().setWriteBufferBytes(random.nextBoolean() ? 512 : 1 << 20);
     simulator.getNetwork().setDelaySpikes(random.nextBoolean() ? 0.02 : 0, Duration.ofMillis(400));
     for (SimulatedNode node : quorum.getNodes()) {
@@ -205,8 +205,7 @@ final class RandomFaultRun {
         }
       }
       case 12, 13 ->
-          injectDiskFault(
-              random.nextInt(4) == 0 ? pickNode(quorum.observers) : pickForgetfulNode());
+          injectDiskFault(random.nextInt(4) == 0 ? pickNode(quorum.observers) : pickDataLossNode());
       case 14 -> quorum.voters.forEach(voter -> voter.machine.losePower());
       case 15 -> simulator.getNetwork().heal();
       case 16, 17 -> repairNode(pickNode(quorum.voters));
@@ -214,11 +213,11 @@ final class RandomFaultRun {
     }
   }
 
-  private SimulatedNode pickForgetfulNode() {
-    if (hasVoterDiskFaults && forgetfulNode.isVerified) {
-      forgetfulNode = pickNode(random.nextInt(4) == 0 ? quorum.observers : quorum.voters);
+  private SimulatedNode pickDataLossNode() {
+    if (hasVoterDiskFaults && dataLossNode.isVerified) {
+      dataLossNode = pickNode(random.nextInt(4) == 0 ? quorum.observers : quorum.voters);
     }
-    return forgetfulNode;
+    return dataLossNode;
   }
 
   private void injectDiskFault(SimulatedNode node) {
@@ -237,7 +236,7 @@ final class RandomFaultRun {
                   .get(random.nextInt(4)),
               random);
       default -> {
-        if (image != null && node == forgetfulNode) {
+        if (image != null && node == dataLossNode) {
           disk.restoreSnapshot(image);
         }
       }

@@ -158,20 +158,20 @@ class VerificationTest {
     var quorum = startQuorum(6, 3, 3);
     SimulatedNode leader = quorum.waitForLeader();
     SimulatedNode lagging = quorum.getFollowers(leader).getFirst();
-    SimulatedNode forgetful = quorum.getFollowers(leader).getLast();
-    SimulatedDisk.Snapshot image = forgetful.machine.getDisk().takeSnapshot();
+    SimulatedNode dataLossVoter = quorum.getFollowers(leader).getLast();
+    SimulatedDisk.Snapshot image = dataLossVoter.machine.getDisk().takeSnapshot();
     lagging.machine.crash();
     quorum.commitEntries(1);
     quorum.waitForConvergence();
     leader.machine.crash();
-    forgetful.machine.crash();
+    dataLossVoter.machine.crash();
     if (isWiped) {
-      forgetful.machine.getDisk().wipe();
+      dataLossVoter.machine.getDisk().wipe();
     } else {
-      forgetful.machine.getDisk().restoreSnapshot(image);
+      dataLossVoter.machine.getDisk().restoreSnapshot(image);
     }
     lagging.startProcess();
-    forgetful.startProcess();
+    dataLossVoter.startProcess();
     quorum.runForMillis(5000);
     assertThat(quorum.findLeader()).isNull();
     assertThat(quorum.getEventCount("observer_veto")).isPositive();
@@ -257,15 +257,15 @@ class VerificationTest {
   void choosesHigherEpochAfterForgottenElection() {
     var quorum = startQuorum(8, 3, 3);
     SimulatedNode uninformed = quorum.waitForLeader();
-    SimulatedNode forgetful = quorum.getFollowers(uninformed).getFirst();
-    SimulatedDisk.Snapshot image = forgetful.machine.getDisk().takeSnapshot();
+    SimulatedNode dataLossVoter = quorum.getFollowers(uninformed).getFirst();
+    SimulatedDisk.Snapshot image = dataLossVoter.machine.getDisk().takeSnapshot();
     uninformed.machine.crash();
     quorum.simulator.waitUntil(
         "an election is won", () -> quorum.getEventCount("elected_by_witnessed_majority") == 1);
-    int forgottenEpoch = forgetful.readStoredState().epoch();
+    int forgottenEpoch = dataLossVoter.readStoredState().epoch();
     quorum.voters.forEach(node -> node.machine.crash());
-    forgetful.machine.getDisk().restoreSnapshot(image);
-    forgetful.startProcess();
+    dataLossVoter.machine.getDisk().restoreSnapshot(image);
+    dataLossVoter.startProcess();
     uninformed.startProcess();
     assertThat(quorum.waitForLeader().epoch).isGreaterThan(forgottenEpoch);
     quorum.getFollowers(uninformed).getLast().startProcess();

@@ -10,7 +10,7 @@ import io.quorumlog.storage.LogStore;
 /**
  * What replication uses of the rest of the broker. It holds no component of this module.
  *
- * @param clock the time by which peers are judged, which stops while this broker is paused
+ * @param clock the clock of the peers' timeouts, which stops while this broker is paused
  */
 public record ReplicationEnvironment(
     int brokerId,

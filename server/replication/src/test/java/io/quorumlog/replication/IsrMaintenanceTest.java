@@ -180,7 +180,7 @@ class IsrMaintenanceTest {
   }
 
   @Test
-  void blamesNoFollowerForLeadersOwnPause() {
+  void removesNoFollowerAfterLeadersOwnPause() {
     TestCluster.Pending<TestCluster.AppendResult> append = cluster.startAppend(1, partition, 10);
     cluster.simulator.waitUntil(
         "the batch is appended", () -> cluster.getBroker(1).getLog(partition).getEndOffset() == 1);

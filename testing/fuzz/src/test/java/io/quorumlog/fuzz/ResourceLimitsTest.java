@@ -14,7 +14,7 @@ class ResourceLimitsTest {
 
   @Test
   void detectsLargeAllocation() {
-    // The first event may be excused by class loading.
+    // The first event may be attributed to class loading.
     for (int index = 0; index < 4; index++) {
       simulator.schedule(Duration.ZERO, () -> allocations.add(new byte[50 << 20]));
     }

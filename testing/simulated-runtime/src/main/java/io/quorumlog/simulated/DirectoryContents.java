@@ -33,10 +33,6 @@ final class DirectoryContents {
     return subdirectories.computeIfAbsent(name, _ -> new DirectoryContents());
   }
 
-  void deleteSubdirectory(String name) {
-    subdirectories.remove(name);
-  }
-
   @Nullable FileContents findFile(String name) {
     return files.get(name);
   }

@@ -161,14 +161,6 @@ public final class SimulatedDisk {
     root = new DirectoryContents();
   }
 
-  /**
-   * Deletes the top-level directory {@code name}, as an operator would. The process must have
-   * ended.
-   */
-  public void deleteDirectory(String name) {
-    root.deleteSubdirectory(name);
-  }
-
   public Snapshot takeSnapshot() {
     return new Snapshot(root.copy());
   }

@@ -44,7 +44,7 @@ class OperatorElectionTest {
   }
 
   @Test
-  void electsLoneCandidateOnceTheOtherIsUnregistered() {
+  void electsSoleCandidateOnceTheOtherIsUnregistered() {
     TopicPartition partition = cluster.createPartition("orders", List.of(2, 3));
     assertThat(cluster.produceRecord(2, partition, "order-1", Acks.ALL).isSuccess()).isTrue();
     assertThat(unregisterBroker(3)).isEqualTo(Errors.INVALID_REQUEST);

@@ -38,7 +38,7 @@ class ClientMemoryTest {
   private static final String LARGE_VALUE = "x".repeat(500_000);
 
   private static TemporaryCluster cluster;
-  private static RecordStream bystander;
+  private static RecordStream backgroundStream;
 
   private final List<SocketChannel> sockets = new ArrayList<>();
 
@@ -55,7 +55,7 @@ class ClientMemoryTest {
                 "1000",
                 "log.cache.bytes",
                 Integer.toString(16 << 20)));
-    Clients.createTopic(cluster, "bystander", 2);
+    Clients.createTopic(cluster, "background", 2);
     Clients.createTopic(cluster, "large", 1);
     cluster.getProcesses().stopNodes(List.of(cluster.getNode(1)));
     List<String> limits =
@@ -65,16 +65,16 @@ class ClientMemoryTest {
             "env",
             "QUORUMLOG_JAVA_OPTS=-Xmx160m -XX:MaxDirectMemorySize=128m");
     new ClusterProcesses(cluster.getDirectory(), _ -> limits).startCluster(Duration.ofMinutes(3));
-    bystander = new RecordStream(cluster.getBootstrapServers(), "bystander", 200);
+    backgroundStream = new RecordStream(cluster.getBootstrapServers(), "background", 200);
     produceLargeRecords(16);
   }
 
   @AfterAll
-  static void verifyBystander() throws Exception {
+  static void verifyBackgroundStream() throws Exception {
     try {
-      long recordCount = bystander.finishStream();
+      long recordCount = backgroundStream.finishStream();
       assertThat(
-              new GroupReader(cluster.getBootstrapServers(), "bystander", "bystander")
+              new GroupReader(cluster.getBootstrapServers(), "background", "background")
                   .finishReading(recordCount))
           .isEqualTo(recordCount);
     } finally {

@@ -31,19 +31,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends invalid bytes to real listeners while a stock producer writes. */
 class MalformedRequestTest extends SharedClusterTest {
-  private static RecordStream bystander;
+  private static RecordStream backgroundStream;
 
   @BeforeAll
-  static void startBystander() throws Exception {
-    Clients.createTopic(cluster, "bystander", 6);
-    bystander = new RecordStream(cluster.getBootstrapServers(), "bystander", 200);
+  static void startBackgroundStream() throws Exception {
+    Clients.createTopic(cluster, "background", 6);
+    backgroundStream = new RecordStream(cluster.getBootstrapServers(), "background", 200);
   }
 
   @AfterAll
-  static void verifyBystander() throws Exception {
-    long recordCount = bystander.finishStream();
+  static void verifyBackgroundStream() throws Exception {
+    long recordCount = backgroundStream.finishStream();
     assertThat(
-            new GroupReader(cluster.getBootstrapServers(), "bystander", "bystander")
+            new GroupReader(cluster.getBootstrapServers(), "background", "background")
                 .finishReading(recordCount))
         .isEqualTo(recordCount);
   }

@@ -47,7 +47,7 @@ class OperatorToolsTest {
   }
 
   @Test
-  void electsLoneCandidateAfterUnregistrationAndThenPreferredReplica() throws Exception {
+  void electsSoleCandidateAfterUnregistrationAndThenPreferredReplica() throws Exception {
     try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
         Admin admin = Clients.createAdmin(cluster)) {
       createTopicWithRecord(cluster, admin, List.of(2, 3));

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
- * A record's declaration is its format, so an innocent edit could keep two releases from running
+ * A record's declaration is its format, so a refactoring could keep two releases from running
  * together.
  */
 class WireFormatTest {

@@ -23,7 +23,8 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Handles ListOffsets. Every answer is confirmed with the followers first, so it covers all writes
- * and deletions acknowledged before the request, even if this leader was deposed unawares.
+ * and deletions acknowledged before the request, even if this leader has been replaced and does not
+ * know it yet.
  */
 public final class ListOffsetsHandler {
   private static final long LATEST_TIMESTAMP = -1;

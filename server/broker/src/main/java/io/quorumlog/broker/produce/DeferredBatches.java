@@ -107,7 +107,10 @@ final class DeferredBatches {
     store.addSyncListener(this::drainQueuesInSlices);
   }
 
-  /** Returns whether the log store has room, and no earlier batch of the partition is waiting. */
+  /**
+   * Returns whether the log store accepts appends, and no earlier batch of the partition is
+   * waiting.
+   */
   boolean canAppendNow(PartitionAppend append) {
     return isStoreAccepting(append)
         && (queues.isEmpty() || !queues.containsKey(new QueueKey(append)));

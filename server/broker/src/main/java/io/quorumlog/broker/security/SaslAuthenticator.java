@@ -185,7 +185,7 @@ final class SaslAuthenticator {
     }
   }
 
-  /** The log omits the user name, because people mistype their password there. */
+  /** The log omits the user name, because it may be a password in the wrong field. */
   private void failExchange(String reason, RequestContext context) {
     shared.runtime.countEvent("security.authentication_failed");
     shared.loop.schedule(

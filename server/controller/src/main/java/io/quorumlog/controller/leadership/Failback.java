@@ -41,7 +41,7 @@ public record Failback(
     /** Its event loop or disk has recently been late, so the size of its steps is limited. */
     LIMITED,
     /** Each step may double its leaderships. */
-    AMPLE
+    HIGH
   }
 
   /**
@@ -81,7 +81,7 @@ public record Failback(
     }
     return lateWorkNanos > 0 && heartbeat.timing().workDelayNanos() > lateWorkNanos
         ? Capacity.LIMITED
-        : Capacity.AMPLE;
+        : Capacity.HIGH;
   }
 
   /**
@@ -105,7 +105,7 @@ public record Failback(
           switch (capacities.apply(brokerId)) {
             case NONE -> 0;
             case LIMITED -> Math.min(doublingSize, LIMITED_STEP_SIZE);
-            case AMPLE -> doublingSize;
+            case HIGH -> doublingSize;
           };
       stepSize = Math.min(stepSize, Math.min(maxChangeCount, freeCount));
       var topics =

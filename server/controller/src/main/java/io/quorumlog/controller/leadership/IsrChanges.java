@@ -31,9 +31,9 @@ public final class IsrChanges {
   }
 
   /**
-   * Adds the accepted proposals to the batch. A deposed controller may misjudge a proposal that is
-   * ahead of its image, but it can neither commit nor confirm its leadership, so that outcome is
-   * never sent.
+   * Adds the accepted proposals to the batch. A deposed controller may decide wrongly on a proposal
+   * that is ahead of its image, but it can neither commit nor confirm its leadership, so that
+   * outcome is never sent.
    */
   public ControllerResponse.IsrOutcomes decideProposals(ChangeIsrs request) {
     List<Outcome> outcomes = new ArrayList<>();

@@ -10,7 +10,7 @@ final class PartitionTransitions {
   /**
    * Sets the leader and the ISR, and moves the dropped members to the ELR. A leader commits nothing
    * that an ELR member lacks, so they stay complete. If the remaining members have failed as well,
-   * as in a power loss, the order of fencing therefore disqualifies nobody.
+   * as in a power loss, the order of fencing therefore excludes no replica from the election.
    */
   static PartitionChange changeIsr(
       int partitionIndex, PartitionState state, int leaderId, int isrMask) {

@@ -157,18 +157,21 @@ final class CopysetTransfers {
                 Comparator.<BrokerLocation>comparingLong(
                         broker -> computePenalty(broker, copyset, sourceId))
                     .thenComparingInt(broker -> countOtherCells(broker, copyset, sourceId))
-                    .thenComparing(broker -> getRoom(broker.brokerId()) <= 0)
+                    .thenComparing(broker -> getFreeReplicaCount(broker.brokerId()) <= 0)
                     .thenComparingDouble(
                         broker ->
-                            getRoom(broker.brokerId()) <= 0 ? getExcess(broker.brokerId()) : 0)
+                            getFreeReplicaCount(broker.brokerId()) <= 0
+                                ? getExcess(broker.brokerId())
+                                : 0)
                     .thenComparingInt(broker -> countNewPeers(broker.brokerId(), copyset, sourceId))
                     .thenComparingDouble(broker -> getExcess(broker.brokerId())))
             .orElse(null);
     if (receiver == null) {
       return false;
     }
-    int room = getRoom(receiver.brokerId());
-    int partitionCount = room > 0 ? room : Math.ceilDiv(copyset.partitionIndexes.size(), 4);
+    int freeReplicaCount = getFreeReplicaCount(receiver.brokerId());
+    int partitionCount =
+        freeReplicaCount > 0 ? freeReplicaCount : Math.ceilDiv(copyset.partitionIndexes.size(), 4);
     applyTransfer(
         new Transfer(
             copyset,
@@ -340,7 +343,7 @@ final class CopysetTransfers {
         : quotas.getMaxCount(brokerId, allowedFraction) - load.getReplicaCount(brokerId);
   }
 
-  private int getRoom(int brokerId) {
+  private int getFreeReplicaCount(int brokerId) {
     return getCapacity(brokerId, /* isGiving= */ false, quotas.getTolerance());
   }
 

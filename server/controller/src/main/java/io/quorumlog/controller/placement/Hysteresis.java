@@ -15,7 +15,7 @@ public final class Hysteresis {
 
   /**
    * A problem must also have lasted as long as its copies take at this rate. A short problem then
-   * never costs much more than enduring it would have.
+   * never costs much more than it would have without a move.
    */
   private static final double COPY_BYTES_PER_SECOND = 50e6;
 

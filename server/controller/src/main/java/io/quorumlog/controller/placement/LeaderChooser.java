@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the brokers that lead the new topics of one request: few for each topic, in the cell of
- * related topics while that has room, and there those that lead the fewest partitions.
+ * related topics while that has capacity, and there those that lead the fewest partitions.
  */
 final class LeaderChooser {
   /**
@@ -115,13 +115,13 @@ final class LeaderChooser {
 
   /** The rest of a request leaves the related cell early if another can hold all of it. */
   private Cell chooseCell(int partitionCount, @Nullable Cell related) {
-    if (related != null && hasRoom(related, remainingPartitionCount)) {
+    if (related != null && hasCapacity(related, remainingPartitionCount)) {
       return related;
     }
     Cell emptiest = findEmptiest(cells.values());
     return related != null
-            && hasRoom(related, partitionCount)
-            && !hasRoom(emptiest, remainingPartitionCount)
+            && hasCapacity(related, partitionCount)
+            && !hasCapacity(emptiest, remainingPartitionCount)
         ? related
         : emptiest;
   }
@@ -138,7 +138,7 @@ final class LeaderChooser {
         Math.max(config.computeMinLeaderCount(partitionCount), evenCount));
   }
 
-  private boolean hasRoom(Cell cell, long partitionCount) {
+  private boolean hasCapacity(Cell cell, long partitionCount) {
     return cell.leaderCount + partitionCount <= capacityPerBroker * cell.brokerIds.size();
   }
 

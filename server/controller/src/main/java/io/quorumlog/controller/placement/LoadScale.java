@@ -3,9 +3,9 @@ package io.quorumlog.controller.placement;
 import java.util.Comparator;
 
 /**
- * Judges loads relative to the cluster's mean. The gaps between the three thresholds of pressure
- * are the hysteresis: no move that saves requests makes a broker hot, and noise cannot undo a
- * relief.
+ * Classifies loads relative to the cluster's mean. The gaps between the three thresholds of
+ * pressure are the hysteresis: no move that saves requests makes a broker hot, and noise cannot
+ * undo a relief.
  */
 final class LoadScale {
   /** A broker above this pressure is relieved. */

@@ -133,7 +133,9 @@ final class TopicChange {
     model.setReplicas(topic, partitionIndex, replicas);
   }
 
-  /** A move needs room on each new replica, and never narrows the spread over racks or hosts. */
+  /**
+   * A move needs capacity on each new replica, and never narrows the spread over racks or hosts.
+   */
   private boolean canMove(int partitionIndex, LedCopyset copyset) {
     int[] previous = topic.replicas[partitionIndex];
     int[] members =

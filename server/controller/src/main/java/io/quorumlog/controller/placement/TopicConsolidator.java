@@ -51,7 +51,7 @@ final class TopicConsolidator {
         application -> fanOuts.put(application, requests.estimateFanOut(application)));
   }
 
-  /** The busiest topics move first, while brokers still have room for them. */
+  /** The busiest topics move first, while brokers still have capacity for them. */
   void consolidateTopics() {
     model.topics.stream()
         .filter(
@@ -204,7 +204,7 @@ final class TopicConsolidator {
 
   /**
    * Moves {@code indexes} to {@code leaderCount} leaders within {@code maxDistance} of the topic's
-   * home, or to twice as many if those have no room. Returns null if that must wait.
+   * home, or to twice as many if those have no capacity. Returns null if that must wait.
    */
   private @Nullable TopicChange moveRanges(
       TopicModel topic, IntList indexes, int leaderCount, int maxDistance) {
@@ -221,7 +221,7 @@ final class TopicConsolidator {
         && !candidatesByDistance.getFirst().isEmpty()) {
       return null;
     }
-    // A wide topic waits for room in its application's home, or it would be copied twice.
+    // A wide topic waits for capacity in its application's home, or it would be copied twice.
     int distanceLimit =
         plan.findApplication(topic) == null || candidatesByDistance.getFirst().isEmpty()
             ? maxDistance
@@ -247,7 +247,8 @@ final class TopicConsolidator {
   }
 
   /**
-   * Prefers the nearest broker that has room, then one without another range, then fewer copies.
+   * Prefers the nearest broker that has capacity, then one without another range, then fewer
+   * copies.
    */
   private boolean moveRange(
       TopicChange change,
@@ -258,7 +259,7 @@ final class TopicConsolidator {
     for (List<BrokerModel> candidates : candidatesByDistance) {
       BrokerModel leader =
           candidates.stream()
-              .filter(broker -> hasRoom(broker, topic, range))
+              .filter(broker -> hasCapacity(broker, topic, range))
               .min(
                   Comparator.<BrokerModel, Boolean>comparing(chosen::contains)
                       .thenComparing(
@@ -281,7 +282,7 @@ final class TopicConsolidator {
     return false;
   }
 
-  private boolean hasRoom(BrokerModel broker, TopicModel topic, IntList range) {
+  private boolean hasCapacity(BrokerModel broker, TopicModel topic, IntList range) {
     double addedLoad = 0;
     for (int index : range) {
       addedLoad += topic.replicas[index][0] == broker.getId() ? 0 : topic.leaderCosts[index];

@@ -32,7 +32,7 @@ class FailbackTest {
   void growsBatchesWithTheLeadershipsThatTheBrokerHolds() {
     createDisplacedPartitions(500);
 
-    List<Integer> batchSizes = returnAllLeaderships(createFailback(1250), Capacity.AMPLE);
+    List<Integer> batchSizes = returnAllLeaderships(createFailback(1250), Capacity.HIGH);
 
     assertThat(batchSizes).containsExactly(4, 4, 8, 16, 32, 64, 128, 244);
     assertThat(tracker.getLeaderCount(RESTARTED_BROKER_ID)).isEqualTo(500);
@@ -42,7 +42,7 @@ class FailbackTest {
   void neverExceedsTheBatchSize() {
     createDisplacedPartitions(500);
 
-    assertThat(Collections.max(returnAllLeaderships(createFailback(20), Capacity.AMPLE)))
+    assertThat(Collections.max(returnAllLeaderships(createFailback(20), Capacity.HIGH)))
         .isEqualTo(20);
     assertThat(tracker.getLeaderCount(RESTARTED_BROKER_ID)).isEqualTo(500);
   }
@@ -62,7 +62,7 @@ class FailbackTest {
       createDisplacedTopic(new UUID(4, index), "topic-" + index, 50);
     }
 
-    assertThat(returnAllLeaderships(createFailback(1250), Capacity.AMPLE))
+    assertThat(returnAllLeaderships(createFailback(1250), Capacity.HIGH))
         .endsWith(50, 100, 200, 100);
   }
 
@@ -71,7 +71,7 @@ class FailbackTest {
     createDisplacedPartitions(10);
     Failback failback = createFailback(250);
 
-    assertThat(failback.planBatch(image, tracker, _ -> Capacity.AMPLE, DELAY_NANOS - 1)).isEmpty();
+    assertThat(failback.planBatch(image, tracker, _ -> Capacity.HIGH, DELAY_NANOS - 1)).isEmpty();
     assertThat(failback.planBatch(image, tracker, _ -> Capacity.NONE, DELAY_NANOS)).isEmpty();
   }
 
@@ -81,10 +81,10 @@ class FailbackTest {
     Failback failback = createFailback(250);
     UUID laggingTopicId = createLaggingTopic("first", 1);
     createLaggingTopic("second", 2);
-    assertThat(failback.planBatch(image, tracker, _ -> Capacity.AMPLE, DELAY_NANOS)).isEmpty();
+    assertThat(failback.planBatch(image, tracker, _ -> Capacity.HIGH, DELAY_NANOS)).isEmpty();
 
     applyRecords(List.of(new MetadataRecord.DeleteTopic(laggingTopicId)));
-    assertThat(returnAllLeaderships(failback, Capacity.AMPLE)).containsExactly(4, 4, 8);
+    assertThat(returnAllLeaderships(failback, Capacity.HIGH)).containsExactly(4, 4, 8);
   }
 
   @Test
@@ -104,9 +104,9 @@ class FailbackTest {
 
     failback.planBatch(countingImage, tracker, _ -> Capacity.NONE, DELAY_NANOS);
     assertThat(lookupCount).hasValueLessThan(10);
-    failback.planBatch(countingImage, tracker, _ -> Capacity.AMPLE, DELAY_NANOS);
+    failback.planBatch(countingImage, tracker, _ -> Capacity.HIGH, DELAY_NANOS);
     assertThat(lookupCount).hasValueLessThan(2_000);
-    assertThat(Collections.max(returnAllLeaderships(failback, Capacity.AMPLE))).isEqualTo(8_192);
+    assertThat(Collections.max(returnAllLeaderships(failback, Capacity.HIGH))).isEqualTo(8_192);
   }
 
   private static Failback createFailback(int maxChangeCount) {

@@ -90,9 +90,9 @@ final class UniformAssignor implements Assignor {
     candidates.addAll(shares);
     boolean moved = false;
     while (!candidates.isEmpty()) {
-      Share donor = candidates.removeLast();
-      if (movePartition(donor, candidates)) {
-        candidates.add(donor);
+      Share source = candidates.removeLast();
+      if (movePartition(source, candidates)) {
+        candidates.add(source);
         moved = true;
       }
     }
@@ -100,16 +100,16 @@ final class UniformAssignor implements Assignor {
   }
 
   /** Moves one partition to the first of {@code receivers}, in load order, that can take it. */
-  private static boolean movePartition(Share donor, Set<Share> receivers) {
+  private static boolean movePartition(Share source, Set<Share> receivers) {
     Optional<Share> receiver =
         receivers.stream()
-            .takeWhile(share -> share.partitionCount + 1 < donor.partitionCount)
-            .filter(share -> donor.findTopicFor(share).isPresent())
+            .takeWhile(share -> share.partitionCount + 1 < source.partitionCount)
+            .filter(share -> source.findTopicFor(share).isPresent())
             .findFirst();
     receiver.ifPresent(
         share -> {
           receivers.remove(share);
-          share.addPartition(donor.removePartition(donor.findTopicFor(share).orElseThrow()));
+          share.addPartition(source.removePartition(source.findTopicFor(share).orElseThrow()));
           receivers.add(share);
         });
     return receiver.isPresent();

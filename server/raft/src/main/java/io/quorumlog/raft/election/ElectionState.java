@@ -7,7 +7,7 @@ import java.util.Map;
  *
  * @param epoch the current epoch. It is stored before any vote or candidacy relies on it.
  * @param deadlineNanos when the next pre-vote starts, unless an event postpones it
- * @param highestPeerEpoch the highest epoch in a response. Entering it would forfeit the vote for
+ * @param highestPeerEpoch the highest epoch in a response. Entering it would prevent the vote for
  *     its candidate, whose request may still be in transit.
  * @param suspendedUntilNanos this voter starts no pre-vote before that time, but it still votes
  * @param preVoteRoundIds the last round of each voter that has postponed {@code deadlineNanos}. A

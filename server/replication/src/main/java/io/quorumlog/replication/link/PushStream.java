@@ -27,7 +27,9 @@ public final class PushStream {
   private final ArrayDeque<SentFrame> unackedFrames = new ArrayDeque<>();
   private final ArrayDeque<SentEntry> unackedEntries = new ArrayDeque<>();
 
-  /** The sessions whose {@link ControlMessage.Open} waits for room in the window of openings. */
+  /**
+   * The sessions whose {@link ControlMessage.Open} waits for capacity in the window of openings.
+   */
   private final SequencedSet<SendSession> unopenedSessions = new LinkedHashSet<>();
 
   private int unansweredOpenCount;

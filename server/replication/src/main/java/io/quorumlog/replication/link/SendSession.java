@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBuf;
 public interface SendSession {
   long getId();
 
-  /** Sends the {@link ControlMessage.Open}, once the window of openings has room. */
+  /** Sends the {@link ControlMessage.Open}, once the window of openings has capacity. */
   void sendOpen();
 
   /** Appends at most one {@link AppendEntry} to a frame, with about {@code maxBytes} of batches. */

@@ -81,7 +81,7 @@ public final class TickInterval {
     double load =
         Math.clamp(
             (appendsPerSecond / busyAppendsPerSecond - LIGHT_LOAD) / (1 - LIGHT_LOAD), 0.0, 1.0);
-    // The square keeps the interval short for a lone producer, whose rate the round trip limits.
+    // The square keeps the interval short for a single producer, whose rate the round trip limits.
     long halvingCount = Math.round(-Math.log(load * load) / Math.log(2));
     long fullNanos = peerCount > MAX_NOMINAL_PEER_COUNT ? 2 * nominalNanos : nominalNanos;
     if (latencyCount > 0) {

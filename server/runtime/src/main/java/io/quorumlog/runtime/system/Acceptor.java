@@ -76,7 +76,8 @@ final class Acceptor {
   }
 
   /**
-   * Fails if {@link #startAcceptingNodes} would, so that a node does not recover its data in vain.
+   * Fails if {@link #startAcceptingNodes} would, so that a node reports that before it recovers its
+   * data.
    */
   static void checkInternalPort(Endpoint endpoint) {
     try (Socket socket = new Socket()) {

@@ -198,7 +198,7 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
       return;
     }
     owner.runtime.getMovingChannels().add(channel);
-    // The detour through the owner's queue keeps later reads behind those that are queued there.
+    // A task in the owner's queue keeps later reads behind those that are queued there.
     channel.deregister().addListener(_ -> owner.execute(() -> enterLoop(target)));
   }
 

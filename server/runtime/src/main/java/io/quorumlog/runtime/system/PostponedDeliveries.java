@@ -16,8 +16,9 @@ final class PostponedDeliveries {
   private boolean shortFirst;
 
   /**
-   * The moving average of one connection's delivery times. A new connection becomes short after
-   * about a dozen short deliveries, so a crowd of clients that are starting is not.
+   * The moving average of one connection's delivery times. A new connection counts as short only
+   * after about a dozen short deliveries, so many starting clients cannot fill the queue of short
+   * ones.
    */
   static final class DeliveryCost {
     private static final int AVERAGED_DELIVERY_COUNT = 16;

@@ -236,7 +236,10 @@ final class SystemConnection implements Connection {
     return reader.getCapacityBytes();
   }
 
-  /** The socket is told only once input piles up, so a short suspension costs no system call. */
+  /**
+   * Reads of the socket stop only once input accumulates, so a short suspension costs no system
+   * call.
+   */
   @Override
   public void setReadEnabled(boolean enabled) {
     boolean resumed = enabled && !readEnabled;

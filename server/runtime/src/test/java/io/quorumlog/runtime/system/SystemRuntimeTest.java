@@ -56,8 +56,8 @@ class SystemRuntimeTest {
   @ParameterizedTest
   @MethodSource("listTransports")
   void namesAPortThatIsInUse(Transport transport) throws IOException {
-    try (ServerSocket occupant = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      Endpoint endpoint = new Endpoint("127.0.0.1", occupant.getLocalPort());
+    try (ServerSocket boundSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Endpoint endpoint = new Endpoint("127.0.0.1", boundSocket.getLocalPort());
       assertThatThrownBy(() -> open(endpoint, transport))
           .isInstanceOf(StartupException.class)
           .hasMessageContaining(endpoint.toString())

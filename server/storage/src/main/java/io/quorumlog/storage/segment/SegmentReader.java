@@ -127,13 +127,13 @@ public final class SegmentReader implements Closeable {
         new BlockVisitor() {
           int blockCount;
           long extentEndOffset;
-          boolean hasRoom = true;
+          boolean hasCapacity = true;
 
           @Override
           public boolean visitBlock(Segment segment, SegmentBlock block) throws IOException {
             if (slice.getSizeBytes() > 0 && block.sizeBytes() > maxBytes - slice.getSizeBytes()) {
               // The next read would need this block again.
-              hasRoom = false;
+              hasCapacity = false;
               return false;
             }
             ByteBuf batches =
@@ -144,16 +144,16 @@ public final class SegmentReader implements Closeable {
                     getBlockBuffer(block.sizeBytes()));
             // The blocks after the extent's end may be the damaged ones that a patch has replaced.
             boolean fits = slice.addBatches(batches, Math.min(toOffset, extentEndOffset), maxBytes);
-            hasRoom =
+            hasCapacity =
                 (fits || slice.getEndOffset() >= extentEndOffset)
                     && slice.getEndOffset() < toOffset
                     && slice.getSizeBytes() < Math.max(1, maxBytes)
                     && ++blockCount < MAX_BLOCKS_PER_READ;
-            return hasRoom && block.endOffset() < extentEndOffset;
+            return hasCapacity && block.endOffset() < extentEndOffset;
           }
         };
     try {
-      for (int index = 0; index < extents.size() && visitor.hasRoom; index++) {
+      for (int index = 0; index < extents.size() && visitor.hasCapacity; index++) {
         Extent extent = extents.get(index);
         if (extent.endOffset() > slice.getEndOffset()) {
           visitor.extentEndOffset = extent.endOffset();

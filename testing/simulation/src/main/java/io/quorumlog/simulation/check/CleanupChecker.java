@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * A topic with retention or compaction loses only the records that its configuration lets go. Reads
- * are judged at each {@link Observation.ReplicaRead}, when the offsets of the writes are known.
+ * A topic with retention or compaction loses only the records that its configuration deletes. Reads
+ * are checked at each {@link Observation.ReplicaRead}, when the offsets of the writes are known.
  */
 final class CleanupChecker implements Checker {
   private final Map<String, Observation.CleanupConfigured> configs = new HashMap<>();

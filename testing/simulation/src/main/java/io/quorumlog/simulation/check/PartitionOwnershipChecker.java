@@ -5,23 +5,24 @@ import java.util.Map;
 
 /**
  * Two members of a group never hold a partition at the same time with both their commits accepted.
- * A member that was expelled without noticing is harmless only because its commits are refused.
+ * A member that was removed without noticing is harmless only because its commits are refused.
  */
 final class PartitionOwnershipChecker implements Checker {
   private record GroupPartition(String groupId, int partitionIndex) {}
 
-  private record Tenure(String memberId, long startNanos) {}
+  private record OwnershipPeriod(String memberId, long startNanos) {}
 
-  private final Map<GroupPartition, Map<Tenure, Long>> endNanosByPartition = new HashMap<>();
+  private final Map<GroupPartition, Map<OwnershipPeriod, Long>> endNanosByPartition =
+      new HashMap<>();
 
   @Override
   public void checkObservation(Observation observation) {
     if (observation instanceof Observation.OwnershipConfirmed ownership) {
-      Map<Tenure, Long> tenures =
+      Map<OwnershipPeriod, Long> periods =
           endNanosByPartition.computeIfAbsent(
               new GroupPartition(ownership.groupId(), ownership.partitionIndex()),
               _ -> new HashMap<>());
-      tenures.forEach(
+      periods.forEach(
           (other, endNanos) ->
               require(
                   other.memberId.equals(ownership.memberId())
@@ -30,7 +31,8 @@ final class PartitionOwnershipChecker implements Checker {
                   () ->
                       "%s overlaps %s, which lasted until endNanos=%d"
                           .formatted(ownership, other, endNanos)));
-      tenures.put(new Tenure(ownership.memberId(), ownership.startNanos()), ownership.endNanos());
+      periods.put(
+          new OwnershipPeriod(ownership.memberId(), ownership.startNanos()), ownership.endNanos());
     }
   }
 }

@@ -125,7 +125,8 @@ public final class MutateCommand implements Callable<Integer> {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseSerialGC",
                 "-Xmx1g",
-                // Most mutants are caught before the optimizing compiler would repay its cost.
+                // Most mutants are caught before the optimizing compiler would save more CPU time
+                // than it uses.
                 "-XX:TieredStopAtLevel=1",
                 "-XX:ReservedCodeCacheSize=128m",
                 "-Dio.netty.leakDetection.level=disabled",

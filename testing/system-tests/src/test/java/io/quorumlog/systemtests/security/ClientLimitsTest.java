@@ -34,8 +34,8 @@ class ClientLimitsTest {
   private static final String LIMITED_ADDRESS = "127.0.0.2";
 
   private static SecuredCluster secured;
-  private static KafkaProducer<String, String> bystander;
-  private static long bystanderRecordCount;
+  private static KafkaProducer<String, String> otherProducer;
+  private static long otherRecordCount;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
@@ -51,21 +51,21 @@ class ClientLimitsTest {
                 "sasl.authentication.timeout.ms", "3000",
                 "max.partitions.per.cluster", "1000",
                 "max.producer.ids.per.client", Integer.toString(MAX_PRODUCER_ID_COUNT)));
-    Clients.createTopic(secured.cluster, "bystander", 1);
+    Clients.createTopic(secured.cluster, "other", 1);
     Clients.createTopic(secured.cluster, "limited", 1);
-    bystander = Clients.createProducer(secured.cluster, secured.createAdminConfig());
+    otherProducer = Clients.createProducer(secured.cluster, secured.createAdminConfig());
   }
 
   @BeforeEach
   @AfterEach
-  void verifyBystander() throws Exception {
-    assertThat(bystander.send(new ProducerRecord<>("bystander", "value")).get().offset())
-        .isEqualTo(bystanderRecordCount++);
+  void verifyOtherProducer() throws Exception {
+    assertThat(otherProducer.send(new ProducerRecord<>("other", "value")).get().offset())
+        .isEqualTo(otherRecordCount++);
   }
 
   @AfterAll
   static void stopCluster() {
-    bystander.close();
+    otherProducer.close();
     secured.close();
   }
 

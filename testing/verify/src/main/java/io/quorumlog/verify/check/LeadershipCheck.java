@@ -44,7 +44,7 @@ final class LeadershipCheck {
         epochsByWrite.put(write, record.leaderEpoch());
         acknowledgedEpochs.addValue(write.partition(), write.endMicros(), record.leaderEpoch());
       } else if (logs.isComplete() && write.brokerId() != Write.STOCK_CLIENT) {
-        violations.add("acknowledged by a broker whose log did not prevail: " + write);
+        violations.add("acknowledged by a broker whose record is not in the final log: " + write);
       }
     }
     CompletedMaximum<List<Integer>> epochsByPartitionAndBroker = new CompletedMaximum<>();

@@ -11,7 +11,7 @@ import java.util.List;
 record Trend(int nodeId, Resource resource, long middleMedian, long lastMedian, boolean flat) {
   /**
    * Returns the trends of {@code samples}, which are in time order. Of {@code restartedIds}, only
-   * what survives a restart is judged.
+   * what survives a restart is checked.
    */
   static List<Trend> computeTrends(List<Sample> samples, Collection<Integer> restartedIds) {
     List<Trend> trends = new ArrayList<>();

@@ -116,7 +116,7 @@ class CheckResultTest {
 
   @Test
   void detectsAcknowledgementByDeposedLeader() {
-    assertViolation("whose log did not prevail", createWrite(7, 1, 102, 1));
+    assertViolation("whose record is not in the final log", createWrite(7, 1, 102, 1));
   }
 
   @Test

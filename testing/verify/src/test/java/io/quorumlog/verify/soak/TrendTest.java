@@ -37,7 +37,7 @@ class TrendTest {
   }
 
   @Test
-  void judgesOnlyTheDiskOfRestartedNode() {
+  void checksOnlyTheDiskOfRestartedNode() {
     assertThat(Trend.computeTrends(createSamples(_ -> BASE_VALUE), List.of(NODE_ID)))
         .extracting(Trend::resource)
         .containsExactly(Resource.DISK_BYTES, Resource.FILES);
