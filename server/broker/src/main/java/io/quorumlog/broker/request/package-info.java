@@ -5,7 +5,7 @@
  * <p>Thread: confined to the broker's main event loop.
  *
  * <p>Depends on: {@code replication}, {@code storage}, {@code controllerclient}, {@code metadata},
- * {@code protocol}, {@code runtime} and {@code common}.
+ * {@code runtime} and {@code common}.
  */
 @NullMarked
 package io.quorumlog.broker.request;

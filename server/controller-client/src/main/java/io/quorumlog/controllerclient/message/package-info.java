@@ -1,7 +1,8 @@
 /**
  * The messages between brokers and controllers.
  *
- * <p>Thread: all types are immutable. Depends on: {@code controllerclient} and {@code common}.
+ * <p>Thread: all types are immutable. Depends on: {@code controllerclient}, {@code raft}, {@code
+ * runtime} and {@code common}.
  */
 @NullMarked
 package io.quorumlog.controllerclient.message;

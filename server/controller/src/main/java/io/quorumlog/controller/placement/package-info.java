@@ -10,7 +10,7 @@
  *
  * <p>Thread: each object is confined to its creator. Nothing here reads a clock or does I/O.
  *
- * <p>Depends on: {@code metadata} and {@code common}.
+ * <p>Depends on: {@code metadata}.
  */
 @NullMarked
 package io.quorumlog.controller.placement;

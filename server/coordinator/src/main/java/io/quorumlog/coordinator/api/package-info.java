@@ -5,7 +5,7 @@
  * <p>Thread: confined to the broker's main event loop.
  *
  * <p>Depends on: the other {@code coordinator} packages, {@code replication}, {@code protocol},
- * {@code metadata} and {@code common}.
+ * {@code metadata} and {@code runtime}.
  */
 @NullMarked
 package io.quorumlog.coordinator.api;

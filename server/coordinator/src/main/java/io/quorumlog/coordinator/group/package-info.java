@@ -3,8 +3,7 @@
  *
  * <p>Thread: confined to the broker's main event loop.
  *
- * <p>Depends on: {@code coordinator.state}, {@code protocol}, {@code metadata}, {@code runtime} and
- * {@code common}.
+ * <p>Depends on: {@code coordinator.state}, {@code metadata}, {@code runtime} and {@code common}.
  */
 @NullMarked
 package io.quorumlog.coordinator.group;

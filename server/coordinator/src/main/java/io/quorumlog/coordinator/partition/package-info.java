@@ -6,7 +6,7 @@
  * <p>Thread: confined to the broker's main event loop.
  *
  * <p>Depends on: the other {@code coordinator} packages except {@code api}, {@code replication},
- * {@code storage}, {@code protocol}, {@code metadata}, {@code runtime} and {@code common}.
+ * {@code storage}, {@code metadata}, {@code runtime} and {@code common}.
  */
 @NullMarked
 package io.quorumlog.coordinator.partition;

@@ -5,7 +5,7 @@
  * <p>Thread: any. Every value is immutable, and time and randomness are arguments.
  *
  * <p>Depends on: the value types of {@code raft.message}, {@code raft.log} and {@code
- * raft.cluster}. Never on a clock, a disk or a connection.
+ * raft.cluster}, and {@code common}. Never on a clock, a disk or a connection.
  */
 @NullMarked
 package io.quorumlog.raft.election;
