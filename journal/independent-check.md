@@ -80,11 +80,12 @@ follower that stays slow, and a changelog entry for metadata that brokers no lon
 |---|---|---|
 | `AvailabilityRule` | It exempted an added replica that cannot reach the leader | Not valid: it hid an outage. The exemption is removed and [the fault is fixed](leader-authority.md#a-leader-without-followers-kept-its-partition). The rule still asks nothing of two replicas that both may lack records. That correction is the second model's own. |
 | `FencingTest` | The failback after a pause may take 10 s instead of 2 s | Valid: the product waits on purpose after a stall, and the test bounds the wait from both sides. But no test kept the 2 s for a broker that had not stalled. `restoresLeadershipPromptlyToBrokerThatWasOnlyCutOff` does. |
-| `BalancerConvergenceTest` | 1.35 instead of 1.25 times the ideal number of leaders | Looser than needed, and e21a5e00 gave no reason. The three cases reach 1.25, 1.23 and 1.01. The bound is 1.25 again, but now inclusive, because the first case meets it exactly. |
+| `BalancerConvergenceTest` | 1.35 instead of 1.25 times the ideal number of leaders | Looser than needed, and e21a5e00 gave no reason. The three cases reach 1.25, 1.23 and 1.01. The bound is 1.25 again, but now inclusive, because the first case meets it exactly. That case is sensitive: with a copy backlog of four intervals instead of three, and one more interval of report lifetime, it reached 1.35. |
 | `DiskFailureTest` | The other two disks are wiped before the failed start instead of after it | As strict about the failed start: only its disk has the records. The first order had passed because the start failed before the broker was fenced. It is back as a second test, which requires that no leader is elected and that an operator's election loses nothing. |
 | `OffsetRegister` | It replaced the offset checks of the simulator and of the fault tester | As strict. It agreed with the simulator's former check on all 5.6 million histories of one client with up to nine operations and rising offsets. By reading, it rejects whatever the fault tester's check did for such offsets, and also a read that goes back behind an earlier read. |
 | This check's commit rule | A lower offset is accepted if a later commit had it | The reason is valid: the promise is the last commit, not the highest. But *any* later commit excused a stale answer, and a consumer that resumes from a lost commit may well repeat an offset. Now only commits up to the first acknowledgement after the query count. The self-test has that case; no real run has used the new rule yet. |
 | `TakeoverMonitor` | It takes a controller with a cut link to a broker as faulty | A gap: no seed bounded a change under those cuts, or a fencing beside late brokers. `ControllerCutCheck` and `FencingTimeCheck` do. The second [found a fault](bugs.md) in 19 of its first 120 seeds, and catches the mutant `shared-session-timeout` in 3 of 3. |
+| `BalancerScenarioTest` | Replaced by the second model: the busiest broker must end at the documented 135% of the mean load or less, instead of the topic having five leaders | The test was wrong. On a changed schedule the balancer stopped with four leaders and loads of 68 to 123%, as documented: a follower costs 0.6 of a leader here. Five leaders were not sufficient either, since one of them could lead eight partitions. Five other seeds end with five or six. A first bound of 125% failed on one of them, whose six leaders leave a broker at 132%. |
 | `PersistentFaults` | Unchanged: at most one restart in a round | It excused a wait that ended when crashed brokers gained a proof. Removed. |
 
 ## The check of 0.1.0

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorumlog.controller.ControllerNode;
 import io.quorumlog.controller.balancer.BalancerStatus;
 import io.quorumlog.controller.balancer.BalancerStatus.State;
+import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.simulation.client.Acks;
 import io.quorumlog.simulation.client.ProducerBatch;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +25,12 @@ import org.junit.jupiter.api.Test;
 /** Three of six brokers hold all partitions of a busy topic, and one of them leads them all. */
 class BalancerScenarioTest {
   private static final int PARTITION_COUNT = 12;
+
+  /** A follower's cost relative to a leader's, at this test's traffic. */
+  private static final double FOLLOWER_LOAD = 0.6;
+
+  /** No broker may stay above 135% of the mean (docs/placement.md). The initial layout has 273%. */
+  private static final double MAX_PEAK_TO_MEAN_LOAD = 1.35;
 
   private final Scenario scenario =
       new Scenario(
@@ -40,7 +49,10 @@ class BalancerScenarioTest {
     produceUntil(partitions, () -> scenario.getEventCount("controller.balancer_moves_started") > 0);
     scenario.waitForActiveController().getMachine().crash();
     produceUntil(
-        partitions, () -> countLeaders(partitions) >= 5 && getStatus().state() == State.BALANCED);
+        partitions,
+        () ->
+            computePeakToMeanLoad(partitions) <= MAX_PEAK_TO_MEAN_LOAD
+                && getStatus().state() == State.BALANCED);
 
     assertThat(getStatus().recentChanges())
         .isNotEmpty()
@@ -118,6 +130,19 @@ class BalancerScenarioTest {
       }
       scenario.runForMillis(50);
     }
+  }
+
+  /** Derives the loads from the layout alone, because all partitions have the same traffic. */
+  private double computePeakToMeanLoad(List<TopicPartition> partitions) {
+    double[] loads = new double[scenario.cluster.getBrokers().size()];
+    for (TopicPartition partition : partitions) {
+      PartitionState state = scenario.cluster.getState(partition);
+      for (int brokerId : state.replicas()) {
+        loads[brokerId - 1] += brokerId == state.leaderId() ? 1 : FOLLOWER_LOAD;
+      }
+    }
+    DoubleSummaryStatistics statistics = Arrays.stream(loads).summaryStatistics();
+    return statistics.getMax() / statistics.getAverage();
   }
 
   private long countLeaders(List<TopicPartition> partitions) {
