@@ -73,6 +73,12 @@ def check_cut_off_leader_stops_serving(history):
         yield f"{len(served)} responses, such as {served[0]}, in {expectation}" if served else None
 
 
+def check_coordinator_change_causes_no_rebalance(history):
+    for expectation in select_expectations(history, "no_rebalance"):
+        revocations = [event for event in history["revocation"] if expectation.start <= event.end <= expectation.end]
+        yield f"{revocations[0]} in {expectation}" if revocations else None
+
+
 def check_cluster_recovers(history):
     return (event.problem and str(event) for event in history["recovery"])
 
@@ -86,5 +92,5 @@ def check_nodes_and_clients_do_not_fail(history):
 AVAILABILITY_CHECKS = [
     check_controller_serves_in_time, check_partitions_are_writable_in_time, check_consumers_follow_leader,
     check_controller_fault_moves_no_leader, check_minority_changes_no_metadata, check_cut_off_leader_stops_serving,
-    check_cluster_recovers, check_nodes_and_clients_do_not_fail,
+    check_coordinator_change_causes_no_rebalance, check_cluster_recovers, check_nodes_and_clients_do_not_fail,
 ]

@@ -3,16 +3,19 @@
 import socket
 import time
 
-from kafka.protocol import admin, api_versions, commit, fetch, list_offsets, metadata, produce
+from kafka.protocol import admin, api_versions, commit, fetch, init_producer_id, list_offsets, metadata, produce
 from kafka.protocol.parser import KafkaProtocol
 from kafka.record import MemoryRecords, MemoryRecordsBuilder
 
-from cluster import CLIENT_PORT
+from cluster import CLIENT_PORT, CONTROLLER_PORT
 from network import get_address
+from voter_requests import AddVoterRequest, RemoveVoterRequest
 
 REQUEST_TIMEOUT_MS = 3000
 EARLIEST_TIMESTAMP = -2
 LATEST_TIMESTAMP = -1
+DUPLICATE_VOTER = 126
+VOTER_NOT_FOUND = 127
 
 
 class RequestError(Exception):
@@ -29,8 +32,25 @@ def build_topic_list(partition, *fields):
     return [(topic, [(index, *fields)])]
 
 
-def require_success(error_code):
-    if error_code != 0:
+def build_batch(value, **producer_fields):
+    builder = MemoryRecordsBuilder(magic=2, compression_type=0, batch_size=1024, **producer_fields)
+    builder.append(int(time.time() * 1000), None, value.encode())
+    builder.close()
+    return builder.buffer()
+
+
+def parse_batches(data):
+    return list(iter(MemoryRecords(data or b"").next_batch, None))
+
+
+def parse_records(data, first_offset):
+    """Returns (offset, value, leader epoch) for the records from `first_offset` on. A value ends at its padding."""
+    return [(record.offset, record.value.decode().rstrip(), batch.leader_epoch)
+            for batch in parse_batches(data) for record in batch if record.offset >= first_offset]
+
+
+def require_success(error_code, *accepted_codes):
+    if error_code not in (0, *accepted_codes):
         raise RequestError(f"error_code={error_code}")
 
 
@@ -67,20 +87,32 @@ class BrokerConnection:
             raise RequestError(str(error)) from error
 
     def write_record(self, partition, value, acks):
-        builder = MemoryRecordsBuilder(magic=2, compression_type=0, batch_size=1024)
-        builder.append(int(time.time() * 1000), None, value.encode())
-        builder.close()
-        request = produce.ProduceRequest[7](None, acks, REQUEST_TIMEOUT_MS, build_topic_list(partition, builder.buffer()))
+        request = produce.ProduceRequest[7](None, acks, REQUEST_TIMEOUT_MS, build_topic_list(partition, build_batch(value)))
         return get_partition_fields(self._send_request(request).topics)[0]
 
-    def read_records(self, partition, offset):
-        """Returns (offset, value, leader epoch) for the records from `offset` on. A value ends at its padding."""
+    def write_batches(self, topic, batches):
+        """Sends `batches`, by partition index, in one request. Returns (error code, offset) by partition index."""
+        request = produce.ProduceRequest[7](None, -1, REQUEST_TIMEOUT_MS, [(topic, list(batches.items()))])
+        return {index: (error_code, offset) for index, error_code, offset, *_ in self._send_request(request).topics[0][1]}
+
+    def create_producer_id(self):
+        response = self._send_request(init_producer_id.InitProducerIdRequest[1](None, REQUEST_TIMEOUT_MS))
+        require_success(response.error_code)
+        return response.producer_id
+
+    def fetch_bytes(self, partition, offset):
         request = fetch.FetchRequest[4](-1, 0, 0, 1 << 20, 0, build_topic_list(partition, offset, 1 << 20))
-        batches = MemoryRecords(get_partition_fields(self._send_request(request).topics)[-1] or b"")
-        records = []
-        while batch := batches.next_batch():
-            records += [(record.offset, record.value.decode().rstrip(), batch.leader_epoch) for record in batch]
-        return [record for record in records if record[0] >= offset]
+        return get_partition_fields(self._send_request(request).topics)[-1]
+
+    def read_records(self, partition, offset):
+        return parse_records(self.fetch_bytes(partition, offset), offset)
+
+    def read_partitions(self, topic, offsets, partition_limit_bytes, response_limit_bytes):
+        """Reads from `offsets`, by partition index, in one request. Returns (error code, high watermark, records) by index."""
+        partitions = [(index, offset, partition_limit_bytes) for index, offset in offsets.items()]
+        response = self._send_request(fetch.FetchRequest[4](-1, 500, 1, response_limit_bytes, 0, [(topic, partitions)]))
+        return {index: (error_code, high_watermark, parse_records(data, offsets[index]))
+                for _, results in response.topics for index, error_code, high_watermark, *_, data in results}
 
     def query_offset(self, partition, timestamp):
         request = list_offsets.ListOffsetsRequest[1](-1, build_topic_list(partition, timestamp))
@@ -103,9 +135,9 @@ class BrokerConnection:
         require_success(error_code)
         return offset
 
-    def create_topic(self, topic, partition_count=-1, assignments=()):
+    def create_topic(self, topic, partition_count=-1, assignments=(), settings=()):
         request = admin.CreateTopicsRequest[3](
-            [(topic, partition_count, -1 if assignments else 3, list(enumerate(assignments)), [])], REQUEST_TIMEOUT_MS, False)
+            [(topic, partition_count, -1 if assignments else 3, list(enumerate(assignments)), list(settings))], REQUEST_TIMEOUT_MS, False)
         require_success(self._send_request(request).topic_errors[0][1])
 
     def delete_topic(self, topic):
@@ -121,3 +153,11 @@ class BrokerConnection:
         response = self._send_request(request)
         require_success(response.error_code)
         require_success(response.responses[0][1][0][1])
+
+    def add_voter(self, node_id, directory_id):
+        listener = ("CONTROLLER", get_address(node_id), CONTROLLER_PORT, {})
+        request = AddVoterRequest(None, REQUEST_TIMEOUT_MS, node_id, directory_id, [listener], {})
+        require_success(self._send_request(request).error_code, DUPLICATE_VOTER)
+
+    def remove_voter(self, node_id, directory_id):
+        require_success(self._send_request(RemoveVoterRequest(None, node_id, directory_id, {})).error_code, VOTER_NOT_FOUND)

@@ -1,13 +1,16 @@
-"""The node processes and their disks. The configuration has only ids, addresses, racks and the broker count."""
+"""The node processes and their disks. By default the configuration has only ids, addresses, racks and the broker count."""
 
+import base64
 import os
 import shutil
 import signal
+import struct
 import subprocess
 import time
 import urllib.request
 from pathlib import Path
 
+from loop_disk import LoopDisk
 from network import Network, get_address, run_shell
 
 LAUNCHER = Path(__file__).resolve().parents[2] / "bin" / "quorumlog"
@@ -16,8 +19,16 @@ CONTROLLER_IDS = [9001, 9002, 9003, 9004, 9005]
 NODE_IDS = BROKER_IDS + CONTROLLER_IDS
 RACKS = [[1, 4, 9001, 9004], [2, 5, 9002, 9005], [3, 6, 9003]]
 CLIENT_PORT = 9092
+CONTROLLER_PORT = 9093
 HTTP_PORT = 9400
+DATA_PATH = "disk/data"
 STOP_TIMEOUT_SECONDS = 90
+# With these, a run of minutes has snapshots, checkpoints, merges, scrubs, evicted producers and reads from disk.
+SMALL_NODE_LIMITS = {"metadata.log.max.entries.between.snapshots": 200}
+SMALL_BROKER_LIMITS = {
+    "log.cache.bytes": 1 << 20, "log.checkpoint.bytes": 1 << 19, "log.wal.file.bytes": 1 << 20, "log.checkpoint.interval.ms": 5000,
+    "log.retention.check.interval.ms": 2000, "log.scrub.interval.ms": 5000, "offsets.checkpoint.interval.bytes": 16384,
+}
 
 
 def exclude_ids(node_ids, excluded_ids):
@@ -43,7 +54,9 @@ def find_active_controller():
 
 
 class Cluster:
-    def __init__(self, output_directory, history):
+    def __init__(self, output_directory, history, has_small_limits, has_loop_disks):
+        self.has_small_limits = has_small_limits
+        self._loop_disks = {}
         self._directory = output_directory
         self._history = history
         self._processes = {}
@@ -51,7 +64,11 @@ class Cluster:
         run_shell("mount -t tmpfs tmpfs /dev/shm")
         subprocess.run([LAUNCHER, "create-secret", output_directory / "cluster.secret"], check=True, capture_output=True)
         for node_id in NODE_IDS:
-            self._get_path(node_id, "data").mkdir(parents=True)
+            self._get_path(node_id, "disk").mkdir(parents=True)
+            if has_loop_disks:
+                self._loop_disks[node_id] = LoopDisk(self._get_path(node_id, "disk.ext4"), self._get_path(node_id, "disk"))
+            self._get_path(node_id, DATA_PATH).mkdir()
+            self._sync_disk(node_id)
             self._get_path(node_id, "node.properties").write_text(self._format_configuration(node_id))
 
     def _get_path(self, node_id, name):
@@ -61,9 +78,9 @@ class Cluster:
         address = get_address(node_id)
         properties = {
             "node.id": node_id,
-            "log.dirs": self._get_path(node_id, "data"),
+            "log.dirs": self._get_path(node_id, DATA_PATH),
             "cluster.secret.file": self._directory / "cluster.secret",
-            "controller.quorum.voters": ",".join(f"{voter_id}@{get_address(voter_id)}:9093" for voter_id in CONTROLLER_IDS),
+            "controller.quorum.voters": ",".join(f"{voter_id}@{get_address(voter_id)}:{CONTROLLER_PORT}" for voter_id in CONTROLLER_IDS),
             "http.listener": f"{address}:{HTTP_PORT}",
         }
         if node_id in BROKER_IDS:
@@ -71,6 +88,8 @@ class Cluster:
             properties["broker.rack"] = next(f"rack-{index}" for index, rack in enumerate(RACKS) if node_id in rack)
         else:
             properties["cluster.initial.broker.count"] = len(BROKER_IDS)
+        if self.has_small_limits:
+            properties |= SMALL_NODE_LIMITS | (SMALL_BROKER_LIMITS if node_id in BROKER_IDS else {})
         return "".join(f"{key}={value}\n" for key, value in properties.items())
 
     def _record_fault(self, action, node_ids, **details):
@@ -127,11 +146,23 @@ class Cluster:
         self._send_signal(node_ids, signal.SIGCONT)
 
     def cut_power(self, node_ids):
-        """Kills the nodes and erases their shared memory. Unlike in a real power loss, unsynced writes survive."""
+        """Kills the nodes and erases their shared memory. Unsynced writes are lost only on loop disks."""
         self.kill_nodes(node_ids)
         self._record_fault("erase_shared_memory", node_ids)
         for node_id in node_ids:
             shutil.rmtree(f"/dev/shm/{node_id}", ignore_errors=True)
+            if node_id in self._loop_disks:
+                self._loop_disks[node_id].discard_unsynced_writes()
+
+    def throttle_nodes(self, node_ids, pause_seconds, duration_seconds):
+        """Lets the nodes run for only 20 ms after each `pause_seconds`."""
+        self._record_fault("throttle", node_ids, pause_seconds=pause_seconds)
+        deadline = time.monotonic() + duration_seconds
+        while time.monotonic() < deadline:
+            for signal_number, sleep_seconds in ((signal.SIGSTOP, pause_seconds), (signal.SIGCONT, 0.02)):
+                for node_id in self._processes.keys() & node_ids:
+                    self._processes[node_id].send_signal(signal_number)
+                time.sleep(sleep_seconds)
 
     def cut_links(self, source_ids, target_ids, action="drop", is_one_way=False):
         self._network.cut_links(source_ids, target_ids, action, is_one_way)
@@ -148,24 +179,53 @@ class Cluster:
         """Copies the data directory while the node is paused."""
         self.pause_nodes([node_id])
         time.sleep(0.05)  # System calls that are in progress must end first.
-        self._replace_directory(node_id, "data", "image")
+        self._replace_directory(node_id, DATA_PATH, "image")
         self.resume_nodes([node_id])
 
     def restore_image(self, node_id):
         self._record_fault("restore_image", [node_id])
-        self._replace_directory(node_id, "image", "data")
+        self._replace_directory(node_id, "image", DATA_PATH)
 
     def wipe_disk(self, node_id):
         self._record_fault("wipe_disk", [node_id])
-        shutil.rmtree(self._get_path(node_id, "data"))
-        self._get_path(node_id, "data").mkdir()
+        shutil.rmtree(self._get_path(node_id, DATA_PATH))
+        self._get_path(node_id, DATA_PATH).mkdir()
+        self._sync_disk(node_id)
+
+    def damage_file(self, node_id, generator):
+        """Flips a bit of, truncates or deletes one file with records or metadata. The node must not run."""
+        paths = sorted(path for path in self._get_path(node_id, DATA_PATH).glob("*/*") if path.is_file() and path.stat().st_size > 0)
+        path = generator.choice(paths)
+        action = generator.choice(["flip_bit", "flip_bit", "truncate_file", "delete_file"])
+        position = generator.randrange(max(1, len(path.read_bytes().rstrip(b"\0"))))
+        self._record_fault(action, [node_id], file=path.name, position=position)
+        if action == "delete_file":
+            path.unlink()
+        elif action == "truncate_file":
+            os.truncate(path, position)
+        else:
+            contents = bytearray(path.read_bytes())
+            contents[position] ^= 1 << generator.randrange(8)
+            path.write_bytes(contents)
+
+    def read_directory_id(self, controller_id):
+        text = (self._get_path(controller_id, DATA_PATH) / "meta.properties").read_text()
+        return struct.unpack(">qq", base64.urlsafe_b64decode(text.split("directory.id=")[1].split()[0] + "=="))
 
     def delete_data(self):
+        for disk in self._loop_disks.values():
+            disk.delete()
         for node_id in NODE_IDS:
-            for name in ("data", "image"):
+            for name in (DATA_PATH, "image"):
                 shutil.rmtree(self._get_path(node_id, name), ignore_errors=True)
 
     def _replace_directory(self, node_id, source_name, target_name):
         target = self._get_path(node_id, target_name)
         shutil.rmtree(target, ignore_errors=True)
         subprocess.run(["cp", "-a", "--sparse=always", self._get_path(node_id, source_name), target], check=True)
+        self._sync_disk(node_id)
+
+    def _sync_disk(self, node_id):
+        """Keeps a later power loss from damaging what the harness has written."""
+        if node_id in self._loop_disks:
+            subprocess.run(["sync", "--file-system", self._get_path(node_id, "disk")], check=True)

@@ -5,9 +5,10 @@ import time
 from contextlib import suppress
 
 import direct_clients
-from broker_connection import EARLIEST_TIMESTAMP, LATEST_TIMESTAMP, BrokerConnection, RequestError
+from broker_connection import EARLIEST_TIMESTAMP, LATEST_TIMESTAMP, BrokerConnection, RequestError, parse_batches
 from cluster import BROKER_IDS, NODE_IDS, fetch_page, find_active_controller
 from direct_clients import DIRECT_ASSIGNMENTS, DIRECT_TOPIC
+from stock_clients import COMPACTED_TOPIC
 
 RECOVERY_TIMEOUT_SECONDS = 150
 
@@ -54,6 +55,18 @@ def read_log(connection, partition):
     while batch := connection.read_records(partition, records[-1][0] + 1 if records else start_offset):
         records += batch
     return {"broker_id": connection.broker_id, "start_offset": start_offset, "end_offset": end_offset, "records": records}
+
+
+def read_compacted_log(connection, partition):
+    """Returns (offset, key, value or None) for each record."""
+    offset = connection.query_offset(partition, EARLIEST_TIMESTAMP)
+    end_offset = connection.query_offset(partition, LATEST_TIMESTAMP)
+    records = []
+    while offset < end_offset and (batches := parse_batches(connection.fetch_bytes(partition, offset))):
+        records += [(record.offset, record.key.decode(), record.value and record.value.decode())
+                    for batch in batches for record in batch if record.offset >= offset]
+        offset = batches[-1].next_offset
+    return {"broker_id": connection.broker_id, "end_offset": end_offset, "records": records}
 
 
 class Driver:
@@ -107,6 +120,12 @@ class Driver:
 
         try_brokers(broker_ids, delete_records)
 
+    def change_voters(self, send_request):
+        """Repeats `send_request` until it succeeds, and records a failed recovery if that takes 30 s."""
+        start = time.monotonic()
+        is_done = try_brokers(BROKER_IDS, lambda connection: send_request(connection) is None)
+        self.history.record_event("recovery", scenario=self.scenario_name, start=start, problem=None if is_done else "the voters did not change")
+
     def recover_cluster(self):
         """Ends all faults, and returns whether the cluster then became healthy."""
         start = time.monotonic()
@@ -129,12 +148,14 @@ class Driver:
                 self.reassign_partition(partition, replica_ids[index:] + replica_ids[:index])
             deadline = time.monotonic() + 20
             for partition, replica_ids in replicas.items():
+                is_compacted = partition.startswith(COMPACTED_TOPIC)
+
                 def read_partition(connection):
-                    return read_log(connection, partition)
+                    return (read_compacted_log if is_compacted else read_log)(connection, partition)
 
                 log = try_brokers([replica_ids[index]], read_partition, deadline - time.monotonic())
                 if log := log or try_brokers(replica_ids, read_partition, 2):
-                    self.history.record_event("final_log", partition=partition, **log)
+                    self.history.record_event("final_compacted_log" if is_compacted else "final_log", partition=partition, read_index=index, **log)
         for broker_id in BROKER_IDS:
             start = time.monotonic()
             if partitions := try_brokers([broker_id], BrokerConnection.describe_partitions):

@@ -1,22 +1,22 @@
 """The record of a run: one JSON object per line. Times are seconds of the monotonic clock."""
 
 import json
-import threading
+import os
 import time
 from collections import defaultdict
 from types import SimpleNamespace
 
 
 class HistoryWriter:
+    """Each event is one write to a file in append mode, so threads and forked processes may share a writer."""
+
     def __init__(self, path):
-        self._file = open(path, "w", buffering=1)
-        self._lock = threading.Lock()
+        self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
 
     def record_event(self, kind, **fields):
         """Appends an event. Its field `end` is the current time, unless the caller gives one."""
         line = json.dumps({"kind": kind, "end": time.monotonic(), **fields})
-        with self._lock:
-            self._file.write(line + "\n")
+        os.write(self._descriptor, f"{line}\n".encode())
 
 
 def group_by(events, field):

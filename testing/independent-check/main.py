@@ -17,7 +17,8 @@ from scenarios import SCENARIOS
 from self_test import run_self_test
 from workload import Workload
 
-UNSHARE_COMMAND = ["unshare", "--user", "--map-root-user", "--net", "--mount-proc", "--pid", "--fork", "--kill-child"]
+UNSHARE_COMMAND = ["unshare", "--net", "--mount-proc", "--pid", "--fork", "--kill-child"]
+USER_NAMESPACE_OPTIONS = ["--user", "--map-root-user"]
 
 
 def parse_arguments():
@@ -27,6 +28,8 @@ def parse_arguments():
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, metavar="NAME",
                         default=[*SCENARIOS, "inject_random_faults", "inject_random_faults"], help=", ".join(SCENARIOS))
     parser.add_argument("--output-directory", type=Path, help="a new directory for the history and the nodes' logs")
+    parser.add_argument("--small-limits", action="store_true", help="shrink the nodes' caches and maintenance intervals")
+    parser.add_argument("--loop-disks", action="store_true", help="make a power loss drop unsynced writes; needs root")
     parser.add_argument("--check", type=Path, metavar="HISTORY", help="only check the history.jsonl of an earlier run")
     parser.add_argument("--self-test", action="store_true", help="only show that each check can fail")
     return parser.parse_args()
@@ -50,7 +53,7 @@ def run_cluster(arguments):
     output_directory.mkdir(parents=True)
     print(f"seed={arguments.seed} output_directory={output_directory}")
     history = HistoryWriter(output_directory / "history.jsonl")
-    cluster = Cluster(output_directory, history)
+    cluster = Cluster(output_directory, history, arguments.small_limits, arguments.loop_disks)
     driver = Driver(cluster, history, random.Random(arguments.seed))
     if not driver.recover_cluster():
         sys.exit(f"the cluster did not start; see the logs in {output_directory}")
@@ -78,7 +81,8 @@ def main():
     if os.environ.get("INDEPENDENT_CHECK_UNSHARED") != "1" or os.getpid() != 1:
         subprocess.run([LAUNCHER, "--help"], check=True, stdout=subprocess.DEVNULL)  # Builds while Maven still has a network.
         environment = {**os.environ, "QUORUMLOG_SKIP_BUILD": "1", "INDEPENDENT_CHECK_UNSHARED": "1"}
-        os.execvpe("unshare", [*UNSHARE_COMMAND, sys.executable, *sys.argv], environment)
+        options = [] if arguments.loop_disks else USER_NAMESPACE_OPTIONS  # A user namespace cannot mount ext4.
+        os.execvpe("unshare", [*UNSHARE_COMMAND, *options, sys.executable, *sys.argv], environment)
     return run_self_test() and run_cluster(arguments)
 
 

@@ -6,6 +6,12 @@ from collections import Counter
 
 from history import group_by
 
+OFFSET_OUT_OF_RANGE = 1
+OUT_OF_ORDER_SEQUENCE_NUMBER = 45
+DUPLICATE_SEQUENCE_NUMBER = 46
+UNKNOWN_PRODUCER_ID = 59
+REMEMBERED_BATCH_COUNT = 5
+
 
 def select_acknowledged(events):
     return [event for event in events if event.error is None]
@@ -65,6 +71,33 @@ def check_records_are_stored_once_in_order(history):
             yield None if is_in_order and value not in values else f"{value} is repeated or late at offset={offset} of {log.partition}"
             values.add(value)
             last_sequences[client] = int(sequence)
+
+
+def check_retries_get_original_offset(history):
+    """check_acknowledged_records_survive compares the offsets. This checks the errors that a batch without a gap must not get."""
+    for write in history["write"]:
+        if hasattr(write, "later_batch_count"):
+            is_forgotten = write.error_code == DUPLICATE_SEQUENCE_NUMBER and write.later_batch_count < REMEMBERED_BATCH_COUNT
+            yield str(write) if is_forgotten or write.error_code in (OUT_OF_ORDER_SEQUENCE_NUMBER, UNKNOWN_PRODUCER_ID) else None
+
+
+def check_backlog_reads_match_final_log(history):
+    """Each read starts at or below a high watermark that a broker has reported, in a log from which nothing is deleted."""
+    logs = {log.partition: log for log in history["final_log"]}
+    for read in history["backlog_read"]:
+        log = logs.get(read.partition)
+        expected_records = log and log.records[read.offset - log.start_offset:][:len(read.records)]
+        yield None if read.records == expected_records and read.error_code != OFFSET_OUT_OF_RANGE else str(read)
+
+
+def check_compaction_keeps_last_values(history):
+    """All updates come from one idempotent producer, and a failed one is a client error, so each key's last update counts."""
+    expected_values = {update.key: update.value for update in sorted(history["update"], key=lambda update: update.sequence)}
+    for read_index, logs in (group_by(history["final_compacted_log"], "read_index") or {0: []}).items():
+        values = {key: value for log in logs for _, key, value in log.records}
+        for key in expected_values.keys() | values.keys():
+            yield None if values.get(key) == expected_values.get(key) else (
+                f"key={key} has value={values.get(key)} instead of {expected_values.get(key)} in final read {read_index}")
 
 
 def check_one_leader_per_epoch(history):
@@ -163,5 +196,6 @@ SAFETY_CHECKS = [
     check_acknowledged_records_survive, check_read_records_survive, check_logs_have_no_gap_or_unsent_record,
     check_records_are_stored_once_in_order, check_one_leader_per_epoch, check_deposed_leader_acknowledges_nothing,
     check_end_offsets_are_current, check_start_offsets_are_current, check_committed_offsets_are_current,
-    check_topic_changes_are_durable_and_ordered, check_groups_read_every_record,
+    check_topic_changes_are_durable_and_ordered, check_groups_read_every_record, check_retries_get_original_offset,
+    check_backlog_reads_match_final_log, check_compaction_keeps_last_values,
 ]

@@ -1,9 +1,10 @@
 """Fault sequences within the fault model of docs/guarantees.md. Each starts on a healthy cluster, and may leave faults active."""
 
+import threading
 import time
 
 import direct_clients
-from broker_connection import EARLIEST_TIMESTAMP
+from broker_connection import EARLIEST_TIMESTAMP, BrokerConnection
 from cluster import BROKER_IDS, CONTROLLER_IDS, NODE_IDS, RACKS, exclude_ids
 from direct_clients import DIRECT_ASSIGNMENTS, DIRECT_TOPIC
 from driver import find_health_problem, try_brokers, wait_until
@@ -199,6 +200,115 @@ def crash_controllers_after_fencing(driver):
     driver.expect_writable(time.monotonic(), FAILOVER_BOUND_SECONDS, [partition])
 
 
+def wait_for_isr(partition, broker_id, is_expected_isr):
+    connection = BrokerConnection(broker_id)
+    return wait_until(lambda: is_expected_isr(connection.describe_partitions([DIRECT_TOPIC])[partition][3]), 30, 0.005)
+
+
+def disconnect_leader_from_replicas(driver):
+    """The leader reaches only the controllers. It may first become the sole ISR member, with one follower in the ELR."""
+    cluster = driver.cluster
+    partition, (leader_id, first_id, second_id) = driver.choose_partition()
+    if driver.random.random() < 0.7:
+        cluster.kill_nodes([second_id])
+        wait_for_isr(partition, leader_id, lambda isr: second_id not in isr)
+        driver.random.choice([cluster.pause_nodes, cluster.kill_nodes])([first_id])
+        wait_for_isr(partition, leader_id, lambda isr: first_id not in isr)
+    cluster.cut_links([leader_id], BROKER_IDS, driver.random.choice(["drop", "reject"]))
+    cluster.resume_nodes([first_id])
+    cluster.start_nodes([first_id, second_id])
+    driver.expect_writable(driver.wait_for_listeners([first_id, second_id]), FAILOVER_BOUND_SECONDS, [partition])
+    time.sleep(2)
+
+
+def fail_active_controller_during_load(driver):
+    """A standby starts behind 40,000 partition changes, and the active controller fails as soon as that one listens."""
+    cluster = driver.cluster
+    standby_ids = driver.random.sample(exclude_ids(CONTROLLER_IDS, [driver.get_active_controller()]), driver.random.choice([1, 2]))
+    cluster.kill_nodes(standby_ids)
+    for _ in range(20):
+        topic = f"change-large-{driver.random.getrandbits(32)}"
+        try_brokers(BROKER_IDS, lambda connection: connection.create_topic(topic, 1000) is None, 5)
+        try_brokers(BROKER_IDS, lambda connection: connection.delete_topic(topic) is None, 5)
+    controller_id = driver.get_active_controller()
+    cluster.start_nodes(standby_ids[:1])
+    driver.wait_for_listeners(standby_ids[:1])
+    driver.expect_metadata_change(inject_node_fault(driver, [controller_id]), TAKEOVER_BOUND_SECONDS, BROKER_IDS)
+
+
+def wipe_replicas_after_isr_entry(driver):
+    """As soon as a restarted broker is in a partition's ISR, the other two replicas lose their disks."""
+    cluster = driver.cluster
+    partition, (leader_id, follower_id, returning_id) = driver.choose_partition()
+    driver.random.choice([cluster.kill_nodes, cluster.cut_power, cluster.stop_nodes])([returning_id])
+    if driver.random.random() < 0.4:
+        cluster.wipe_disk(returning_id)
+    time.sleep(3)
+    cluster.start_nodes([returning_id])
+    wait_for_isr(partition, leader_id, lambda isr: returning_id in isr)
+    cluster.cut_power([leader_id, follower_id])
+    time.sleep(2)
+    # The promise needs an intact ISR member in every partition, and some may not have admitted the broker yet.
+    partitions = try_brokers([returning_id], BrokerConnection.describe_partitions)
+    if partitions and all(exclude_ids(isr, [leader_id, follower_id]) for *_, isr in partitions.values()):
+        cluster.wipe_disk(leader_id)
+        cluster.wipe_disk(follower_id)
+
+
+def damage_files(driver):
+    """One broker and one controller restart with damaged files. That broker then is the only one to serve some partitions."""
+    cluster = driver.cluster
+    _, replica_ids = driver.choose_partition()
+    node_ids = [replica_ids[0], driver.random.choice(CONTROLLER_IDS)]
+    driver.random.choice([cluster.kill_nodes, cluster.cut_power, cluster.stop_nodes])(node_ids)
+    for node_id in node_ids + driver.random.choices(node_ids[:1], k=3):
+        cluster.damage_file(node_id, driver.random)
+    if not driver.recover_cluster():
+        return
+    time.sleep(10)
+    cluster.kill_nodes(replica_ids[1:])
+    time.sleep(3)
+    # Without frequent scrubs the damage may be undiscovered, and would add to the disk faults of later scenarios.
+    if not cluster.has_small_limits and driver.recover_cluster():
+        cluster.kill_nodes(replica_ids[:1])
+        cluster.wipe_disk(replica_ids[0])
+
+
+def replace_voter_during_failover(driver):
+    cluster = driver.cluster
+    voter_id = driver.random.choice(CONTROLLER_IDS)
+    directory_id = cluster.read_directory_id(voter_id)
+    for change_voters in (BrokerConnection.remove_voter, BrokerConnection.add_voter):
+        controller_id = driver.get_active_controller()
+        fault = threading.Timer(driver.random.uniform(0, 0.03), cluster.kill_nodes, [exclude_ids([controller_id], [voter_id])])
+        fault.start()
+        driver.change_voters(lambda connection: change_voters(connection, voter_id, directory_id))
+        fault.join()
+        cluster.start_nodes(CONTROLLER_IDS)
+        driver.wait_for_listeners(CONTROLLER_IDS)
+        time.sleep(2)
+
+
+def restart_brokers_in_turn(driver):
+    """Every group's coordinator changes, and each broker fails during the failback to the previous one."""
+    time.sleep(5)  # Members that an earlier scenario had removed must have rejoined.
+    start = time.monotonic()
+    for broker_id in driver.random.sample(BROKER_IDS, len(BROKER_IDS)):
+        driver.random.choice([driver.cluster.kill_nodes, driver.cluster.stop_nodes, driver.cluster.cut_power])([broker_id])
+        driver.expect_writable(time.monotonic(), FAILOVER_BOUND_SECONDS)
+        if not driver.recover_cluster():
+            return
+        time.sleep(driver.random.uniform(0, 2))
+    driver.expect("no_rebalance", start)
+
+
+def fail_broker_beside_slow_brokers(driver):
+    """Late acknowledgements stretch the replication tick, and make the controller move work off a single slow broker."""
+    slow_ids = driver.random.sample(BROKER_IDS, driver.random.choice([1, 1, 4]))
+    driver.cluster.throttle_nodes(slow_ids, driver.random.choice([0.03, 0.08, 0.2]), 8)
+    fail_broker_or_rack(driver)
+
+
 def inject_random_faults(driver):
     """Overlapping faults. One broker and one controller may lose their disks, and at most one of the two is rolled back."""
     cluster, generator = driver.cluster, driver.random
@@ -246,6 +356,7 @@ SCENARIOS = {
         fail_active_controller, fail_broker_or_rack, fail_controller_majority, roll_back_two_replicas, replace_disks_of_rack,
         restart_controller_without_rack, restart_cluster_without_rack, isolate_leader, reconnect_deposed_leader_to_brokers,
         kill_follower_under_partial_cut, stop_replicas_in_turn, crash_controllers_after_fencing, inject_random_faults,
-        read_old_records_from_isolated_leader,
+        read_old_records_from_isolated_leader, disconnect_leader_from_replicas, fail_active_controller_during_load,
+        wipe_replicas_after_isr_entry, damage_files, replace_voter_during_failover, restart_brokers_in_turn, fail_broker_beside_slow_brokers,
     )
 }

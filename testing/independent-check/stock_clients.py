@@ -1,5 +1,6 @@
 """librdkafka clients with default timeouts: an idempotent producer, and a consumer group of each protocol."""
 
+import itertools
 import random
 import time
 
@@ -11,6 +12,9 @@ from network import get_address
 
 STOCK_TOPIC = "stock"
 STOCK_PARTITION_COUNT = 48
+COMPACTED_TOPIC = "compacted"
+COMPACTED_PARTITION_COUNT = 6
+COMPACTED_TOPIC_SETTINGS = [("cleanup.policy", "compact"), ("min.cleanable.dirty.ratio", "0.05"), ("delete.retention.ms", "3000")]
 GROUP_PROTOCOLS = ["classic", "consumer"]
 BOOTSTRAP_SERVERS = ",".join(f"{get_address(broker_id)}:{CLIENT_PORT}" for broker_id in BROKER_IDS)
 
@@ -49,6 +53,33 @@ def run_producer(history, stop_event, client, seed):
             sequence += 1
             send_record(index, f"{client}/{sequence}")
         producer.poll(0)
+    flush_producer(history, producer, client)
+
+
+def run_keyed_producer(history, stop_event, seed):
+    """Sends 100 updates/s to the compacted topic, with a Zipf distribution over 3,000 keys. A third are tombstones."""
+    client = "keyed-producer"
+    generator = random.Random(f"{seed}/{client}")
+    producer = Producer({**build_configuration(history, client), "enable.idempotence": True, "compression.type": "gzip"})
+    cumulative_weights = list(itertools.accumulate(1 / rank for rank in range(1, 3001)))
+    sequences = itertools.count()
+
+    def send_update(key, sequence, value):
+        def record_delivery(error, _):
+            history.record_event("update", key=key, sequence=sequence, value=value)
+            if error:
+                history.record_event("client_error", client=client, error=str(error))
+
+        producer.produce(COMPACTED_TOPIC, value, key, on_delivery=record_delivery)
+
+    while not stop_event.wait(0.05):
+        for key, sequence in zip(generator.choices(range(3000), cum_weights=cumulative_weights, k=5), sequences):
+            send_update(str(key), sequence, None if generator.random() < 1 / 3 else str(sequence))
+        producer.poll(0)
+    flush_producer(history, producer, client)
+
+
+def flush_producer(history, producer, client):
     if pending_count := producer.flush(90):
         history.record_event("client_error", client=client, error=f"pending_count={pending_count} after flush")
 
@@ -64,7 +95,7 @@ def run_consumer(history, stop_event, protocol):
 
     consumer = Consumer({**build_configuration(history, protocol), "group.id": protocol, "group.protocol": protocol,
                          "auto.offset.reset": "earliest", "auto.commit.interval.ms": 500, "on_commit": record_commit})
-    consumer.subscribe([STOCK_TOPIC, DIRECT_TOPIC])
+    consumer.subscribe([STOCK_TOPIC, DIRECT_TOPIC], on_revoke=lambda *_: history.record_event("revocation", group=protocol))
     last_read_time = time.monotonic()
     while not stop_event.is_set() or time.monotonic() - last_read_time < 10:
         records = {}
