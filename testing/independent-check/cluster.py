@@ -62,6 +62,9 @@ class Cluster:
         self._processes = {}
         self._network = Network(NODE_IDS)
         run_shell("mount -t tmpfs tmpfs /dev/shm")
+        if has_loop_disks:
+            # Each node has a copy of this mount namespace, which would otherwise keep an unmounted file system in use.
+            run_shell(f"mount --bind '{output_directory}' '{output_directory}'; mount --make-shared '{output_directory}'")
         subprocess.run([LAUNCHER, "create-secret", output_directory / "cluster.secret"], check=True, capture_output=True)
         for node_id in NODE_IDS:
             self._get_path(node_id, "disk").mkdir(parents=True)
