@@ -63,7 +63,7 @@ class FailbackTest {
     }
 
     assertThat(returnAllLeaderships(createFailback(1250), Capacity.HIGH))
-        .endsWith(50, 100, 200, 100);
+        .containsExactly(4, 4, 8, 16, 18, 50, 100, 200, 100);
   }
 
   @Test
