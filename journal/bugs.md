@@ -141,6 +141,12 @@ All are fixed unless the last section lists them.
 | `message.timestamp.after.max.ms` and its counterpart were ignored, so one record with a timestamp in microseconds stopped a partition's retention by time for good. | Comparison with Kafka |
 | Topic configuration values were described with the spaces and case that they were set with, brokers described no topic defaults, and an empty assignment list or an infinite quota was accepted. | Comparison with Kafka |
 
+## Found by reading d2bcc586 against Netty's contracts
+
+| Defect | Change |
+|---|---|
+| A failed `accept` on a client port was repeated without pause, and logged each time: 52,489 times in 3 s on a broker without a free descriptor. Netty suspends a listener for a second after such a failure, but only if auto-read is on, and `AcceptPacer` had just turned it off. | The pacer leaves the listener to Netty after a failure. `AcceptPacerTest` failed before. |
+
 ## Still open
 
 | Defect | State |
