@@ -20,7 +20,8 @@ with what was acknowledged.
 | compatibility.md | `compression.type=zstd`; a `consumer` member in a live classic group; `max.compaction.lag.ms=100` | 9 MB were stored in 29 kB; no record was missed; compacted in 4 s |
 | monitoring.md | Error counts; lag of 8,000 groups with three topics; the dashboard of a standby after a crash, and without a quorum, with a 247-character name | All 24,000 series were right. One fault, below |
 
-A power loss was a SIGKILL with `/dev/shm` erased. The dashboard at 400 brokers was not tried again: `DashboardScaleTest` covers it with generated data.
+The runbook's pass, the emergencies with fixed records, the upgrade and the full disk were repeated at d2bcc586 with the same outcome: 383,388 records, no failed
+send, none missing or duplicated. A power loss was a SIGKILL with `/dev/shm` erased. The dashboard at 400 brokers was not tried again: `DashboardScaleTest` covers it with generated data.
 [deployment.md](deployment.md#the-pages-instructions) has containers and systemd.
 
 ## What failed

@@ -18,6 +18,7 @@ The first five ran on one 4-vCPU machine. Heaps are those of a broker that was n
 | 4 | One hour, at 72322ee, with every node setting at its default | 15.6 to 17.0 MB | Exited with 1: file counts went from 36 to 41 and from 35 to 42, and both heaps grew |
 | 5 | One hour, with the merge rule below and the default merge threshold | 12.3 MB, flat | Passed, with 31 and 30 files |
 | 6 | One hour, at fd3f8ed3, on a shared 32-core machine like the later runs | Flat | Exited with 1: a broker's file count went from 47 to 60. See [the starved merges](#the-starved-merges) |
+| 7 | One hour, with that fix | 13.4 MB, flat | Passed: files went from 35 to 36 and from 35 to 37. 9.0 million records, 212 restarts |
 
 **The heap in run 4** grew by what the defaults promise to keep: groups for seven days and producers for one. In the second half hour, broker 1 went
 from 1,867 to 3,772 groups and from 3,972 to 7,766 producer histories, about 1.1 KB per group with its producers. No hour of this churn can be flat with

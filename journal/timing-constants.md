@@ -23,7 +23,7 @@ factors such as `/ 2`, as the review did, and a few thresholds such as `TickInte
 |---|---|---|
 | 0d59a36 | 91 | 47 |
 | b9a1990c, after the redesigns | 123 | 45 |
-| 3b7b6d07 | 78 | 45 |
+| d2bcc586 | 75 | 45 |
 
 ## What was removed
 
