@@ -29,6 +29,9 @@ final class PartitionProducers {
   private final LogState state;
   private long accountedBytes;
 
+  /** Whether the files may hold a producer of this log of which memory has no batch. */
+  private boolean hasEvictedProducers;
+
   /** Counts evictions and resets, after which a running lookup may lack what memory has lost. */
   private int removalCount;
 
@@ -38,6 +41,7 @@ final class PartitionProducers {
     this.lookup = lookup;
     this.partitionId = partitionId;
     this.state = state;
+    this.hasEvictedProducers = !state.spill.isEmpty();
     memory.addBytes(measureChange());
   }
 
@@ -50,7 +54,8 @@ final class PartitionProducers {
         || result instanceof SequenceCheck.StaleEpoch) {
       return result;
     }
-    if (!state.spill.isEmpty() && lookup.mayContain(producerId)) {
+    boolean mayBeOnDisk = !state.spill.isEmpty() && lookup.mayContain(producerId);
+    if (mayBeOnDisk && (result != null || hasEvictedProducers)) {
       return NOT_IN_MEMORY;
     }
     return result != null
@@ -151,6 +156,7 @@ final class PartitionProducers {
   private int removeProducers(long cutoffMillis, long endOffset) {
     int visitedCount = state.producers.getProducerCount();
     if (state.producers.removeIdleProducers(cutoffMillis, endOffset)) {
+      hasEvictedProducers = true;
       handleRemoval();
     }
     return visitedCount;

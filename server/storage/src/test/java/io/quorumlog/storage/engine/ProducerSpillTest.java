@@ -99,6 +99,21 @@ class ProducerSpillTest {
   }
 
   @Test
+  void readsNoDiskForFirstBatchInAnotherPartitionUntilAProducerIsEvicted() {
+    runProducers(20);
+    harness.waitForCheckpoint();
+    appendBatch(PARTITION_COUNT, 1, 0);
+    runProducers(20);
+    harness.waitForCheckpoint();
+    long spilledProducerId = appends.getFirst().batch().producerId();
+
+    assertThat(harness.listPaths(FileNames.PRODUCERS_PREFIX)).isNotEmpty();
+    assertThat(checkSequence(PARTITION_COUNT, spilledProducerId, 0)).isEqualTo(ACCEPTED);
+    assertThat(harness.simulator.getEventCount("storage.producer_lookup")).isZero();
+    assertRetriesAreDuplicates();
+  }
+
+  @Test
   void forgetsSpilledProducersOfResetAndDeletedLogs() {
     appendBatch(0, 1, 0);
     appendBatch(1, 1, 0);
