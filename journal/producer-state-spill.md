@@ -72,3 +72,7 @@ memory, which is empty after a spill and a restart. The session now waits while 
 With 200 producers that each write to all of a broker's 1,500 replicas, 300,000 histories of five batches did not fit in the cache, which then evicted whole histories. Most batches waited for a disk read: on 48 brokers
 those reads took 1.7 cores. A second pass now shortens each spilled history to its newest batch, a third of the size, before any is evicted. Only a retry needs the older ones.
 In `ProducerSpillTest` that took the lookups for 10,800 batches from 2,459 to 0.
+
+**Wrong guess: that this was the cause.** On 12 machines the reads still took 1.8 cores, and the produce p99 was 7.6 and 13.4 s, against 3.9 and 4.1 s for 0d59a36. They were for first batches. The highest spilled id
+is kept per broker, so a producer that had been spilled for one partition was looked up in each other one that it reached, and a skewed load reaches new ones for minutes. A log that has evicted nothing since it was opened
+has all its producers in memory, and now reads nothing for an unknown one. [docs/performance.md](../docs/performance.md) has the result.
