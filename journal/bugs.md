@@ -45,6 +45,8 @@ All are fixed unless the last section lists them.
 
 | Bug | Found by |
 |---|---|
+| Slow consumers, new connections, new producers and the check of a large request's keys [delayed other clients](stress-latency.md) by up to 1.4 s (`ClientInputTest`, `ProduceTest`, `KeyCollisionGuardTest`). | Stress mode |
+| Behind rewrites and producer merges, [compaction fell behind](stress-latency.md#compaction-behind-other-jobs) (`CompactionScaleTest`). | Stress mode |
 | When all disks were slow, ISRs flapped and controllers [resigned in turn](control-plane-overload.md#slow-disks) (`SlowDiskTest`, `ElectionTest`). | Benchmark with 400 brokers |
 | Dense brokers [never collected their old generation](control-plane-overload.md#memory), so restarts exhausted the machine's memory. | Benchmark with 400 brokers |
 | After one stalled vote, a candidate waited longer for optional witnesses than its candidacy lasted, so it never asked for votes again (`TakeoverTimeTest.electsLeaderWithoutWitnessesAfterStalledVotes`). | `RandomFaultTest`, 2 of 3,000 seeds |
@@ -158,7 +160,7 @@ All are fixed unless the last section lists them.
 | After a power loss of all machines at full load, one generator's consumers fell further behind for 90 s. | Not reproduced on 24 brokers. The compilers, not the reads, saturated the machines, and each Fetch then read its partitions one at a time. Both were changed ([a broker's return](broker-return.md)), but the run on 48 brokers was not repeated. |
 | With random topic names, records waited for over 90 s while the balancer was still gathering each application's topics. | One machine stayed saturated for four minutes. The benchmark offers the full rate to cold brokers at once. |
 | The mixed and scattered workloads overload the eighth layout. | Placement cannot narrow an application that needs 30 brokers, or one that writes everywhere. The scattered run also reported 4,930 truncated logs. Its check compared an end offset with records that other generators wrote after the answer. That race is fixed, but the run was not repeated. |
-| Four client loads and three largest requests delay an unrelated producer by over 100 ms. | `bench stress` at ed4417fe. The worst is slow consumers, at 502 ms. |
+| 20,000 producer restarts in ten minutes delay an unrelated producer by 106 to 152 ms. At 2 GiB on a busy host, three other loads of `bench stress` reached 120 to 153 ms once. | Not diagnosed: see [the results](stress-latency.md#results-at-d2bcc586). |
 
 ## Found by seeded runs of ed4417fe
 

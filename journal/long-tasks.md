@@ -88,6 +88,8 @@ compare: a Fetch of 20,930 partitions logged no task, and a Produce of 48,287 on
 
 ## What remains
 
+This was the state at ed4417fe. [A later entry](stress-latency.md) removes several of these, and has the current results.
+
 - A broker with 50,000 replicas and 1 GiB can have a full collection during a mass deletion, so docs/sizing.md still asks for 2 GiB.
 - These are still one task each: reading and encoding a wide Fetch response, applying a wide incremental Fetch, the first assignment of 200,000 partitions to one member (61 to 164 ms), a subscription of 146,000 names (146 ms),
   and the controller's planning of a failback batch (55 to 63 ms).
@@ -108,7 +110,7 @@ assignors, which fixed it.
 | Load | What it does |
 |---|---|
 | `idle` | Nothing: the machine's own noise |
-| `producer-restarts` | 3,000 idempotent producers each write to 1,500 partitions of one broker |
+| `producer-restarts` | 20,000 idempotent producers each write to 1,500 partitions of one broker, and some repeat their request |
 | `slow-consumers` | 200 consumers fetch 12 MB each and read 200 kB/s |
 | `metadata-requests`, `new-connections` | 1,500 clients ask one broker for all topics at once; 5,000 connect and ask for one |
 | `group-joins` | 400 members with `group.protocol=consumer` join within 2 s, on 16,000 partitions |
@@ -117,6 +119,6 @@ assignors, which fixed it.
 | `group-on-all-topics` | One member gets and commits every partition, and a second takes half |
 | `lag-monitors` | Three monitors read all groups, offsets, log sizes and metrics |
 | `topic-churn`, `one-large-topic` | 400 topics, or one with 20,000 partitions, are created and deleted |
-| `large-compacted-partition`, `compacted-updates` | 1.3 GB, or 50,000 updates per second to 2 million keys, go to one compacted partition |
+| `large-compacted-partition`, `compacted-updates` | 1.3 GB, or 220,000 updates per second to 2 million keys, go to one compacted partition |
 | `sparse-replay` | 6 MB in 1,500 partitions are read back from among 600 MB |
 | `largest-`*API* | One request with the most entries that the broker accepts, for each API that has an array |
