@@ -119,8 +119,11 @@ final class FetchSessionWorkload extends Workload {
         start -> {
           if (start.isSuccess()) {
             positions[index] = Math.max(positions[index], start.getResult());
+            // After each pause, RecordDeletionWorkload could have raised the start offset again.
+            startOperation(new Leader(sessionBrokerId, -1));
+          } else {
+            finishOperation(new Outcome<>(Errors.OFFSET_OUT_OF_RANGE, null));
           }
-          finishOperation(new Outcome<>(Errors.OFFSET_OUT_OF_RANGE, null));
         });
   }
 }
