@@ -85,3 +85,9 @@ machines. The first part is the kernel freeing the process's memory. Huge pages 
 per core and the library that adds 50 ms to a sync, and paused one of its nodes for 200 ms, so that each node was paused about every 11 s. Every machine lost 1% of the packets that it sent.
 
 Seven minutes before the changes above caused no election, fencing or ISR shrink.
+
+At d2bcc586, with one core per controller and three per broker machine, 30 minutes caused none either. **But only the first eight had load,** with a produce p50 of 326 ms and a p99 of 1,036.
+`standard` has no retention, so the disks of 8 GiB filled, the brokers refused appends, and the benchmark failed on those sends. A repetition needs `--with topicConfig.retention.ms=120000`.
+
+Before that run's warm-up, while its topics were created, three of the twelve brokers were slow for 5 to 7 s, with latencies of 53 to 55 ms. Every disk was equally slow. The likely cause is that a broker which
+syncs in fewer than eight of ten intervals reports no sync time, so a busier one has nothing to be compared with. The lower median makes that more likely. Reporting the latest sync time for comparisons would fix it.
