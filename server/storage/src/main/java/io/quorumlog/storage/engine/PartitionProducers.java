@@ -125,7 +125,10 @@ final class PartitionProducers {
    * @param expiryCutoffMillis {@link Long#MIN_VALUE} if the checkpoint expired no producer
    */
   int applyCheckpoint(SpillState spill, long expiryCutoffMillis) {
-    state.spill = spill;
+    // Storing even an unchanged reference marks a G1 card, which the next collection scans.
+    if (!state.spill.equals(spill)) {
+      state.spill = spill;
+    }
     int visitedCount = 0;
     if (expiryCutoffMillis != Long.MIN_VALUE) {
       visitedCount += removeProducers(expiryCutoffMillis, state.highWatermark);

@@ -4,14 +4,12 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import io.quorumlog.storage.file.DamagedDataException;
-import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.RetentionLimits;
 import io.quorumlog.storage.state.TailIndex;
 import io.quorumlog.storage.state.TimestampScan;
 import io.quorumlog.storage.wal.WalBuffer;
 import java.io.IOException;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +29,8 @@ final class PartitionReader {
   private final LogState state;
   private final Consumer<String> onDamage;
 
-  /** Those of the checkpoint that the log's extents come from. */
-  private List<Segment> segments;
+  /** The checkpoint that the log's extents come from. */
+  private int checkpointNumber;
 
   /** Counts resets and deletions, each of which discards all batches. */
   private int resetCount;
@@ -51,18 +49,17 @@ final class PartitionReader {
       WalBuffer cache,
       PartitionId partitionId,
       LogState state,
-      List<Segment> segments,
       Consumer<String> onDamage) {
     this.store = store;
     this.cache = cache;
     this.partitionId = partitionId;
     this.state = state;
-    this.segments = segments;
+    this.checkpointNumber = store.getCheckpointSegments().getNewestNumber();
     this.onDamage = onDamage;
   }
 
-  void setSegments(List<Segment> segments) {
-    this.segments = segments;
+  void setCheckpointNumber(int checkpointNumber) {
+    this.checkpointNumber = checkpointNumber;
   }
 
   /** Invalidates the running reads of uncommitted batches. */
@@ -108,7 +105,7 @@ final class PartitionReader {
         .readBatches(
             partitionId,
             state,
-            segments,
+            store.getCheckpointSegments().getSegments(checkpointNumber),
             fromOffset,
             toOffset,
             maxBytes,
@@ -159,7 +156,7 @@ final class PartitionReader {
         .searchTimestamp(
             partitionId,
             state,
-            segments,
+            store.getCheckpointSegments().getSegments(checkpointNumber),
             scan,
             result ->
                 callback.accept(

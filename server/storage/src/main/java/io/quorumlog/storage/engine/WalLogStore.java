@@ -45,6 +45,7 @@ public final class WalLogStore implements LogStore {
   private final RunningClock clock;
   private final WriteAheadLog wal;
   private final ColdReader coldReader;
+  private final CheckpointSegments checkpointSegments;
   private final ProducerMemory producerMemory;
   private final ProducerLookup producerLookup;
   private final Checkpointer checkpointer;
@@ -101,6 +102,7 @@ public final class WalLogStore implements LogStore {
             recovered.disk(),
             recovered.checkpoint().spilledProducers());
     List<Segment> segments = recovered.checkpoint().segments();
+    this.checkpointSegments = new CheckpointSegments(recovered.checkpoint().number(), segments);
     this.totalSegmentBytes = segments.stream().mapToLong(Segment::getFileBytes).sum();
     this.checkpointer =
         new Checkpointer(
@@ -126,8 +128,7 @@ public final class WalLogStore implements LogStore {
         .logs
         .forEach(
             (partitionId, state) ->
-                logs.put(
-                    partitionId, new WalPartitionLog(this, wal, partitionId, state, segments)));
+                logs.put(partitionId, new WalPartitionLog(this, wal, partitionId, state)));
     this.scrubber = new Scrubber(loop, settings, coldReader, logs);
     this.hasUnacknowledgedLoss = recovered.state().hasUnacknowledgedLoss;
     this.hasLostSyncedData =
@@ -173,7 +174,7 @@ public final class WalLogStore implements LogStore {
   public PartitionLog openLog(PartitionId partitionId) {
     WalPartitionLog log = logs.get(partitionId);
     if (log == null) {
-      log = new WalPartitionLog(this, wal, partitionId, null, List.of());
+      log = new WalPartitionLog(this, wal, partitionId, null);
       logs.put(partitionId, log);
       if (hasUnacknowledgedLoss) {
         log.applyMutation(WalEntry.Type.LOST_TAIL, 0);
@@ -307,6 +308,10 @@ public final class WalLogStore implements LogStore {
     return coldReader;
   }
 
+  CheckpointSegments getCheckpointSegments() {
+    return checkpointSegments;
+  }
+
   ProducerMemory getProducerMemory() {
     return producerMemory;
   }
@@ -405,6 +410,8 @@ public final class WalLogStore implements LogStore {
     @Override
     public void applyCheckpoint(CheckpointWriter.Result result, Runnable onComplete) {
       producerLookup.setSpilledProducers(result.checkpoint().spilledProducers());
+      checkpointSegments.addCheckpoint(
+          result.checkpoint().number(), result.checkpoint().segments());
       totalSegmentBytes = result.totalSegmentBytes();
       slices.processItems(
           result.logs(),

@@ -9,7 +9,6 @@ import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.cleaner.CompactionRequest;
 import io.quorumlog.storage.cleaner.RangePatch;
-import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.RetentionLimits;
 import io.quorumlog.storage.state.SpillState;
@@ -67,15 +66,13 @@ final class WalPartitionLog implements PartitionLog {
       WalLogStore store,
       WriteAheadLog wal,
       PartitionId partitionId,
-      @Nullable LogState recoveredState,
-      List<Segment> segments) {
+      @Nullable LogState recoveredState) {
     this.store = store;
     this.wal = wal;
     this.partitionId = partitionId;
     this.state = recoveredState == null ? new LogState() : recoveredState;
     this.reader =
-        new PartitionReader(
-            store, wal.getBuffer(), partitionId, state, segments, this::markUnreadable);
+        new PartitionReader(store, wal.getBuffer(), partitionId, state, this::markUnreadable);
     this.producers =
         new PartitionProducers(
             store.getProducerMemory(), store.getProducerLookup(), partitionId, state);
@@ -366,10 +363,15 @@ final class WalPartitionLog implements PartitionLog {
     if (resetPosition > result.checkpoint().walStart().position()) {
       return 0;
     }
-    state.extents = stored.extents();
-    reader.setSegments(result.checkpoint().segments());
+    // Storing even an unchanged reference marks a G1 card, which the next collection scans.
+    if (!state.extents.equals(stored.extents())) {
+      state.extents = stored.extents();
+    }
+    if (!state.tombstones.equals(stored.tombstones())) {
+      state.tombstones = stored.tombstones();
+    }
+    reader.setCheckpointNumber(result.checkpoint().number());
     TailIndex tail = state.tail;
-    state.tombstones = stored.tombstones();
     // The cache must not serve a record whose tombstone is gone.
     tail.removeFirst(tail.findBatch(state.getCompactedOffset()));
     tail.removeFirst(

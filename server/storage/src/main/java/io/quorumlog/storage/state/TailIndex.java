@@ -124,6 +124,10 @@ public final class TailIndex {
    * becomes empty.
    */
   public void removeFirst(int count) {
+    if (fields.length == 0) {
+      // Each checkpoint calls this for every idle log, and storing fields would mark a G1 card.
+      return;
+    }
     startOffset = getPreviousEndOffset(count);
     int usedLength = batchCount * FIELD_COUNT;
     batchCount -= count;

@@ -3,6 +3,7 @@ package io.quorumlog.storage.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.quorumlog.runtime.SliceScheduler;
 import io.quorumlog.storage.CompactionPolicy;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
@@ -47,6 +48,51 @@ class CompactionTest {
         throw new AssertionError("seed=" + seed, e);
       }
     }
+  }
+
+  /** The first log has adopted the checkpoint that lists both compactions, but the last has not. */
+  @Test
+  void readsEachLogFromItsOwnSegmentsWhileCheckpointIsAppliedInSlices() {
+    StoreHarness harness = new StoreHarness(1);
+    harness.setValue(StorageSettings.CHECKPOINT_BYTES, 32 << 20);
+    harness.startStore();
+    int logCount = 2 * SliceScheduler.UNITS_PER_SLICE;
+    for (int index = 1; index < logCount - 1; index++) {
+      harness.appendSynced(index, 1, 1_000);
+      harness.openLog(index).advanceHighWatermark(1);
+    }
+    harness.waitForCheckpoint();
+    // These two logs share a segment that their compactions make obsolete.
+    PartitionLog firstLog = harness.openLog(0);
+    PartitionLog lastLog = harness.openLog(logCount - 1);
+    SimpleRecord record = new SimpleRecord(0, new byte[1], new byte[1_000]);
+    for (PartitionLog log : List.of(firstLog, lastLog)) {
+      log.appendBatches(
+          Unpooled.wrappedBuffer(
+              MemoryRecords.withRecords(0, Compression.NONE, 0, record, record).buffer()));
+      log.advanceHighWatermark(log.getEndOffset());
+    }
+    harness.waitForCheckpoint();
+    long initialBytes = firstLog.getSizeBytes();
+    firstLog.requestCompaction(REMOVE_TOMBSTONES);
+    lastLog.requestCompaction(REMOVE_TOMBSTONES);
+    harness.simulator.waitUntil(
+        "the first log is compacted", () -> firstLog.getSizeBytes() < initialBytes);
+    List<Long> expectedSizes = List.of(firstLog.getSizeBytes(), initialBytes);
+    assertThat(lastLog.getSizeBytes()).isEqualTo(initialBytes);
+
+    List<Long> readSizes = new ArrayList<>();
+    for (PartitionLog log : List.of(firstLog, lastLog)) {
+      log.readFromDisk(
+          0,
+          log.getEndOffset(),
+          Integer.MAX_VALUE,
+          slice -> readSizes.add(slice == null ? 0L : slice.getSizeBytes()));
+    }
+    harness.simulator.waitUntil("both reads have ended", () -> readSizes.size() == 2);
+
+    assertThat(readSizes).isEqualTo(expectedSizes);
+    assertThat(harness.damageReports).isEmpty();
   }
 
   /** The worker's copy of the state has a new extent, but not yet the new start offset. */
