@@ -211,6 +211,11 @@ class Cluster:
             contents[position] ^= 1 << generator.randrange(8)
             path.write_bytes(contents)
 
+    def delete_producer_files(self, broker_id):
+        self._record_fault("delete_producer_files", [broker_id])
+        for path in self._get_path(broker_id, DATA_PATH).glob("records/producers-*"):
+            path.unlink()
+
     def read_directory_id(self, controller_id):
         text = (self._get_path(controller_id, DATA_PATH) / "meta.properties").read_text()
         return struct.unpack(">qq", base64.urlsafe_b64decode(text.split("directory.id=")[1].split()[0] + "=="))

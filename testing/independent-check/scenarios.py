@@ -274,6 +274,21 @@ def damage_files(driver):
         cluster.wipe_disk(replica_ids[0])
 
 
+def lose_producer_files(driver):
+    """A broker restarts without its spilled producers, and leads again. Short runs have such files only with --small-limits."""
+    cluster = driver.cluster
+    broker_id = driver.random.choice(BROKER_IDS)
+    time.sleep(10)
+    cluster.kill_nodes([broker_id])
+    cluster.delete_producer_files(broker_id)
+    if driver.recover_cluster():
+        time.sleep(25)
+    # No scrub reads these files, so an undiscovered loss would add to the disk faults of later scenarios.
+    if driver.recover_cluster():
+        cluster.kill_nodes([broker_id])
+        cluster.wipe_disk(broker_id)
+
+
 def replace_voter_during_failover(driver):
     cluster = driver.cluster
     voter_id = driver.random.choice(CONTROLLER_IDS)
@@ -358,5 +373,6 @@ SCENARIOS = {
         kill_follower_under_partial_cut, stop_replicas_in_turn, crash_controllers_after_fencing, inject_random_faults,
         read_old_records_from_isolated_leader, disconnect_leader_from_replicas, fail_active_controller_during_load,
         wipe_replicas_after_isr_entry, damage_files, replace_voter_during_failover, restart_brokers_in_turn, fail_broker_beside_slow_brokers,
+        lose_producer_files,
     )
 }
