@@ -149,6 +149,12 @@ All are fixed unless the last section lists them.
 |---|---|
 | A failed `accept` on a client port was repeated without pause, and logged each time: 52,489 times in 3 s on a broker without a free descriptor. Netty suspends a listener for a second after such a failure, but only if auto-read is on, and `AcceptPacer` had just turned it off. | The pacer leaves the listener to Netty after a failure. `AcceptPacerTest` failed before. |
 
+## Found by the independent check of d2bcc586
+
+| Defect | Change |
+|---|---|
+| A broker that had lost both copies of a producer file went on leading, and stored 178 retries twice although two replicas were intact. The storage format called that a limit. | A lookup or a merge that meets the loss marks the logs unreadable. The leader refuses what it cannot classify, hands over, and copies the log again, which rebuilds the producers from the batches' headers. It does not start a range repair while it has a follower in the ISR, because that would clear the mark. Both cases of `SpilledProducerTest.leaderThatLostItsProducerFilesStoresNoRetryTwice` failed before. |
+
 ## Still open
 
 | Defect | State |

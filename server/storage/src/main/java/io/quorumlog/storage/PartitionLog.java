@@ -63,6 +63,13 @@ public interface PartitionLog extends ReadableLog {
   Damage getDamage();
 
   /**
+   * Returns whether the log is marked {@link Damage#UNREADABLE_RANGE} because both copies of some
+   * producer state are damaged. A reset and a new copy restore that state. {@link #markReadable}
+   * gives it up, and until then batches that the remaining state cannot classify are refused.
+   */
+  boolean hasLostProducers();
+
+  /**
    * Replaces the batches from {@code fromOffset} on with as many of {@code batches}, which another
    * replica has read there, as provably belong to this log. The callback may run at once, and
    * learns whether any did. The caller must not change {@code batches} afterwards.

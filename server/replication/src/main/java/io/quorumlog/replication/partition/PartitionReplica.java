@@ -309,9 +309,13 @@ public final class PartitionReplica implements Replica {
     }
   }
 
-  /** Another leader replaces the whole log instead, and repairs its own first if it must. */
+  /**
+   * Another leader replaces the whole log instead, and repairs its own first if it must. A repair
+   * restores no producer state, so a log that has lost some waits while a follower can take over.
+   */
   private void updateRepair() {
     if (log.getDamage() != PartitionLog.Damage.UNREADABLE_RANGE
+        || (log.hasLostProducers() && Integer.bitCount(state.isrMask()) > 1)
         || (state.leaderId() != environment.brokerId()
             && state.leaderId() != PartitionState.NO_LEADER)) {
       stopRepair();

@@ -4,11 +4,14 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.storage.StorageSettings;
+import io.quorumlog.storage.producer.ProducerFile;
 import io.quorumlog.storage.producer.ProducerFileReader;
 import io.quorumlog.storage.producer.ProducerFileSet;
 import io.quorumlog.storage.segment.SegmentReader;
 import io.quorumlog.storage.segment.SegmentWriter;
+import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.StoreState;
+import io.quorumlog.storage.state.WalEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
@@ -29,6 +32,16 @@ record CleanerContext(
   }
 
   ProducerFileReader createProducerReader() {
-    return ProducerFileReader.create(runtime, reader);
+    return ProducerFileReader.create(runtime, reader, this::markProducerLoss);
+  }
+
+  /** A damaged index does not say whose producers are lost, so every log of the file is marked. */
+  private void markProducerLoss(ProducerFile file) {
+    for (LogState log : state.logs.values()) {
+      if (file.isValidFor(log.spill)) {
+        log.applyEntry(WalEntry.Type.UNREADABLE_RANGE, 0);
+        log.hasLostProducers = true;
+      }
+    }
   }
 }

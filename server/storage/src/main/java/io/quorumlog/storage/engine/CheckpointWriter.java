@@ -81,6 +81,7 @@ final class CheckpointWriter {
       TombstoneState tombstones,
       SpillState spill,
       PartitionLog.Damage damage,
+      boolean hasLostProducers,
       boolean hasExpiredProducers) {}
 
   private record TailBatch(PartitionId partitionId, LogState log, long position, int sizeBytes) {}
@@ -202,6 +203,7 @@ final class CheckpointWriter {
                     log.tombstones,
                     log.spill,
                     log.damage,
+                    log.hasLostProducers,
                     partitionsWithExpiry.contains(partitionId))));
     segmentSet.removeUncoveredSegments(state.logs.values());
     Checkpoint checkpoint =

@@ -27,6 +27,7 @@ final class PartitionProducers {
   private final ProducerLookup lookup;
   private final PartitionId partitionId;
   private final LogState state;
+  private final Runnable onLoss;
   private long accountedBytes;
 
   /** Whether the files may hold a producer of this log of which memory has no batch. */
@@ -36,11 +37,16 @@ final class PartitionProducers {
   private int removalCount;
 
   PartitionProducers(
-      ProducerMemory memory, ProducerLookup lookup, PartitionId partitionId, LogState state) {
+      ProducerMemory memory,
+      ProducerLookup lookup,
+      PartitionId partitionId,
+      LogState state,
+      Runnable onLoss) {
     this.memory = memory;
     this.lookup = lookup;
     this.partitionId = partitionId;
     this.state = state;
+    this.onLoss = onLoss;
     this.hasEvictedProducers = !state.spill.isEmpty();
     memory.addBytes(measureChange());
   }
@@ -53,6 +59,9 @@ final class PartitionProducers {
         || result instanceof SequenceCheck.Duplicate
         || result instanceof SequenceCheck.StaleEpoch) {
       return result;
+    }
+    if (state.hasLostProducers) {
+      return NOT_IN_MEMORY;
     }
     boolean mayBeOnDisk = !state.spill.isEmpty() && lookup.mayContain(producerId);
     if (mayBeOnDisk && (result != null || hasEvictedProducers)) {
@@ -74,6 +83,7 @@ final class PartitionProducers {
         partitionId,
         state.spill,
         producerId,
+        createLossHandler(),
         spilled -> {
           if (removalCount != plannedRemovalCount) {
             checkSequenceOnDisk(producerId, producerEpoch, baseSequence, lastSequence, callback);
@@ -82,8 +92,11 @@ final class PartitionProducers {
           StoredProducer producer =
               StoredProducer.joinParts(
                   spilled.orElse(null), state.producers.copyProducer(producerId));
-          callback.accept(
-              StoredProducer.checkSequence(producer, producerEpoch, baseSequence, lastSequence));
+          SequenceCheck result =
+              StoredProducer.checkSequence(producer, producerEpoch, baseSequence, lastSequence);
+          // Only a batch that was found is certain if a part of the history may be lost.
+          boolean isCertain = !state.hasLostProducers || result instanceof SequenceCheck.Duplicate;
+          callback.accept(isCertain ? result : NOT_IN_MEMORY);
         },
         error -> {
           logReadFailure(error);
@@ -101,6 +114,7 @@ final class PartitionProducers {
         partitionId,
         state.spill,
         endOffset,
+        createLossHandler(),
         spilledHeaders ->
             callback.accept(
                 ByteBufUtil.getBytes(Unpooled.wrappedBuffer(spilledHeaders, recentHeaders))),
@@ -153,6 +167,16 @@ final class PartitionProducers {
         yield state.producers.getProducerCount();
       }
       case ALL_PRODUCERS -> removeProducers(Long.MAX_VALUE, endOffset);
+    };
+  }
+
+  /** Returns a handler that ignores a loss in the files of a log that was reset or deleted. */
+  private Runnable createLossHandler() {
+    int firstFileNumber = state.spill.firstFileNumber();
+    return () -> {
+      if (state.spill.firstFileNumber() == firstFileNumber) {
+        onLoss.run();
+      }
     };
   }
 

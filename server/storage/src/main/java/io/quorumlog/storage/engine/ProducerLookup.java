@@ -16,6 +16,7 @@ import io.quorumlog.storage.state.StoredProducer;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +28,15 @@ final class ProducerLookup {
   /** The kernel caches the files, so this only saves system calls for their indexes. */
   private static final int PAGE_CACHE_BYTES = 2 << 20;
 
+  private interface FileRead<T> {
+    T readFiles(ProducerFileReader reader) throws IOException;
+  }
+
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final RunningClock clock;
   private final long expirationMillis;
-  private final ProducerFileReader reader;
+  private final SegmentReader segmentReader;
   private SpilledProducers spilled;
   private @Nullable Worker worker;
 
@@ -46,9 +51,7 @@ final class ProducerLookup {
     this.loop = loop;
     this.clock = clock;
     this.expirationMillis = expirationMillis;
-    this.reader =
-        ProducerFileReader.create(
-            runtime, new SegmentReader(new OpenFiles(disk), PAGE_CACHE_BYTES));
+    this.segmentReader = new SegmentReader(new OpenFiles(disk), PAGE_CACHE_BYTES);
     this.spilled = spilled;
   }
 
@@ -60,23 +63,27 @@ final class ProducerLookup {
     return spilled.mayContain(producerId);
   }
 
-  /** Callbacks run in later tasks, in the order of the calls. */
+  /**
+   * Callbacks run in later tasks, in the order of the calls. {@code onLoss} precedes the result if
+   * that may be incomplete, because both copies of a file are damaged.
+   */
   void findProducer(
       PartitionId partitionId,
       SpillState spill,
       long producerId,
+      Runnable onLoss,
       Consumer<Optional<StoredProducer>> onFound,
       Consumer<IOException> onFailure) {
     runtime.countEvent("storage.producer_lookup");
     List<ProducerFile> files = spilled.files();
     long cutoffMillis = clock.getMillis() - expirationMillis;
-    getWorker()
-        .submit(
-            () ->
-                Optional.ofNullable(
-                    reader.findProducer(files, partitionId, spill, producerId, cutoffMillis)),
-            onFound,
-            onFailure);
+    submitRead(
+        reader ->
+            Optional.ofNullable(
+                reader.findProducer(files, partitionId, spill, producerId, cutoffMillis)),
+        onLoss,
+        onFound,
+        onFailure);
   }
 
   /** Implements {@link ProducerTable#encodeHeaders} for the spilled producers of one log. */
@@ -84,19 +91,19 @@ final class ProducerLookup {
       PartitionId partitionId,
       SpillState spill,
       long endOffset,
+      Runnable onLoss,
       Consumer<byte[]> onEncoded,
       Consumer<IOException> onFailure) {
     List<ProducerFile> files = spilled.files();
     long cutoffMillis = clock.getMillis() - expirationMillis;
-    getWorker()
-        .submit(
-            () ->
-                new ProducerTable(
-                        reader.listLatestProducers(
-                            files, partitionId, spill, endOffset, cutoffMillis))
-                    .encodeHeaders(endOffset),
-            onEncoded,
-            onFailure);
+    submitRead(
+        reader ->
+            new ProducerTable(
+                    reader.listLatestProducers(files, partitionId, spill, endOffset, cutoffMillis))
+                .encodeHeaders(endOffset),
+        onLoss,
+        onEncoded,
+        onFailure);
   }
 
   /** Closes all files and calls {@code onClosed}, both after all lookups submitted so far. */
@@ -107,11 +114,27 @@ final class ProducerLookup {
     }
     worker.submit(
         () -> {
-          reader.segmentReader().close();
+          segmentReader.close();
           return true;
         },
         _ -> onClosed.run(),
         runtime::halt);
+  }
+
+  private <T> void submitRead(
+      FileRead<T> read, Runnable onLoss, Consumer<T> onSuccess, Consumer<IOException> onFailure) {
+    var hasLoss = new AtomicBoolean();
+    var reader = ProducerFileReader.create(runtime, segmentReader, _ -> hasLoss.set(true));
+    getWorker()
+        .submit(
+            () -> read.readFiles(reader),
+            result -> {
+              if (hasLoss.get()) {
+                onLoss.run();
+              }
+              onSuccess.accept(result);
+            },
+            onFailure);
   }
 
   private Worker getWorker() {

@@ -126,7 +126,7 @@ public final class StoredLogs implements Closeable {
   public ByteBuf readProducerBatches(PartitionId partitionId) throws IOException {
     LogState log = Objects.requireNonNull(state.logs.get(partitionId));
     List<StoredProducer> spilled =
-        new ProducerFileReader(segmentReader, onDamage)
+        new ProducerFileReader(segmentReader, onDamage, _ -> {})
             .listLatestProducers(
                 checkpoint.spilledProducers().files(),
                 partitionId,

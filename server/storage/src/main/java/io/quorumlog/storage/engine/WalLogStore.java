@@ -409,6 +409,14 @@ public final class WalLogStore implements LogStore {
 
     @Override
     public void applyCheckpoint(CheckpointWriter.Result result, Runnable onComplete) {
+      // A merged file no longer shows what its inputs had lost, so no lookup may precede the marks.
+      for (CheckpointWriter.LogResult logResult : result.logs()) {
+        WalPartitionLog log =
+            logResult.hasLostProducers() ? logs.get(logResult.partitionId()) : null;
+        if (log != null) {
+          log.applyProducerLoss(result);
+        }
+      }
       producerLookup.setSpilledProducers(result.checkpoint().spilledProducers());
       checkpointSegments.addCheckpoint(
           result.checkpoint().number(), result.checkpoint().segments());

@@ -52,6 +52,9 @@ final class WalPartitionLog implements PartitionLog {
   /** The WAL position after the last deleted batch. No spill below it includes that batch. */
   private long restorePosition;
 
+  /** Whether a repair has given up lost producers since the last reset. */
+  private boolean acceptsProducerLoss;
+
   private boolean hasRequestedCompaction;
   private long loggedHighWatermark;
 
@@ -75,7 +78,11 @@ final class WalPartitionLog implements PartitionLog {
         new PartitionReader(store, wal.getBuffer(), partitionId, state, this::markUnreadable);
     this.producers =
         new PartitionProducers(
-            store.getProducerMemory(), store.getProducerLookup(), partitionId, state);
+            store.getProducerMemory(),
+            store.getProducerLookup(),
+            partitionId,
+            state,
+            this::markProducerLoss);
     this.isStored = recoveredState != null;
     this.resetPosition = wal.getAppendedPosition();
     this.loggedHighWatermark = state.highWatermark;
@@ -126,6 +133,11 @@ final class WalPartitionLog implements PartitionLog {
   @Override
   public Damage getDamage() {
     return state.damage;
+  }
+
+  @Override
+  public boolean hasLostProducers() {
+    return state.hasLostProducers;
   }
 
   @Override
@@ -239,6 +251,7 @@ final class WalPartitionLog implements PartitionLog {
     applyMutation(WalEntry.Type.RESET, startOffset);
     resetPosition = wal.getAppendedPosition();
     loggedHighWatermark = startOffset;
+    acceptsProducerLoss = false;
     producers.handleRemoval();
     reader.handleReset();
   }
@@ -291,6 +304,12 @@ final class WalPartitionLog implements PartitionLog {
   @Override
   public void markReadable() {
     if (state.damage == Damage.UNREADABLE_RANGE) {
+      if (state.hasLostProducers) {
+        LOG.error(
+            "Partition {} forgets some idle producers, because no other replica is in sync",
+            partitionId);
+        acceptsProducerLoss = true;
+      }
       applyMutation(WalEntry.Type.REPAIRED, 0);
       repairPosition = wal.getAppendedPosition();
     }
@@ -387,6 +406,24 @@ final class WalPartitionLog implements PartitionLog {
             ? stored.spill().withoutEndOffset()
             : stored.spill(),
         stored.hasExpiredProducers() ? result.producerCutoffMillis() : Long.MIN_VALUE);
+  }
+
+  /** Adopts a loss of producer state that the checkpoint worker has found. */
+  void applyProducerLoss(CheckpointWriter.Result result) {
+    if (Math.max(resetPosition, repairPosition) <= result.checkpoint().walStart().position()) {
+      markProducerLoss();
+    }
+  }
+
+  private void markProducerLoss() {
+    if (!state.hasLostProducers && !acceptsProducerLoss) {
+      LOG.error(
+          "Partition {} has lost producer state and must be copied from another replica",
+          partitionId);
+      state.hasLostProducers = true;
+      applyMutation(WalEntry.Type.UNREADABLE_RANGE, 0);
+      store.reportDamage(partitionId);
+    }
   }
 
   private void markUnreadable(String cause) {

@@ -23,14 +23,20 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads producer files, from the second copy where the first is damaged. Blocks. */
-public record ProducerFileReader(SegmentReader segmentReader, Consumer<String> onDamage) {
+/**
+ * Reads producer files, from the second copy where the first is damaged. Blocks.
+ *
+ * @param onLoss gets a file if a read has skipped a part that is damaged in both copies
+ */
+public record ProducerFileReader(
+    SegmentReader segmentReader, Consumer<String> onDamage, Consumer<ProducerFile> onLoss) {
   private static final Logger LOG = LoggerFactory.getLogger(ProducerFileReader.class);
 
   /** Returns a reader that counts damaged copies as events. */
-  public static ProducerFileReader create(NodeRuntime runtime, SegmentReader segmentReader) {
+  public static ProducerFileReader create(
+      NodeRuntime runtime, SegmentReader segmentReader, Consumer<ProducerFile> onLoss) {
     return new ProducerFileReader(
-        segmentReader, _ -> runtime.countEvent("storage.producer_file_damage_found"));
+        segmentReader, _ -> runtime.countEvent("storage.producer_file_damage_found"), onLoss);
   }
 
   /** The entries of one block, sorted by producer id. */
@@ -160,9 +166,8 @@ public record ProducerFileReader(SegmentReader segmentReader, Consumer<String> o
         onDamage.accept(String.valueOf(e.getMessage()));
       }
     }
-    LOG.error(
-        "Both copies of {} are damaged, so some idle producers are forgotten",
-        file.listCopies().getFirst().getFileName());
+    LOG.error("Both copies of {} are damaged", file.listCopies().getFirst().getFileName());
+    onLoss.accept(file);
     return null;
   }
 }

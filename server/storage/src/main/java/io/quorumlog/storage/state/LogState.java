@@ -45,6 +45,9 @@ public final class LogState {
   public int caughtUpEpoch = ReadableLog.NO_EPOCH;
   public Damage damage = Damage.NONE;
 
+  /** See {@link PartitionLog#hasLostProducers}. Only the damage mark is stored. */
+  public boolean hasLostProducers;
+
   /** Whether {@link Damage#LOST_TAIL} applies, which an unreadable range hides. */
   boolean hasLostTail;
 
@@ -167,7 +170,10 @@ public final class LogState {
         hasLostTail = true;
         damage = damage == Damage.NONE ? Damage.LOST_TAIL : damage;
       }
-      case REPAIRED -> damage = hasLostTail ? Damage.LOST_TAIL : Damage.NONE;
+      case REPAIRED -> {
+        damage = hasLostTail ? Damage.LOST_TAIL : Damage.NONE;
+        hasLostProducers = false;
+      }
       case DELETED_BATCH -> {}
       case UNREADABLE_RANGE -> damage = Damage.UNREADABLE_RANGE;
       case DELETE, LOSS_ACKNOWLEDGED ->
@@ -260,6 +266,7 @@ public final class LogState {
     epochs = new EpochHistory(List.of());
     producers = new ProducerTable(List.of());
     spill = SpillState.NONE;
+    hasLostProducers = false;
     extents = List.of();
     tail = new TailIndex(offset);
     tombstones = TombstoneState.NONE;

@@ -7,13 +7,19 @@ import io.quorumlog.simulation.client.ProducerBatch;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Producers whose state the brokers have evicted from memory. */
 class SpilledProducerTest {
   private static final int PRODUCER_COUNT = 300;
 
   private final Scenario scenario =
-      new Scenario(Scenario.createBuilder().voterCount(3).setting("log.cache.bytes", 2048));
+      new Scenario(
+          Scenario.createBuilder()
+              .voterCount(3)
+              .setting("log.cache.bytes", 2048)
+              .setting("leader.failback.delay.ms", 1000));
 
   @Test
   void newLeaderRecognizesRetriesAndAppendsPipelinedBatchesInOrder() {
@@ -39,6 +45,71 @@ class SpilledProducerTest {
         .containsExactly(0L, 1L, 2L, 3L, 4L);
     assertThat(lookupCount).isGreaterThan(PRODUCER_COUNT / 2);
     assertThat(scenario.getEventCount("storage.producer_lookup")).isGreaterThan(lookupCount);
+  }
+
+  /** With further producers, a merge meets the loss before a lookup does. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3 * PRODUCER_COUNT})
+  void leaderThatLostItsProducerFilesStoresNoRetryTwice(int furtherProducerCount) {
+    List<ProducerBatch> batches = produceFirstBatches(0, PRODUCER_COUNT);
+    truncateProducerFiles(1);
+    produceFirstBatches(PRODUCER_COUNT, furtherProducerCount);
+
+    for (int id = 0; id < PRODUCER_COUNT; id++) {
+      assertThat(produceWithRetries(batches.get(id))).isEqualTo(id);
+    }
+    scenario.runForMillis(20_000);
+    scenario.waitForIsr(1, 2, 3);
+
+    assertThat(scenario.getEventCount("replication.log_reset")).isPositive();
+    assertThat(scenario.cluster.getLeaderId(scenario.partition)).isEqualTo(1);
+    for (int id = 0; id < PRODUCER_COUNT; id++) {
+      assertThat(produceWithRetries(batches.get(id))).isEqualTo(id);
+    }
+  }
+
+  @Test
+  void acceptsWritesAfterAllReplicasLostTheirProducerFiles() {
+    produceFirstBatches(0, PRODUCER_COUNT);
+    List.of(1, 2, 3).forEach(this::truncateProducerFiles);
+
+    for (int id = 0; id < PRODUCER_COUNT; id++) {
+      assertThat(produceWithRetries(createBatch(id, 1))).isEqualTo(PRODUCER_COUNT + id);
+    }
+    scenario.runForMillis(20_000);
+    scenario.waitForIsr(1, 2, 3);
+  }
+
+  private List<ProducerBatch> produceFirstBatches(int firstProducerId, int producerCount) {
+    List<ProducerBatch> batches =
+        IntStream.range(firstProducerId, firstProducerId + producerCount)
+            .mapToObj(id -> createBatch(id, 0))
+            .toList();
+    batches.forEach(this::produceWithRetries);
+    return batches;
+  }
+
+  private long produceWithRetries(ProducerBatch batch) {
+    for (int attempt = 0; attempt < 100; attempt++) {
+      int leaderId = scenario.cluster.getLeaderId(scenario.partition);
+      if (leaderId > 0) {
+        var outcome = scenario.startProduce(leaderId, batch, true).waitForResult();
+        if (outcome.isSuccess()) {
+          return outcome.getResult();
+        }
+      }
+      scenario.runForMillis(100);
+    }
+    throw new AssertionError("100 attempts failed for " + batch);
+  }
+
+  private void truncateProducerFiles(int brokerId) {
+    scenario.runForMillis(1000);
+    var disk = scenario.getDisk(brokerId);
+    assertThat(disk.listPaths())
+        .filteredOn(path -> path.contains("records/producers-"))
+        .isNotEmpty()
+        .allSatisfy(path -> disk.truncateFile(path, 0));
   }
 
   private ProducerBatch createBatch(int producerId, int sequence) {
