@@ -28,6 +28,17 @@ Two new tests in `SlowMachineTest`, and three of the four in `SlowBrokerDetector
 With the first change alone, 100 ms of delay on the busiest machine gave a p99 of 162, 81 and 86 ms after the first 5 s, against 120 to 193 before.
 The cluster was faster without that machine. Its return cost 1.8 s, because an unloaded broker gets its leaderships back at the fastest pace.
 
+At cb60602b, with all three changes and five controllers, four faults of about 29 s hit four machines. The stock p99 of each 5 s step is in ms; before the first fault its median was 131 (100 to 293).
+
+| Fault | Detected after | The step of the onset | The next three steps | The highest during the return |
+|---|---|---|---|---|
+| Delay | 2.2 s | 218 | 100, 257, 105 | 277 |
+| Disk cap, on the busiest machine | 1.7 s | 631 | 89, 87, 85 | 213 |
+| Delay | 2.1 s | 239 | 100, 86, 117 | 106 |
+| Disk cap | 2.8 s | 187 | 79, 79, 89 | 87 |
+
+Exactly the six brokers of each machine became slow, once, and recovered 6 s after the fault had ended. The changes were measured only together, on other machines than the earlier runs.
+
 A slow disk on a machine that is saturated as well can still be missed: 300 ms added to each sync was hidden in 6% of the busiest machine's windows.
 
 ## A broker that was fenced after a controller crash
