@@ -167,7 +167,9 @@ All are fixed unless the last section lists them.
 | After a power loss of all machines at full load, one generator's consumers fell further behind for 90 s. | Not reproduced on 24 brokers. The compilers, not the reads, saturated the machines, and each Fetch then read its partitions one at a time. Both were changed ([a broker's return](broker-return.md)), but the run on 48 brokers was not repeated. |
 | With random topic names, records waited for over 90 s while the balancer was still gathering each application's topics. | One machine stayed saturated for four minutes. The benchmark offers the full rate to cold brokers at once. |
 | The mixed and scattered workloads overload the eighth layout. | Placement cannot narrow an application that needs 30 brokers, or one that writes everywhere. The scattered run also reported 4,930 truncated logs. Its check compared an end offset with records that other generators wrote after the answer. That race is fixed, but the run was not repeated. |
-| 20,000 producer restarts in ten minutes delay an unrelated producer by 106 to 152 ms. At 2 GiB on a busy host, three other loads of `bench stress` reached 120 to 153 ms once. | Not diagnosed: see [the results](stress-latency.md#results-at-d2bcc586). |
+| 20,000 producer restarts in ten minutes delay an unrelated producer by 106 to 169 ms. | Requests of 1,500 batches and collector pauses on three brokers [add up](stress-latency.md#what-delays-a-record-during-producer-restarts), mostly in the load's first 15 s. Shorter pauses did not lower the worst latency. |
+| At 2 GiB, `lag-monitors`, `sparse-replay` and `largest-CreateTopics` of `bench stress` reached 120 to 153 ms on 32 cores, and more on 8. | Pauses, and WAL syncs that grow the file: see [the repeats](stress-latency.md#repeats-at-7d6f2faa). Not repeated on a machine that is large and quiet. |
+| With 12 brokers on 8 cores and default memory, compaction fell behind 220,000 updates per second: `compacted-updates` left 1,198 MB, and allows 1,000. | One run. With 3 brokers it left 989 MB. The cause was [not isolated](stress-latency.md#repeats-at-7d6f2faa). |
 
 ## Found by seeded runs of ed4417fe
 

@@ -59,7 +59,7 @@ first made the load too slow to finish in 25 minutes. The growth then got more m
 | All appends wait | 1,072 s | 1,370 ms |
 | First batches wait, with more memory and smaller checkpoint copies | 804 s | 351 ms |
 
-Alone on the large machine, shortly before d2bcc586, the worst latency was 106 ms, at the broker that received the load. No long iteration or pause explains it.
+Alone on the large machine, shortly before d2bcc586, the worst latency was 106 ms, at the broker that received the load. No single iteration or pause explains it, but [several together do](#what-delays-a-record-during-producer-restarts).
 The load is about 160 times a day's rate, and writes more than 3 bytes per stored byte: about 9 MB of checkpoint copies for 1.5 to 3 MB of records.
 
 ## Compaction behind other jobs
@@ -96,7 +96,7 @@ No node exited, was fenced or had a full collection.
 | `sparse-replay` | not run | **153** |
 
 The last four rows are from separate clusters, both of which ran at once. The run's time limit ended the first before its last two loads.
-`producer-restarts` missed 100 ms in every complete run. The other three misses at 2 GiB were not diagnosed. In earlier runs on a quieter host, `lag-monitors` took 58 to 60 ms at that size,
+`producer-restarts` missed 100 ms in every complete run. The other three misses at 2 GiB were [repeated later](#repeats-at-7d6f2faa). In earlier runs on a quieter host, `lag-monitors` took 58 to 60 ms at that size,
 `largest-CreateTopics` 43 to 77, and `sparse-replay` 55. At the default size `largest-CreateTopics` once took 112.
 
 Below those sizes, on the small machine and without `producer-restarts`, no node exited, was fenced or had a full collection either:
@@ -107,6 +107,64 @@ Below those sizes, on the small machine and without `producer-restarts`, no node
 | 1 GiB | 200,000 partitions, for which it asks for 2 GiB | `compacted-updates` left 1,854 MB. In `live-groups` and `group-on-all-topics`, members reached their session timeout, probably while they waited for group memory |
 
 A pass of compaction cannot map 2 million keys in a tenth of those heaps, which is the likely cause.
+
+## What delays a record during producer restarts
+
+The temporary patch also logged WAL syncs above 20 ms, the periods in which a store refused all appends, and late sends of the unrelated producer. These runs had 3 brokers and
+50,000 partitions, which gives each broker its usual 50,000 replicas and leaves the small machine about 44% idle. Nodes had 2 GiB and two collector threads.
+A time limit ended each run before its 20,000th producer, so none checked the offsets.
+
+**The longest pauses scanned cards.** The load starts a checkpoint about every 0.75 s, and adopting one stored five references in each of the 50,000 logs. G1 marks a card for such a store even
+if the value is unchanged. Six long pauses that were examined had scanned 42,000 to 56,000 cards, which took most of their time. The first guess had been the checkpoint's surviving copies, but
+those pauses copied only 1 to 5 MB. An idle log now stores no reference, and finds its segments by checkpoint number (`CheckpointSegments`).
+On four contended cores, the p90 and p99 of the cards per pause fell from 37,000 and 71,000 to 7,500 and 15,000.
+
+| Build | Duration of the load | Worst latency in the first 15 s | Afterwards | Later seconds above 75 ms | Above 100 ms | Later pauses, p99 and longest |
+|---|---|---|---|---|---|---|
+| Before | 122 s | 133 ms | 118 ms | 67 of 107 | 9 | 28, 52 ms |
+| 7d6f2faa | 472 s | 158 ms | 123 ms | 64 of 457 | 1 | 19, 30 ms or less |
+| 7d6f2faa | 58 s | 169 ms | 100 ms | 8 of 43 | 0 | 20, 36 ms |
+| 7d6f2faa, `-Xms512m -XX:+AlwaysPreTouch` | 66 s | 129 ms | 134 ms | 31 of 51 | 3 | 20, 28 ms |
+
+So the change shortens the pauses, but **the load still misses 100 ms, and its worst latency did not improve**. The fourth run shows how much the latencies vary with equal pauses. A preallocated heap was not adopted.
+
+What remains is a sum. A request of 1,500 batches is one task on the leader, and each follower appends it too. In the load's first seconds such iterations take 13 to 24 ms of CPU time, probably because the code is not yet compiled, and up to three times as
+long on the clock. Each broker also collects about six times per second. The slowest records met two or three such iterations and two or three pauses of 12 to 42 ms, on different brokers.
+
+| Suspect | Finding in these four runs |
+|---|---|
+| All appends wait for a checkpoint | Never. On the four contended cores a follower did once, for 476 ms |
+| WAL syncs behind the checkpoint's writes | 10 syncs above 20 ms in 472 s, the longest 31 ms. In the other runs at most 60 ms |
+| The load generator | No send was over 20 ms late during the load |
+
+Not built: slicing a Produce request by its partition count, and sending such requests in the training run.
+
+## Repeats at 7d6f2faa
+
+These ran on a second small machine, with the temporary patch and 1 to 3% of CPU steal. It cannot confirm a limit of 100 ms, because `idle`, which directly follows the creation of the topics, often exceeded it.
+It does not clear the three doubtful loads either. The figures are the worst latency in ms.
+
+| Cluster | Memory | `idle` | `lag-monitors` | `sparse-replay` | `largest-CreateTopics` | `compacted-updates` |
+|---|---|---|---|---|---|---|
+| 12 brokers, 200,000 partitions | 2 GiB | 244 | 356 | 204 | 533 | |
+| | Default | 84 | | 135 | | 178, **failed** with 1,198 MB left |
+| 3 brokers, 50,000 partitions | 2 GiB | 141 | 75 | 208 | 227 | |
+| | 2 GiB | 175 | 92 | 155 | 211 | |
+| | 2 GiB | 96 | 118 | 162 | 214 | |
+| | Default | 82 | | 93 | | 80, with 989 MB left |
+| Both clusters at once, by mistake: 12 brokers | 2 GiB | 148 | 601 | 464 | 689 | |
+| The same: 3 brokers | 2 GiB | 531 | 173 | 414 | 644 | |
+
+No node exited, was fenced or had a full collection. One more run did not start, because a controller's port was in use.
+
+| Load | What the slowest records met |
+|---|---|
+| `sparse-replay` | Consecutive WAL syncs of 20 to 90 ms, often mostly spent on growing the file with zeros, and pauses |
+| `largest-CreateTopics` | Consecutive pauses while the replicas open. With three brokers, each opens four times its usual share |
+| `lag-monitors` | With 12 brokers, pauses of over 100 ms on several brokers at once, while the cores were saturated |
+
+`compacted-updates` fails above 1,000 MB. The cause was not isolated. Compaction shares its worker with the checkpoints, which took 0.66 s about every 2 s, and at d2bcc586 the load passed with 538 MB on the large machine at 2 GiB.
+No run compared the two builds on this load.
 
 ## Regression tests
 
@@ -124,4 +182,4 @@ Each test was run with its fix switched off, and failed.
 | Unbounded accepts, kernel buffers and key checks | Each limit | `ClientInputTest`, `KeyCollisionGuardTest` |
 
 `DeploymentTest` [failed at 0d59a36](deployment.md), and was not run again with its fixes switched off. Its check of the DNS cache measures time.
-The time limit on large writes has no test.
+The time limit on large writes has no test, nor has the number of marked cards. `CompactionTest` reads two logs while only one has adopted a checkpoint, and fails if either gets the other's segments.
