@@ -5,8 +5,8 @@ A model-written check of the documented promises, by a model that wrote none of 
 
 ## The check of the second release
 
-No acknowledged or read record, offset commit or topic change was lost, no record was stored twice, and no offset query was stale. Two bugs in a
-cut-off leader were found and fixed. One librdkafka consumer hung, for a reason that is not proven.
+No acknowledged or read record, offset commit or topic change was lost, and no offset query was stale. Two bugs in a
+cut-off leader were found and fixed. One librdkafka consumer hung, for a reason that is not proven. [A repetition](#repeated-on-the-frozen-code) with damaged files found retries that were stored twice, which is fixed too.
 
 ### What is checked
 
@@ -87,6 +87,60 @@ follower that stays slow, and a changelog entry for metadata that brokers no lon
 | `TakeoverMonitor` | It takes a controller with a cut link to a broker as faulty | A gap: no seed bounded a change under those cuts, or a fencing beside late brokers. `ControllerCutCheck` and `FencingTimeCheck` do. The second [found a fault](bugs.md) in 19 of its first 120 seeds, and catches the mutant `shared-session-timeout` in 3 of 3. |
 | `BalancerScenarioTest` | Replaced by the second model: the busiest broker must end at the documented 135% of the mean load or less, instead of the topic having five leaders | The test was wrong. On a changed schedule the balancer stopped with four leaders and loads of 68 to 123%, as documented: a follower costs 0.6 of a leader here. Five leaders were not sufficient either, since one of them could lead eight partitions. Five other seeds end with five or six. A first bound of 125% failed on one of them, whose six leaders leave a broker at 132%. |
 | `PersistentFaults` | Unchanged: at most one restart in a round | It excused a wait that ended when crashed brokers gained a proof. Removed. |
+
+### Repeated on the frozen code
+
+A third model, which had written none of the code, extended the harness and ran it with new seeds. It found one violation and one mismatch with Netty, and [fixed both](bugs.md#found-by-the-independent-check-of-d2bcc586).
+No other model has reviewed those two fixes.
+
+| Added | Check or purpose |
+|---|---|
+| Thousands of idempotent producers that resend old batches | One of the last five gets its original offset, an older one that or `DUPLICATE_SEQUENCE_NUMBER`, and none is stored twice. |
+| Fetches of many partitions at random old offsets, with random size limits | Each returns what the final log has at that offset. |
+| A compacted topic with tombstones | Each key ends with its last value in all three final reads. |
+| All brokers restart in turn | Neither group loses a partition. |
+| Scenarios | A leader that reaches no replica; a failover while a standby loads; two wiped replicas right after the third entered the ISR; damaged files; lost producer files; voter changes during a failover; throttled brokers |
+| `--small-limits` | Producers are evicted, and logs are checkpointed, merged, scrubbed and read from disk within minutes. |
+| `--loop-disks` | A power loss shuts down the node's ext4 file system without a flush. |
+
+The self-test now has 23 checks and 41 edited histories. Load averages were 29 to 139 on 32 vCPUs. All runs but the first used `--small-limits`, and all but the first and 8816 `--loop-disks`.
+
+| Code | Seed | Minutes | Distinct acknowledged records | Faults | Findings |
+|---|---|---|---|---|---|
+| `d2bcc586`, harness unchanged | 8811 | 12 | 285,211 | 188 | None |
+| `d2bcc586` | 8812, 8813 | 1, 2 | Not checked | | 2. Both were aborted for errors of the harness: this kernel has no netem, and other nodes' mount namespaces kept a shut-down file system in use. |
+| `d2bcc586` | 8814 | 7 | 331,135 | 110 | Its logs showed the cause of 1. |
+| `bf44e0b9` | 8815 | 14 | 588,456 | 247 | None |
+| `333220ac` | 8816, aimed at 1 | 2 | 86,410 | 1 | 1. The same seed passed with a first version of the fix. |
+| `ce0a7991` without `7d6f2faa` | 8817 | 9 | 432,885 | 166 | None |
+| `f527c3aa` | 8818 | 4 | 221,437 | 64 | 3 |
+
+1. **A broker that had lost both copies of its producer files stored 178 retries twice. Fixed in `ce0a7991`.** Two other replicas were intact. A replica that is alone in its ISR
+   still forgets those producers. No scrub reads these files, so the loss is found only by a lookup, a merge or a compaction.
+2. **One controller takeover took 1.34 s, at a load average of 125.** The active controller was paused while one standby was down and the one that completed the majority was loading. That one logged tasks
+   of 435 and 172 ms with at most 52 and 19 ms of CPU time, and missed the first round of votes. The successor was active after 0.90 s, and then logged 123 ms with 15 ms of CPU time. The guarantees exclude starved controllers,
+   and this harness gives them no priority. Nine other trials, at load averages of 49 to 110, took 0.30 to 0.59 s.
+3. **A broker shut down gracefully although the harness had not signalled it. Not explained.** It logged no error, ran its shutdown hook and exited with 0, as after SIGTERM. Other work on the machine may have
+   sent that signal, but no sender was recorded. Every other check of that run held. The run was not repeated.
+
+A partition whose leader reached no replica was writable after 0.67 to 2.16 s in nine trials.
+
+**Not exercised:** wrong clocks, packet delays, the Java client, groups of several members, retention by time or size, TLS, separate machines, and the design size.
+
+#### Review of the tests that changed since `b9a1990c`
+
+| Test | Judgement |
+|---|---|
+| `FailbackTest` | The bound of 300 delays went with the behavior, which the changelog names. The new rule is tested on both sides of its limit. One exact list had become `endsWith`, and is exact again. |
+| `FetchCoalescingTest.responseIntervalGrowsWithTickAndConsumerCount` | As strict. The intervals follow the documented limit of two ticks, and each range still tells a skipped tick from none. |
+| `FencingTest` | As strict. Only the pause grew, with the threshold. The bounds are unchanged, and a case was added. |
+| `SystemRuntimeTest` | As strict. One case connects after the loops have started, because the port now refuses earlier connections. A new case asserts that. |
+| The benchmark's `ChangeAttribution` | It excuses failbacks and moves by their logged cause, and nothing if a controller's log is missing. It now also fails on an ISR shrink or a fencing. Only `merge` judges a sharded run. |
+| `BalancerScenarioTest` | Valid: it asks for the documented 135% instead of five leaders, from an initial 273%. |
+| `ProducerSpillTest` | 22 instead of 30 producers follows the cache's share, which fell from a third to a quarter. |
+
+The server's changes since `b9a1990c` were read against Kafka's error codes, Netty's buffer ownership and backpressure, and Linux's sync and rename semantics. The one mismatch was
+[a lost backoff after a failed accept](bugs.md#found-by-reading-d2bcc586-against-nettys-contracts). `14075805` and `7d6f2faa` followed the freeze, and were read without a finding.
 
 ## The check of 0.1.0
 
