@@ -19,6 +19,7 @@ The first five ran on one 4-vCPU machine. Heaps are those of a broker that was n
 | 5 | One hour, with the merge rule below and the default merge threshold | 12.3 MB, flat | Passed, with 31 and 30 files |
 | 6 | One hour, at fd3f8ed3, on a shared 32-core machine like the later runs | Flat | Exited with 1: a broker's file count went from 47 to 60. See [the starved merges](#the-starved-merges) |
 | 7 | One hour, with that fix | 13.4 MB, flat | Passed: files went from 35 to 36 and from 35 to 37. 9.0 million records, 212 restarts |
+| 8 | One hour, at d2bcc586 | 14.4 MB, flat | Passed, all 28 series: files went from 35 to 37 and from 35 to 36. Disk bytes rose by 0.5 to 6.7%, within the tolerance of 10%, and by 0.5 to 4.0% in run 7 |
 
 **The heap in run 4** grew by what the defaults promise to keep: groups for seven days and producers for one. In the second half hour, broker 1 went
 from 1,867 to 3,772 groups and from 3,972 to 7,766 producer histories, about 1.1 KB per group with its producers. No hour of this churn can be flat with
