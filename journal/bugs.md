@@ -171,6 +171,7 @@ All are fixed unless the last section lists them.
 | 20,000 producer restarts in ten minutes delay an unrelated producer by 106 to 169 ms. | Requests of 1,500 batches and collector pauses on three brokers [add up](stress-latency.md#what-delays-a-record-during-producer-restarts), mostly in the load's first 15 s. Shorter pauses did not lower the worst latency. |
 | At 2 GiB, `lag-monitors`, `sparse-replay` and `largest-CreateTopics` of `bench stress` reached 120 to 153 ms on 32 cores, and more on 8. | Pauses, and WAL syncs that grow the file: see [the repeats](stress-latency.md#repeats-at-7d6f2faa). Not repeated on a machine that is large and quiet. |
 | With 12 brokers on 8 cores and default memory, compaction fell behind 220,000 updates per second: `compacted-updates` left 1,198 MB, and allows 1,000. | One run. With 3 brokers it left 989 MB. The cause was [not isolated](stress-latency.md#repeats-at-7d6f2faa). |
+| A takeover can exceed 1 s if all voters restart while an uncommitted entry replaces witnesses, most of which have lost their data. | Simulated: large seed 8001102 at d2bcc586, about 1.2 s. Of the nine committed witnesses, six were wiped and one did not answer. A candidate without a verified majority waits for each witness set until 2 s after its start, since a silent witness could have a longer log. `TakeoverMonitor` considers only the newest set of each log, whose majority was healthy. Neither was changed. |
 
 ## Found by seeded runs of ed4417fe
 
@@ -187,4 +188,5 @@ All are fixed unless the last section lists them.
 |---|---|---|
 | 6000028, large, at b9a1990c | No active controller for 1 s. Two voters lost their links right after each of their elections. Each then had the longest log and won again before the three connected voters ran. | A leader that reaches no majority before its first commit is no candidate for two election timeouts. Without that, the new case in `TakeoverTimeTest` had no leader for 60 s. Lengthening only the suspension after a resignation still took 1.25 s, because such a leader is often superseded first. |
 | 6000171, large, at b9a1990c | 47 brokers did not all get their first snapshot within 60 s. A broker that waits for a transfer tries other controllers, and left a fetch behind at each. Each of those later held a transfer slot for 1.5 s. | The broker answers a former source's chunk with `CancelTransfer`. The new case in `ReplicationTest` went from 9.8 to 3.8 simulated seconds. |
+| 7002966 at d2bcc586 | A defect of the simulator: its session consumer paused after each reset to the start offset, and for 30 s the record deleter raised that offset again during every pause. | The consumer fetches at once. The seed passes, but on another schedule, and the case has no named test. |
 | 3006571 at ee2286aa; 6000162, large, at b9a1990c | A defect of the simulator: `SimulatedCluster.getImage` went back when all controllers restarted, and a workload threw. | The cluster records the latest image after each event, which replaces the image that `ClusterNode` kept. |

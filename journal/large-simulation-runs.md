@@ -23,6 +23,20 @@ In the second run and again in the third, 54 more seeds ended early because one 
 `docs/guarantees.md` then stated as a limit. Such runs now continue. They are not counted as failures. The failover monitor was also loosened between the first two runs, so the
 drop from 21 to 0 is due partly to fixes and partly to that.
 
+## Runs on one shared machine
+
+The goal was 100,000 small and 2,000 large seeds on one commit. The large seeds ran, and 30,000 of the small ones: the runs had the lowest priority and got
+about 12 of the machine's 32 vCPUs. On average a small seed cost 0.86 CPU-seconds and a large one 4.3 ([simulation-cost.md](simulation-cost.md)).
+
+| Commit | Small seeds | Large seeds | Failed |
+|---|---|---|---|
+| b9a1990c | 5000001 to 5002000 | 6000001 to 6000300 | Large seeds 6000028, 6000162 and 6000171. All three causes are fixed |
+| Seven builds from 2c610098 to 6f405b25 | 17,100 | 1,300 | None |
+| d2bcc586 | 7000001 to 7030000 | 8000001 to 8002000 | Seed 7002966, a defect of a workload that is fixed. Large seed 8001102, a takeover of 1.2 s that is still open |
+| 333220ac | 7200001 to 7203000 | | None |
+
+No seed violated a safety property. [bugs.md](bugs.md) describes each failure.
+
 ## The second run's four failures
 
 The first two are fixed in 74b9e66, each with a named test. Each was replayed once at 5e072ef, and the readings come from its log alone.

@@ -137,6 +137,17 @@ Three of these first failures are weak evidence. `older-epoch-session` and `reas
 `versioned-file-directory-sync` made `MetadataForks` throw an `IndexOutOfBoundsException`, because the winner of an election had no durable
 `quorum-state`. That mutant also fails seed 18 with lost synced data.
 
+## After the redesign of elections and recovery
+
+| Commit | Result |
+|---|---|
+| 1af5426a | 61 of 62 were caught, the last at seed 216. The run took 159 CPU-minutes. `reassignment-completion` was stopped uncaught after about 10 CPU-minutes |
+| d2bcc586 | 62 of 63 were caught, the last at seed 198. `raft-current-epoch-commit` was stopped uncaught after 16 CPU-minutes, when the machine was needed. It had been caught at seed 126 of 1af5426a |
+
+`reassignment-completion` had only ever been caught by a lack of progress. `ReplicaInvariants` now requires the min ISR when a reassignment
+removes an in-sync replica, which catches it at seed 2. At d2bcc586, `raft-all-witnesses` failed only the takeover bound and `raft-snapshot-voters` only
+progress, which is weak evidence.
+
 ## Wrong guesses
 
 - **`partition-epoch` survived a proposal delayed on every connection.** The leader's heartbeats were delayed too, so presumably it

@@ -33,6 +33,9 @@ one warm JVM needed between 3 and 14 µs per event within a minute. The optimizi
 
 Seeds 1 to 600 gave the same 276 event counts before and after, both in occurrences and in seeds.
 
+Long runs at d2bcc586 averaged 0.86 CPU-seconds for a small seed and 4.3 for a large one. The difference from 1.7 and 8.6 beyond the factor of 1.3
+is probably due to the machine's load and to the longer life of the JVM.
+
 Tried without a gain: non-temporal allocation prefetches with less inlining (310 CPU-s for seeds 101 to 300 with and without), and a young
 generation of 96 MB (264 and 270 CPU-s for the first hundred seeds).
 
