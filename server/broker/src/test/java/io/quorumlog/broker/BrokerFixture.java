@@ -29,6 +29,7 @@ import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.simulated.SimulatedEventLoop;
+import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.storage.LogStore;
 import java.time.Duration;
@@ -51,6 +52,7 @@ final class BrokerFixture {
   static final Endpoint ENDPOINT = new Endpoint("broker1", 9092);
 
   final Simulator simulator;
+  final SimulatedMachine machine;
   final EventLoop loop;
   final SimulatedEventLoop clientLoop;
   final TestClient client;
@@ -73,7 +75,8 @@ final class BrokerFixture {
   /** Starts the broker with {@link #TOPIC}, whose {@code partitionCount} partitions it leads. */
   BrokerFixture(long seed, int partitionCount, Map<String, String> settingValues) {
     simulator = new Simulator(seed);
-    NodeRuntime runtime = simulator.addMachine(ENDPOINT.host()).startProcess();
+    machine = simulator.addMachine(ENDPOINT.host());
+    NodeRuntime runtime = machine.startProcess();
     loop = runtime.createEventLoop("broker");
     clientLoop = simulator.addMachine("client").startProcess().createEventLoop("client");
     metadata = new MetadataLoader(loop);

@@ -2,9 +2,12 @@ package io.quorumlog.broker;
 
 import static io.quorumlog.broker.BrokerFixture.TOPIC;
 import static io.quorumlog.broker.BrokerFixture.createElectionRecords;
+import static io.quorumlog.broker.TestRequests.createBatch;
 import static io.quorumlog.broker.TestRequests.createFetch;
 import static io.quorumlog.broker.TestRequests.createPosition;
+import static io.quorumlog.broker.TestRequests.createProduce;
 import static io.quorumlog.broker.TestRequests.produceValue;
+import static io.quorumlog.broker.TestRequests.sendProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -119,5 +122,45 @@ class FetchCoalescingTest extends FetchFixture {
     assertThat(listPartitions(moved.waitForResponse()).getFirst().errorCode())
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
     assertThat(broker.simulator.getNanos() - startNanos).isLessThan(100_000_000);
+  }
+
+  /**
+   * The loop is so late that the load ends and the timer of the next run expires in one iteration.
+   */
+  @Test
+  void answersEveryFetchOnceIfTheTickEndsWhileARunIsOverdue() {
+    List<TestClient> consumers = Stream.generate(broker::connectClient).limit(300).toList();
+    broker.tickIntervalNanos = 16_000_000;
+    for (int offset = 0; offset < 2; offset++) {
+      var request = createFetch(TOPIC, createPosition(0, offset));
+      var calls =
+          consumers.stream()
+              .map(consumer -> consumer.sendRequest(request, 16, FetchResponseData.class))
+              .toList();
+      broker.runForMillis(1);
+      produceValue(broker, "value-" + offset, 0);
+      if (offset == 1) {
+        endTickDuringPause();
+      }
+      for (var call : calls) {
+        assertThat(listValues(call.waitForResponse())).containsExactly("0:value-" + offset);
+      }
+    }
+  }
+
+  /** Wakes one more fetch in the first iteration after a pause, in which the tick is 0. */
+  private void endTickDuringPause() {
+    var request = createFetch(TOPIC, createPosition(1, 0));
+    var call = broker.connectClient().sendRequest(request, 16, FetchResponseData.class);
+    StubReplica replica = broker.getReplica(1);
+    replica.commitsAutomatically = false;
+    var _ = sendProduce(broker.connectClient(), createProduce(TOPIC, createBatch("last"), 1));
+    broker.runForMillis(2);
+    broker.tickIntervalNanos = 0;
+    broker.loop.schedule(1, replica::commitAppends);
+    broker.machine.pause();
+    broker.runForMillis(100);
+    broker.machine.resume();
+    assertThat(listValues(call.waitForResponse())).containsExactly("1:last");
   }
 }

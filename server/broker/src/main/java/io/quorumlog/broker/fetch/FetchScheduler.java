@@ -60,6 +60,7 @@ final class FetchScheduler {
   private void scheduleFetches() {
     long tickNanos = replicas.getTickIntervalNanos();
     if (tickNanos == 0) {
+      cancelTimer();
       runScheduled = true;
       loop.execute(runTask);
       return;
