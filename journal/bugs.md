@@ -159,6 +159,8 @@ All are fixed unless the last section lists them.
 
 | Defect | State |
 |---|---|
+| With 400 brokers on one machine of 32 cores, creating 200,000 partitions fences live brokers, and `bench control-plane -w fleet` fails. | Both runs of d2bcc586: 479 and 439 fencings, and 63 and 64 s until writable. One run of 0d59a36 on a quieter host had none and took 18 s. Most were for overdue heartbeats, or by the rule for a rack with a failed broker. Idle, a broker has 191 MB resident instead of 160, and the active controller 460 instead of 231. Not diagnosed. |
+| `verify --operations --seed 710018` at d2bcc586 exceeded its failover bound once: 1,323 ms after a controller's pause. Every other promise held over 30 faults and 1.49 million records. | The machine had a load average near 110 on 32 cores. The successor's loop ran tasks of 165 and 248 ms that had 0 and 51 ms of CPU time. Not repeated on a quiet machine. |
 | Brokers that share a file system can exit with "No space left on device" instead of refusing writes. | One run at d2bcc586: 7 brokers on a 2 GiB tmpfs, with the reserve and the file sizes at a quarter of their defaults, under unthrottled producers. Five began to refuse appends, and six exited within seconds. `DiskSpaceMonitor` deducts only its own broker's checkpoint from the free space, and any I/O error of a checkpoint or a cleaner job halts the node. The log does not say which write failed. The manual's remedy, a reserve multiplied by the number of brokers, was not run. This probably explains one broker's exit in a full-size run, whose log was lost. |
 | If every disk takes 50 ms or more per sync and writes are sparse, the busiest brokers can be found slow, and lose their leaderships for some seconds. | Three of twelve brokers, [while topics were created](slow-machines-and-noise.md#noise). Raising `broker.slow.latency.ms` avoids it. |
 | With records of 90 MB and too little CPU, a live broker is sometimes fenced, which fails `LargeRecordTest`. No record was lost or duplicated. | 1 of 5 runs on two contended cores: the heartbeat thread stood still for 989 ms. A checkpoint copied each batch that exceeded its window through a new heap array (`BatchMover.flushWindow`, `CheckpointWriter.writeTailFile`; about 15 per broker and run). Each array started a G1 cycle, and in another run that cycle's next pause waited 533 ms for a safepoint while the array was allocated. Such batches now pass in pieces, but the starved run has not been repeated. |
