@@ -71,7 +71,7 @@ The control plane did not break. Every fencing and election in the 29 minutes be
 
 Release 0.1.0 carried a tenth of the keyed load, because every client talked to 50 to 400 brokers. With [cells](cells-and-balancer.md) and
 [fewer messages per record](messages-per-record.md), two runs carried all of it. A broker cost the same as among 48: 0.24 core and 0.27 requests per record.
-[docs/performance.md](../docs/performance.md#full-size) has the second run.
+[The measurements of ed4417fe](measurements-of-ed4417fe.md#full-size) have the second run.
 
 | What broke | Cause | Outcome |
 |---|---|---|
@@ -84,12 +84,34 @@ Release 0.1.0 carried a tenth of the keyed load, because every client talked to 
 
 The benchmark also reported leader changes during the loss of the controller majority. They followed its end: a broker that had registered just before was unfenced, and took its leaderships back.
 
+## The third keyed run
+
+d2bcc586 passed every check, on 3.43 billion records and 42 faults. The controllers had 4 cores instead of 2, and other machines than before, so not all of the gain is the code's.
+
+| Open after the second run | What it was |
+|---|---|
+| The metadata change of 2 s | The benchmark's: the probing generator reached the fault 3.4 s late, and the successor was active after 224 ms. The search found a real defect too, the accept queue of a restarted controller ([the takeover](controller-takeover.md)). Now 365 ms at worst. |
+| The fenced live broker | A controller's crash deoptimizes code on every broker, and the successor had no history of their delays ([the detector](failure-detector.md)). None in 16 elections now. |
+| 30 s after a power loss | Two machines of one copyset were down together, so its partitions rightly refused writes. The machines that fail now share a rack. |
+
+What broke this time came after the power losses, which were 34 s apart.
+
+- **A machine needs a minute to return.** Its six or seven JVMs took up to 18 s to reach their peers and 40 s to enter their ISRs. The last machine was still outside 1,979 of them when the rack failed 65 s after its power loss.
+  Those partitions refused writes until the rack's brokers had caught up, and one generator stalled for 102 s. Why that took so long was not established. The other generators stalled for 0.2 to 10 s.
+- **Broker 88 exited,** 26 s after the rack's return, and its log was not kept. All seven brokers of its machine had been leaving ISRs as followers for 100 s, one partition after another, which is what a nearly full disk causes.
+  They shared 8 GiB, less than [the sizing guide](../docs/sizing.md) asks for, and had restarted 80 s before that. So a failed write on a full disk is the likely cause. Its partitions moved like those of any crashed broker.
+- **The slowest machine still sets the p99,** at 3.6 times the median. [Counters in the brokers](messages-per-record.md#a-tick-that-follows-the-acknowledgements) put the time into syncs and wake-ups on machines whose time is stolen.
+  Writes must wait for every in-sync replica, so only leaving the ISR hides such a machine, and that happens above 50 ms.
+- **A crash takes 332 ms to become writable.** In a traced crash on 48 brokers the kernel closed the sockets after 63 ms, the fencing was committed at 96 and applied by the peers at 103 to 147, and their ISRs had acknowledged the new epoch at 179 to 222.
+  The controller's share is 30 ms. The rest is cold code and waiting for a core.
+- **Checkpoints take a sixth of the brokers' CPU time.** With a retention of 120 s, a tenth of each store is always expired in part, and the cleaner rewrites segments that would have expired whole 30 s later. Left alone.
+
 ## What would break first at 1,000 brokers
 
 These are extrapolations from the keyed runs.
 
 1. **The slowest machine.** With 160 machines, one is nearly always short of CPU, and it sets the p99.
 2. **Applications wider than a cell.** Their requests still grow with the number of brokers that they touch.
-3. **The return of a rack.** 50 brokers need 50 s to fill their ISRs, and every broker applies each of those commits.
+3. **The return of a rack.** 50 brokers need up to a minute to fill their ISRs, and every broker applies each of those commits.
 4. **A controller's restart.** Its replay grows with the number of partitions, and would take over 10 s.
 5. **Metadata responses.** Every client that loses a connection asks at the same moment.
