@@ -167,9 +167,9 @@ All are fixed unless the last section lists them.
 | The first acknowledgement after a controller failover can take over 1 s if the nodes share a saturated scheduler group with other processes. | 4 of 60 trials. None with the scheduling of `cluster start` or of the systemd unit: see [saturated machines](saturated-machines.md#where-the-second-goes). |
 | A librdkafka 2.14 consumer hung in a synchronous commit while brokers failed. | Probably a [deadlock in the client](dependency-contracts.md#a-librdkafka-consumer-that-hangs-in-a-commit), which scripted brokers reproduce. |
 | With 12 brokers per core, overload or noise still causes an occasional election or false fencing. | See [the measurements of 0.1](measurements-of-0.1.md#400-brokers-on-one-machine). |
-| After a power loss of all machines at full load, one generator's consumers fell further behind for 90 s. | Not reproduced on 24 brokers. The compilers, not the reads, saturated the machines, and each Fetch then read its partitions one at a time. Both were changed ([a broker's return](broker-return.md)), but the run on 48 brokers was not repeated. |
-| With random topic names, records waited for over 90 s while the balancer was still gathering each application's topics. | One machine stayed saturated for four minutes. The benchmark offers the full rate to cold brokers at once. |
-| The mixed and scattered workloads overload the eighth layout. | Placement cannot narrow an application that needs 30 brokers, or one that writes everywhere. The scattered run also reported 4,930 truncated logs. Its check compared an end offset with records that other generators wrote after the answer. That race is fixed, but the run was not repeated. |
+| A cold cluster that gets its full load on a scattered layout stalls writes for 5 to 80 s in its first minutes, while the balancer moves 10,000 partitions a minute. After an upgrade from 0.1.0, consumers then fell behind a retention of 120 s in two runs. | The balancer does not slow down for saturated machines. In a profile of one, the compilers took 22% of the time, garbage collection 14% and the event loops 28%. A live broker was fenced in 2 of about 25 cold starts at the full rate. |
+| With 200 producers that each write to every topic, the p99 is 4 to 11 s, and worse than the 3 to 4 s of 0.1.0, although the median is a quarter. | Placement cannot narrow such a load: each of 9,600 connections carries 26 records/s. The tail was not diagnosed. New producers wait when their state grows fast, which is a candidate. |
+| At full size, a rack that failed a minute after a machine's power loss stalled one generator for 102 s. | Its partitions lacked two replicas. Why their return took so long is [not established](full-size.md#the-third-keyed-run). |
 | 20,000 producer restarts in ten minutes delay an unrelated producer by 106 to 169 ms. | Requests of 1,500 batches and collector pauses on three brokers [add up](stress-latency.md#what-delays-a-record-during-producer-restarts), mostly in the load's first 15 s. Shorter pauses did not lower the worst latency. |
 | At 2 GiB, `lag-monitors`, `sparse-replay` and `largest-CreateTopics` of `bench stress` reached 120 to 153 ms on 32 cores, and more on 8. | Pauses, and WAL syncs that grow the file: see [the repeats](stress-latency.md#repeats-at-7d6f2faa). Not repeated on a machine that is large and quiet. |
 | With 12 brokers on 8 cores and default memory, compaction fell behind 220,000 updates per second: `compacted-updates` left 1,198 MB, and allows 1,000. | One run. With 3 brokers it left 989 MB. The cause was [not isolated](stress-latency.md#repeats-at-7d6f2faa). |
