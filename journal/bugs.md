@@ -155,6 +155,13 @@ All are fixed unless the last section lists them.
 |---|---|
 | A broker that had lost both copies of a producer file went on leading, and stored 178 retries twice although two replicas were intact. The storage format called that a limit. | A lookup or a merge that meets the loss marks the logs unreadable. The leader refuses what it cannot classify, hands over, and copies the log again, which rebuilds the producers from the batches' headers. It does not start a range repair while it has a follower in the ISR, because that would clear the mark. Both cases of `SpilledProducerTest.leaderThatLostItsProducerFilesStoresNoRetryTwice` failed before. |
 
+## Found at full load on separate machines
+
+| Bug | Found by |
+|---|---|
+| A broker halted if its load ended while a run of over 128 woken fetches was overdue: two runs then took slices of one queue. `FetchCoalescingTest` failed with the same exception before the fix. | An overloaded cluster after an upgrade |
+| A producer whose state had been spilled for one partition cost a disk read at its first batch in every other. | The scattered load |
+
 ## Still open
 
 | Defect | State |
@@ -167,7 +174,7 @@ All are fixed unless the last section lists them.
 | The first acknowledgement after a controller failover can take over 1 s if the nodes share a saturated scheduler group with other processes. | 4 of 60 trials. None with the scheduling of `cluster start` or of the systemd unit: see [saturated machines](saturated-machines.md#where-the-second-goes). |
 | A librdkafka 2.14 consumer hung in a synchronous commit while brokers failed. | Probably a [deadlock in the client](dependency-contracts.md#a-librdkafka-consumer-that-hangs-in-a-commit), which scripted brokers reproduce. |
 | With 12 brokers per core, overload or noise still causes an occasional election or false fencing. | See [the measurements of 0.1](measurements-of-0.1.md#400-brokers-on-one-machine). |
-| A cold cluster that gets its full load on a scattered layout stalls writes for 5 to 80 s in its first minutes, while the balancer moves 10,000 partitions a minute. After an upgrade from 0.1.0, consumers then fell behind a retention of 120 s in two runs. | The balancer does not slow down for saturated machines. In a profile of one, the compilers took 22% of the time, garbage collection 14% and the event loops 28%. A live broker was fenced in 2 of about 25 cold starts at the full rate. |
+| A cold cluster that gets its full load on a scattered layout stalls writes for 5 to 80 s in its first minutes, while the balancer moves 10,000 partitions a minute. After an upgrade from 0.1.0, consumers then fell behind a retention of 120 s in two runs. | The balancer does not slow down for saturated machines. In a profile of one, the compilers took 22% of the time, garbage collection 14% and the event loops 28%. A live broker was fenced in three such cold starts. A third run after an upgrade, with a retention of 400 s, failed too. |
 | With 200 producers that each write to every topic, the p99 is 4 to 11 s, and worse than the 3 to 4 s of 0.1.0, although the median is a quarter. | Placement cannot narrow such a load: each of 9,600 connections carries 26 records/s. The tail was not diagnosed. New producers wait when their state grows fast, which is a candidate. |
 | At full size, a rack that failed a minute after a machine's power loss stalled one generator for 102 s. | Its partitions lacked two replicas. Why their return took so long is [not established](full-size.md#the-third-keyed-run). |
 | 20,000 producer restarts in ten minutes delay an unrelated producer by 106 to 169 ms. | Requests of 1,500 batches and collector pauses on three brokers [add up](stress-latency.md#what-delays-a-record-during-producer-restarts), mostly in the load's first 15 s. Shorter pauses did not lower the worst latency. |

@@ -99,7 +99,7 @@ What broke this time came after the power losses, which were 34 s apart.
 - **A machine needs a minute to return.** Its six or seven JVMs took up to 18 s to reach their peers and 40 s to enter their ISRs. The last machine was still outside 1,979 of them when the rack failed 65 s after its power loss.
   Those partitions refused writes until the rack's brokers had caught up, and one generator stalled for 102 s. Why that took so long was not established. The other generators stalled for 0.2 to 10 s.
 - **Broker 88 exited,** 26 s after the rack's return, and its log was not kept. All seven brokers of its machine had been leaving ISRs as followers for 100 s, one partition after another, which is what a nearly full disk causes.
-  They shared 8 GiB, less than [the sizing guide](../docs/sizing.md) asks for, and had restarted 80 s before that. So a failed write on a full disk is the likely cause. Its partitions moved like those of any crashed broker.
+  They shared 8 GiB, less than [the sizing guide](../docs/sizing.md) asks for, and had restarted 80 s before that. So a failed write on a full disk is the likely cause, and seven brokers on one small disk [reproduce such exits](bugs.md#still-open). Its partitions moved like those of any crashed broker.
 - **The slowest machine still sets the p99,** at 3.6 times the median. [Counters in the brokers](messages-per-record.md#a-tick-that-follows-the-acknowledgements) put the time into syncs and wake-ups on machines whose time is stolen.
   Writes must wait for every in-sync replica, so only leaving the ISR hides such a machine, and that happens above 50 ms.
 - **A crash takes 332 ms to become writable.** In a traced crash on 48 brokers the kernel closed the sockets after 63 ms, the fencing was committed at 96 and applied by the peers at 103 to 147, and their ISRs had acknowledged the new epoch at 179 to 222.
