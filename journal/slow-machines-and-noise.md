@@ -98,7 +98,10 @@ per core and the library that adds 50 ms to a sync, and paused one of its nodes 
 Seven minutes before the changes above caused no election, fencing or ISR shrink.
 
 At d2bcc586, with one core per controller and three per broker machine, 30 minutes caused none either. **But only the first eight had load,** with a produce p50 of 326 ms and a p99 of 1,036.
-`standard` has no retention, so the disks of 8 GiB filled, the brokers refused appends, and the benchmark failed on those sends. A repetition needs `--with topicConfig.retention.ms=120000`.
+`standard` has no retention, so the disks of 8 GiB filled, the brokers refused appends, and the benchmark failed on those sends.
 
 Before that run's warm-up, while its topics were created, three of the twelve brokers were slow for 5 to 7 s, with latencies of 53 to 55 ms. Every disk was equally slow. The likely cause is that a broker which
 syncs in fewer than eight of ten intervals reports no sync time, so a busier one has nothing to be compared with. The lower median makes that more likely. Reporting the latest sync time for comparisons would fix it.
+
+The repetition, at cb60602b with a retention of 60 s, carried the load for all 30 minutes: no election, fencing, ISR shrink or slow broker, and 600 planned leader moves. It acknowledged
+109.9 million records with a produce p50 of 287 ms and a p99 of 602, and passed its checks.
