@@ -181,6 +181,7 @@ All are fixed unless the last section lists them.
 | At 2 GiB, `lag-monitors`, `sparse-replay` and `largest-CreateTopics` of `bench stress` reached 120 to 153 ms on 32 cores, and more on 8. | Pauses, and WAL syncs that grow the file: see [the repeats](stress-latency.md#repeats-at-7d6f2faa). Not repeated on a machine that is large and quiet. |
 | With 12 brokers on 8 cores and default memory, compaction fell behind 220,000 updates per second: `compacted-updates` left 1,198 MB, and allows 1,000. | One run. With 3 brokers it left 989 MB. The cause was [not isolated](stress-latency.md#repeats-at-7d6f2faa). |
 | A takeover can exceed 1 s if all voters restart while an uncommitted entry replaces witnesses, most of which have lost their data. | Simulated: large seed 8001102 at d2bcc586, about 1.2 s. Of the nine committed witnesses, six were wiped and one did not answer. A candidate without a verified majority waits for each witness set until 2 s after its start, since a silent witness could have a longer log. `TakeoverMonitor` considers only the newest set of each log, whose majority was healthy. Neither was changed. |
+| Seed 9000039, one of 4,000 at d3382298, reports no active controller for 1 s. | From its log: the network split while a seventh voter was being added. The four controllers that the monitor counted had not received that entry, and only three of them were among the six committed voters. That is the stated limit of a change of voters, so `TakeoverMonitor` probably demands too much, as for the witnesses above. It was not changed. |
 
 ## Found by seeded runs of ed4417fe
 
