@@ -85,16 +85,7 @@ class FetchCoalescingTest extends FetchFixture {
     long startNanos = broker.simulator.getNanos();
 
     for (int offset = 0; offset < roundCount; offset++) {
-      var request = createFetch(TOPIC, createPosition(0, offset));
-      var calls =
-          consumers.stream()
-              .map(consumer -> consumer.sendRequest(request, 16, FetchResponseData.class))
-              .toList();
-      broker.runForMillis(1);
-      produceValue(broker, "value-" + offset, 0);
-      for (var call : calls) {
-        assertThat(listValues(call.waitForResponse())).containsExactly("0:value-" + offset);
-      }
+      runFetchRound(consumers, offset, () -> {});
     }
 
     assertThat((broker.simulator.getNanos() - startNanos) / 1e6 / (roundCount - 1))
@@ -131,20 +122,22 @@ class FetchCoalescingTest extends FetchFixture {
   void answersEveryFetchOnceIfTheTickEndsWhileARunIsOverdue() {
     List<TestClient> consumers = Stream.generate(broker::connectClient).limit(300).toList();
     broker.tickIntervalNanos = 16_000_000;
-    for (int offset = 0; offset < 2; offset++) {
-      var request = createFetch(TOPIC, createPosition(0, offset));
-      var calls =
-          consumers.stream()
-              .map(consumer -> consumer.sendRequest(request, 16, FetchResponseData.class))
-              .toList();
-      broker.runForMillis(1);
-      produceValue(broker, "value-" + offset, 0);
-      if (offset == 1) {
-        endTickDuringPause();
-      }
-      for (var call : calls) {
-        assertThat(listValues(call.waitForResponse())).containsExactly("0:value-" + offset);
-      }
+    runFetchRound(consumers, 0, () -> {});
+    runFetchRound(consumers, 1, this::endTickDuringPause);
+  }
+
+  /** Asserts that every consumer that waits at {@code offset} receives the next produced record. */
+  private void runFetchRound(List<TestClient> consumers, int offset, Runnable afterProduce) {
+    var request = createFetch(TOPIC, createPosition(0, offset));
+    var calls =
+        consumers.stream()
+            .map(consumer -> consumer.sendRequest(request, 16, FetchResponseData.class))
+            .toList();
+    broker.runForMillis(1);
+    produceValue(broker, "value-" + offset, 0);
+    afterProduce.run();
+    for (var call : calls) {
+      assertThat(listValues(call.waitForResponse())).containsExactly("0:value-" + offset);
     }
   }
 
