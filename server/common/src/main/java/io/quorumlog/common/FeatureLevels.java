@@ -19,9 +19,9 @@ public final class FeatureLevels {
    * The lowest level at which this release runs. It reads the metadata of the lower levels, and its
    * first active controller raises such a cluster to this level.
    */
-  public static final int MIN_SUPPORTED = 3;
+  public static final int MIN_SUPPORTED = 4;
 
-  public static final int LATEST = 3;
+  public static final int LATEST = 4;
 
   private FeatureLevels() {}
 }
