@@ -60,12 +60,27 @@ public interface PartitionLog extends ReadableLog {
    */
   void setCaughtUpEpoch(int leaderEpoch);
 
+  /**
+   * Summarizes {@link #hasLostTail}, {@link #hasUnreadableRange} and {@link #hasLostProducers} as
+   * the repair that a follower needs. Those three are independent and stored durably.
+   */
   Damage getDamage();
 
   /**
-   * Returns whether the log is marked {@link Damage#UNREADABLE_RANGE} because both copies of some
-   * producer state are damaged. A reset and a new copy restore that state. {@link #markReadable}
-   * gives it up, and until then batches that the remaining state cannot classify are refused.
+   * Returns whether synced batches after the end offset may be missing. Only {@link
+   * #setCaughtUpEpoch} clears it.
+   */
+  boolean hasLostTail();
+
+  /**
+   * Returns whether batches inside the log are unreadable. {@link #markReadable} and {@link
+   * #resetTo} clear it.
+   */
+  boolean hasUnreadableRange();
+
+  /**
+   * Returns whether both copies of some producer state are damaged. Until that is repaired, batches
+   * that the remaining state cannot classify are refused.
    */
   boolean hasLostProducers();
 
@@ -112,7 +127,7 @@ public interface PartitionLog extends ReadableLog {
       int lastSequence,
       Consumer<SequenceCheck> callback);
 
-  /** What is known to be wrong with a log. It is stored durably. */
+  /** The result of {@link #getDamage}. */
   enum Damage {
     NONE,
     /**
@@ -120,7 +135,7 @@ public interface PartitionLog extends ReadableLog {
      * repairs it.
      */
     LOST_TAIL,
-    /** Batches inside the log are unreadable. They must be copied from another replica. */
+    /** Batches or producer state are unreadable, and the tail may be lost as well. */
     UNREADABLE_RANGE
   }
 

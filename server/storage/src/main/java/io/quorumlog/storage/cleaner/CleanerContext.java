@@ -39,8 +39,7 @@ record CleanerContext(
   private void markProducerLoss(ProducerFile file) {
     for (LogState log : state.logs.values()) {
       if (file.isValidFor(log.spill)) {
-        log.applyEntry(WalEntry.Type.UNREADABLE_RANGE, 0);
-        log.hasLostProducers = true;
+        log.applyEntry(WalEntry.Type.LOST_PRODUCERS, log.spill.firstFileNumber());
       }
     }
   }

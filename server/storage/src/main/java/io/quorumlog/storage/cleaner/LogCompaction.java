@@ -197,7 +197,7 @@ final class LogCompaction {
     return current != null
         && current.tail == tail
         && log.startOffset < targetOffset
-        && log.damage != PartitionLog.Damage.UNREADABLE_RANGE;
+        && log.getDamage() != PartitionLog.Damage.UNREADABLE_RANGE;
   }
 
   private LogSlice readBatches(long fromOffset, long toOffset, int maxBytes) throws IOException {

@@ -53,7 +53,7 @@ record Checkpoint(
   /**
    * Covers the WAL, tail, segment and producer files too, which are read only through a checkpoint.
    */
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
 
   private static final WireCodec<Checkpoint> CODEC = WireCodec.forType(Checkpoint.class);
 
@@ -112,7 +112,13 @@ record Checkpoint(
       try {
         Checkpoint copy =
             getFile(name)
-                .read(disk, Map.of(CheckpointV3.FORMAT_VERSION, CheckpointV3::decodeCheckpoint));
+                .read(
+                    disk,
+                    Map.of(
+                        CheckpointV3.FORMAT_VERSION,
+                        CheckpointV3::decodeCheckpoint,
+                        CheckpointV4.FORMAT_VERSION,
+                        CheckpointV4::decodeCheckpoint));
         if (copy != null) {
           copies.add(copy);
         }

@@ -55,8 +55,9 @@ record CheckpointV3(
           endOffset,
           highWatermark,
           caughtUpEpoch,
-          damage,
           hasLostTail,
+          damage == Damage.UNREADABLE_RANGE,
+          0,
           epochs,
           SpillState.NONE,
           producers.stream()

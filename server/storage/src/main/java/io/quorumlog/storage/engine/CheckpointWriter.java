@@ -5,7 +5,6 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.runtime.MemoryBudget;
-import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.cleaner.CheckpointCost;
 import io.quorumlog.storage.cleaner.SegmentSet;
@@ -80,7 +79,7 @@ final class CheckpointWriter {
       List<Extent> extents,
       TombstoneState tombstones,
       SpillState spill,
-      PartitionLog.Damage damage,
+      boolean hasUnreadableRange,
       boolean hasLostProducers,
       boolean hasExpiredProducers) {}
 
@@ -202,8 +201,8 @@ final class CheckpointWriter {
                     log.extents,
                     log.tombstones,
                     log.spill,
-                    log.damage,
-                    log.hasLostProducers,
+                    log.hasUnreadableRange,
+                    log.hasLostProducers(),
                     partitionsWithExpiry.contains(partitionId))));
     segmentSet.removeUncoveredSegments(state.logs.values());
     Checkpoint checkpoint =

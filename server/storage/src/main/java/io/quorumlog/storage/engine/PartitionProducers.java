@@ -60,7 +60,7 @@ final class PartitionProducers {
         || result instanceof SequenceCheck.StaleEpoch) {
       return result;
     }
-    if (state.hasLostProducers) {
+    if (state.hasLostProducers()) {
       return NOT_IN_MEMORY;
     }
     boolean mayBeOnDisk = !state.spill.isEmpty() && lookup.mayContain(producerId);
@@ -95,7 +95,8 @@ final class PartitionProducers {
           SequenceCheck result =
               StoredProducer.checkSequence(producer, producerEpoch, baseSequence, lastSequence);
           // Only a batch that was found is certain if a part of the history may be lost.
-          boolean isCertain = !state.hasLostProducers || result instanceof SequenceCheck.Duplicate;
+          boolean isCertain =
+              !state.hasLostProducers() || result instanceof SequenceCheck.Duplicate;
           callback.accept(isCertain ? result : NOT_IN_MEMORY);
         },
         error -> {

@@ -5,7 +5,6 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.runtime.NodeRuntime;
-import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.file.OpenFiles;
@@ -163,7 +162,7 @@ final class Recovery {
     boolean hasMarkedLog = false;
     for (Map.Entry<PartitionId, LogState> entry : state.logs.entrySet()) {
       LogState log = entry.getValue();
-      if (log.damage == PartitionLog.Damage.UNREADABLE_RANGE) {
+      if (log.hasUnreadableRange) {
         continue;
       }
       try {

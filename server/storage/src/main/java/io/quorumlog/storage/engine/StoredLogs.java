@@ -100,7 +100,7 @@ public final class StoredLogs implements Closeable {
                     log.highWatermark,
                     log.epochs.getLastEpoch(),
                     log.getSizeBytes(),
-                    log.damage)));
+                    log.getDamage())));
     summaries.sort(Comparator.comparing(Summary::partitionId));
     return summaries;
   }

@@ -132,12 +132,22 @@ final class WalPartitionLog implements PartitionLog {
 
   @Override
   public Damage getDamage() {
-    return state.damage;
+    return state.getDamage();
+  }
+
+  @Override
+  public boolean hasLostTail() {
+    return state.hasLostTail;
+  }
+
+  @Override
+  public boolean hasUnreadableRange() {
+    return state.hasUnreadableRange;
   }
 
   @Override
   public boolean hasLostProducers() {
-    return state.hasLostProducers;
+    return state.hasLostProducers();
   }
 
   @Override
@@ -278,7 +288,7 @@ final class WalPartitionLog implements PartitionLog {
 
   @Override
   public void setCaughtUpEpoch(int leaderEpoch) {
-    if (leaderEpoch != state.caughtUpEpoch || state.damage == Damage.LOST_TAIL) {
+    if (leaderEpoch != state.caughtUpEpoch || state.hasLostTail) {
       applyMutation(WalEntry.Type.CAUGHT_UP_EPOCH, leaderEpoch);
     }
   }
@@ -303,8 +313,8 @@ final class WalPartitionLog implements PartitionLog {
 
   @Override
   public void markReadable() {
-    if (state.damage == Damage.UNREADABLE_RANGE) {
-      if (state.hasLostProducers) {
+    if (getDamage() == Damage.UNREADABLE_RANGE) {
+      if (state.hasLostProducers()) {
         LOG.error(
             "Partition {} forgets some idle producers, because no other replica is in sync",
             partitionId);
@@ -397,7 +407,7 @@ final class WalPartitionLog implements PartitionLog {
         Math.min(
             tail.findBatch(state.getCheckpointedOffset()),
             tail.countBatchesBefore(wal.getBuffer().getStartPosition())));
-    if (stored.damage() == Damage.UNREADABLE_RANGE
+    if (stored.hasUnreadableRange()
         && repairPosition <= result.checkpoint().walStart().position()) {
       markUnreadable("a checkpoint could not copy them");
     }
@@ -416,18 +426,17 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   private void markProducerLoss() {
-    if (!state.hasLostProducers && !acceptsProducerLoss) {
+    if (!state.hasLostProducers() && !state.spill.isEmpty() && !acceptsProducerLoss) {
       LOG.error(
           "Partition {} has lost producer state and must be copied from another replica",
           partitionId);
-      state.hasLostProducers = true;
-      applyMutation(WalEntry.Type.UNREADABLE_RANGE, 0);
+      applyMutation(WalEntry.Type.LOST_PRODUCERS, state.spill.firstFileNumber());
       store.reportDamage(partitionId);
     }
   }
 
   private void markUnreadable(String cause) {
-    if (state.damage != Damage.UNREADABLE_RANGE) {
+    if (!state.hasUnreadableRange) {
       LOG.error(
           "Partition {} has unreadable batches and must be copied from another replica: {}",
           partitionId,

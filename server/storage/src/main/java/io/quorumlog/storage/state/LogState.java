@@ -28,8 +28,9 @@ public final class LogState {
       long endOffset,
       long highWatermark,
       int caughtUpEpoch,
-      Damage damage,
       boolean hasLostTail,
+      boolean hasUnreadableRange,
+      int lostSpillNumber,
       List<EpochHistory.EpochStart> epochs,
       SpillState spill,
       List<StoredProducer> producers,
@@ -43,13 +44,18 @@ public final class LogState {
   public long endOffset;
   public long highWatermark;
   public int caughtUpEpoch = ReadableLog.NO_EPOCH;
-  public Damage damage = Damage.NONE;
 
-  /** See {@link PartitionLog#hasLostProducers}. Only the damage mark is stored. */
-  public boolean hasLostProducers;
+  /** See {@link PartitionLog#hasLostTail}. */
+  public boolean hasLostTail;
 
-  /** Whether {@link Damage#LOST_TAIL} applies, which an unreadable range hides. */
-  boolean hasLostTail;
+  /** See {@link PartitionLog#hasUnreadableRange}. */
+  public boolean hasUnreadableRange;
+
+  /**
+   * The {@link SpillState#firstFileNumber} at the last loss of producer state, or 0. File numbers
+   * only grow, so the loss ends exactly when the log no longer depends on those files.
+   */
+  public int lostSpillNumber;
 
   public EpochHistory epochs = new EpochHistory(List.of());
   public ProducerTable producers = new ProducerTable(List.of());
@@ -72,8 +78,9 @@ public final class LogState {
     state.endOffset = stored.endOffset();
     state.highWatermark = stored.highWatermark();
     state.caughtUpEpoch = stored.caughtUpEpoch();
-    state.damage = stored.damage();
     state.hasLostTail = stored.hasLostTail();
+    state.hasUnreadableRange = stored.hasUnreadableRange();
+    state.lostSpillNumber = stored.lostSpillNumber();
     state.epochs = new EpochHistory(stored.epochs());
     state.producers = new ProducerTable(stored.producers());
     state.spill = stored.spill();
@@ -92,8 +99,9 @@ public final class LogState {
         endOffset,
         highWatermark,
         caughtUpEpoch,
-        damage,
         hasLostTail,
+        hasUnreadableRange,
+        lostSpillNumber,
         epochs.copyEpochs(),
         spill,
         producers.viewProducers(highWatermark),
@@ -102,6 +110,19 @@ public final class LogState {
         tail.copyFields(),
         tombstones,
         inheritedHorizon);
+  }
+
+  /** See {@link PartitionLog#hasLostProducers}. */
+  public boolean hasLostProducers() {
+    return spill.firstFileNumber() <= lostSpillNumber;
+  }
+
+  /** See {@link PartitionLog#getDamage}. */
+  public Damage getDamage() {
+    if (hasUnreadableRange || hasLostProducers()) {
+      return Damage.UNREADABLE_RANGE;
+    }
+    return hasLostTail ? Damage.LOST_TAIL : Damage.NONE;
   }
 
   public long getTombstoneHorizon() {
@@ -164,18 +185,15 @@ public final class LogState {
       case CAUGHT_UP_EPOCH -> {
         caughtUpEpoch = (int) value;
         hasLostTail = false;
-        damage = damage == Damage.LOST_TAIL ? Damage.NONE : damage;
       }
-      case LOST_TAIL -> {
-        hasLostTail = true;
-        damage = damage == Damage.NONE ? Damage.LOST_TAIL : damage;
-      }
+      case LOST_TAIL -> hasLostTail = true;
+      case UNREADABLE_RANGE -> hasUnreadableRange = true;
       case REPAIRED -> {
-        damage = hasLostTail ? Damage.LOST_TAIL : Damage.NONE;
-        hasLostProducers = false;
+        hasUnreadableRange = false;
+        lostSpillNumber = 0;
       }
+      case LOST_PRODUCERS -> lostSpillNumber = Math.max(lostSpillNumber, (int) value);
       case DELETED_BATCH -> {}
-      case UNREADABLE_RANGE -> damage = Damage.UNREADABLE_RANGE;
       case DELETE, LOSS_ACKNOWLEDGED ->
           throw new InvariantViolationException(
               "entry type=%s applies to the store, not to a log".formatted(type));
@@ -220,7 +238,7 @@ public final class LogState {
         (dirtyBytes > 0 && dirtyBytes >= policy.minDirtyRatio() * (cleanBytes + dirtyBytes))
             || (dirtyBytes > 0 && isCompactionOverdue(policy))
             || tombstones.findExpiredOffset(policy) > 0;
-    return isDue && targetOffset > startOffset && damage != PartitionLog.Damage.UNREADABLE_RANGE
+    return isDue && targetOffset > startOffset && getDamage() != Damage.UNREADABLE_RANGE
         ? targetOffset
         : 0;
   }
@@ -250,7 +268,7 @@ public final class LogState {
   }
 
   public void markUnreadable(PartitionId partitionId, DamagedDataException cause) {
-    if (damage != PartitionLog.Damage.UNREADABLE_RANGE) {
+    if (!hasUnreadableRange) {
       LOG.error("Partition {} has unreadable batches: {}", partitionId, cause.getMessage());
       applyEntry(WalEntry.Type.UNREADABLE_RANGE, 0);
     }
@@ -261,12 +279,11 @@ public final class LogState {
     endOffset = offset;
     highWatermark = offset;
     caughtUpEpoch = ReadableLog.NO_EPOCH;
-    damage = damage == Damage.NONE ? Damage.NONE : Damage.LOST_TAIL;
-    hasLostTail = damage == Damage.LOST_TAIL;
+    hasLostTail = getDamage() != Damage.NONE;
+    hasUnreadableRange = false;
     epochs = new EpochHistory(List.of());
     producers = new ProducerTable(List.of());
     spill = SpillState.NONE;
-    hasLostProducers = false;
     extents = List.of();
     tail = new TailIndex(offset);
     tombstones = TombstoneState.NONE;

@@ -37,7 +37,9 @@ public final class WalEntry {
     TOMBSTONE_HORIZON(11),
     REPAIRED(12),
     /** The payload is the header of a producer's batch that the log does not hold. */
-    DELETED_BATCH(13);
+    DELETED_BATCH(13),
+    /** The value is the {@link SpillState#firstFileNumber} of the files that lack producers. */
+    LOST_PRODUCERS(14);
 
     private static final List<Type> ALL = List.of(values());
 

@@ -1,0 +1,86 @@
+package io.quorumlog.storage.engine;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.storage.PartitionLog.Damage;
+import io.quorumlog.storage.producer.SpilledProducers;
+import io.quorumlog.storage.segment.Segment;
+import io.quorumlog.storage.state.EpochHistory;
+import io.quorumlog.storage.state.Extent;
+import io.quorumlog.storage.state.LogState;
+import io.quorumlog.storage.state.SpillState;
+import io.quorumlog.storage.state.StoredProducer;
+import io.quorumlog.storage.state.TombstoneState;
+import io.quorumlog.storage.wal.WalCursor;
+import io.quorumlog.storage.wal.WalFrame;
+import java.util.List;
+
+/** The {@link Checkpoint} that had one mark for an unreadable range and for lost producers. */
+record CheckpointV4(
+    int number,
+    long runningMillis,
+    WalCursor walStart,
+    boolean hasUnacknowledgedLoss,
+    List<Segment> segments,
+    SpilledProducers spilledProducers,
+    List<WalFrame> tailFrames,
+    List<Log> logs) {
+  static final int FORMAT_VERSION = 4;
+
+  private static final WireCodec<CheckpointV4> CODEC = WireCodec.forType(CheckpointV4.class);
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared; the array is the stored form.
+  record Log(
+      PartitionId partitionId,
+      long startOffset,
+      long endOffset,
+      long highWatermark,
+      int caughtUpEpoch,
+      Damage damage,
+      boolean hasLostTail,
+      List<EpochHistory.EpochStart> epochs,
+      SpillState spill,
+      List<StoredProducer> producers,
+      List<Extent> extents,
+      long tailStartOffset,
+      long[] tailFields,
+      TombstoneState tombstones,
+      long inheritedHorizon) {
+
+    /** The mark does not say which of the two faults occurred, so both are assumed. */
+    private LogState.Stored convertLog() {
+      boolean isMarked = damage == Damage.UNREADABLE_RANGE;
+      return new LogState.Stored(
+          partitionId,
+          startOffset,
+          endOffset,
+          highWatermark,
+          caughtUpEpoch,
+          hasLostTail,
+          isMarked,
+          isMarked && !spill.isEmpty() ? spill.firstFileNumber() : 0,
+          epochs,
+          spill,
+          producers,
+          extents,
+          tailStartOffset,
+          tailFields,
+          tombstones,
+          inheritedHorizon);
+    }
+  }
+
+  static Checkpoint decodeCheckpoint(ByteBuf input) {
+    CheckpointV4 stored = CODEC.decodeFully(input);
+    return new Checkpoint(
+        stored.number,
+        stored.runningMillis,
+        stored.walStart,
+        stored.hasUnacknowledgedLoss,
+        stored.segments,
+        stored.spilledProducers,
+        stored.tailFrames,
+        stored.logs.stream().map(Log::convertLog).toList());
+  }
+}
