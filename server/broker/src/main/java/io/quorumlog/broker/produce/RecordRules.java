@@ -1,13 +1,13 @@
 package io.quorumlog.broker.produce;
 
+import io.netty.buffer.Unpooled;
 import io.quorumlog.metadata.TopicConfig;
+import io.quorumlog.storage.RecordReader;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,29 +24,24 @@ record RecordRules(TopicConfig config, long earliestMillis, long latestMillis) {
   /** Why the record at {@code recordIndex} of its batch is invalid. */
   record RecordError(int recordIndex, String message) {}
 
-  List<RecordError> listErrors(ByteBuffer batch) {
+  List<RecordError> listErrors(ByteBuffer batch) throws IOException {
     List<RecordError> errors = new ArrayList<>();
-    try (var records =
-        MemoryRecords.readableRecords(batch)
-            .batches()
-            .iterator()
-            .next()
-            .skipKeyValueIterator(BufferSupplier.NO_CACHING)) {
-      for (int index = 0; records.hasNext() && errors.size() < MAX_ERROR_COUNT; index++) {
-        String message = findViolation(records.next());
+    try (var records = new RecordReader(Unpooled.wrappedBuffer(batch))) {
+      while (errors.size() < MAX_ERROR_COUNT && records.readNextRecord()) {
+        String message = findViolation(records);
         if (message != null) {
-          errors.add(new RecordError(index, message));
+          errors.add(new RecordError(records.getRecordIndex(), message));
         }
       }
     }
     return errors;
   }
 
-  private @Nullable String findViolation(Record record) {
-    if (config.compactionEnabled() && !record.hasKey()) {
+  private @Nullable String findViolation(RecordReader record) {
+    if (config.compactionEnabled() && record.getKeyBytes() < 0) {
       return "a compacted topic needs a key";
     }
-    long timestampMillis = record.timestamp();
+    long timestampMillis = record.getTimestampMillis();
     if (config.usesLogAppendTime() || timestampMillis == RecordBatch.NO_TIMESTAMP) {
       return null;
     }

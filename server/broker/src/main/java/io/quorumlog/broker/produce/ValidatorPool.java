@@ -71,8 +71,8 @@ final class ValidatorPool {
         _ -> {
           try {
             return rules.listErrors(batch);
-          } catch (KafkaException _) {
-            // Kafka's decoder is stricter than the scanner. The batch's own error still applies.
+          } catch (IOException | RuntimeException _) {
+            // The list is optional. The batch's own error still applies.
             return List.of();
           }
         },

@@ -22,7 +22,7 @@ final class KeyOffsetMap {
 
   private static final long[] EMPTY_TABLE = new long[SLOT_LENGTH];
 
-  private final MessageDigest digest;
+  private final MessageDigest digest = createDigest();
   private final ByteBuffer hash = ByteBuffer.allocate(32);
   private final long[][] tables = new long[TABLE_COUNT][];
   private final int[] keyCounts = new int[TABLE_COUNT];
@@ -34,8 +34,11 @@ final class KeyOffsetMap {
   KeyOffsetMap(long baseOffset) {
     this.baseOffset = baseOffset;
     Arrays.fill(tables, EMPTY_TABLE);
+  }
+
+  static MessageDigest createDigest() {
     try {
-      digest = MessageDigest.getInstance("SHA-256");
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every Java platform provides SHA-256", e);
     }

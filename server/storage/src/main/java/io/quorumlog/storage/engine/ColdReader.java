@@ -43,10 +43,16 @@ final class ColdReader {
     ByteBuf readBatch() throws IOException;
   }
 
+  /** Beyond this, a timestamp search reads its batches from the WAL's files when its turn comes. */
+  private static final int MAX_SEARCH_COPY_BYTES = 1 << 20;
+
   private final WriteAheadLog wal;
   private final Worker worker;
   private final int ioBufferBytes;
   private final PagePool pagePool = new PagePool();
+
+  /** The cached batches that were copied for the timestamp searches in progress. */
+  private long searchCopyBytes;
 
   // Confined to the worker.
   private final OpenFiles files;
@@ -121,14 +127,16 @@ final class ColdReader {
     List<Extent> extents = log.extents;
     // The first match of the tail may lie below the start offset, in which case the second decides.
     List<TailBatch> batches = new ArrayList<>();
+    long previousCopyBytes = searchCopyBytes;
     int committedCount = log.tail.findBatch(log.highWatermark);
     for (int index = log.tail.findBatch(log.getCheckpointedOffset());
         index < committedCount && batches.size() < 2;
         index++) {
       if (scan.canMatch(log.tail.getMaxTimestamp(index))) {
-        batches.add(planBatch(log.tail, index));
+        batches.add(planSearchedBatch(log.tail, index));
       }
     }
+    long copyBytes = searchCopyBytes - previousCopyBytes;
     worker.submit(
         () -> {
           for (Extent extent : extents) {
@@ -152,8 +160,14 @@ final class ColdReader {
           }
           return scan.getResult();
         },
-        onFound,
-        onFailure);
+        result -> {
+          searchCopyBytes -= copyBytes;
+          onFound.accept(result);
+        },
+        error -> {
+          searchCopyBytes -= copyBytes;
+          onFailure.accept(error);
+        });
   }
 
   /**
@@ -202,6 +216,19 @@ final class ColdReader {
         });
   }
 
+  /** Only a follower has committed batches that it has not synced, and no client searches it. */
+  private TailBatch planSearchedBatch(TailIndex tail, int index) {
+    long position = tail.getPosition(index);
+    int sizeBytes = tail.getSizeBytes(index);
+    if (position < wal.getBuffer().getStartPosition()
+        || (searchCopyBytes + sizeBytes > MAX_SEARCH_COPY_BYTES
+            && wal.findFrame(position) != null)) {
+      return planFileRead(position, sizeBytes);
+    }
+    searchCopyBytes += sizeBytes;
+    return planBatch(tail, index);
+  }
+
   private TailBatch planBatch(TailIndex tail, int index) {
     long position = tail.getPosition(index);
     int sizeBytes = tail.getSizeBytes(index);
@@ -210,6 +237,10 @@ final class ColdReader {
       wal.getBuffer().copyBytes(position, sizeBytes, copy);
       return () -> copy;
     }
+    return planFileRead(position, sizeBytes);
+  }
+
+  private TailBatch planFileRead(long position, int sizeBytes) {
     WalFrame frame = wal.findFrame(position);
     return () -> {
       if (frameReader == null) {

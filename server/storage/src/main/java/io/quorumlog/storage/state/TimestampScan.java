@@ -2,10 +2,10 @@ package io.quorumlog.storage.state;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
-import org.apache.kafka.common.KafkaException;
+import io.quorumlog.storage.RecordReader;
+import java.io.IOException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /** A search by timestamp over batches that are presented in offset order. */
 public final class TimestampScan {
@@ -61,21 +61,23 @@ public final class TimestampScan {
 
   /** Skips the batches below {@code fromOffset}, which a compaction may have replaced. */
   public void scanBatches(ByteBuf batches, long fromOffset) {
+    int batchIndex = batches.readerIndex();
     for (RecordBatch batch : MemoryRecords.readableRecords(batches.nioBuffer()).batches()) {
       if (batch.lastOffset() >= Math.max(startOffset, fromOffset)
           && canMatch(batch.maxTimestamp())) {
-        scanRecords(batch);
+        scanRecords(batch, batches.slice(batchIndex, batch.sizeInBytes()));
       }
+      batchIndex += batch.sizeInBytes();
     }
   }
 
-  private void scanRecords(RecordBatch batch) {
-    try (var records = batch.streamingIterator(BufferSupplier.NO_CACHING)) {
-      while (records.hasNext() && canMatch(batch.maxTimestamp())) {
-        var record = records.next();
-        considerRecord(record.offset(), record.timestamp(), batch.partitionLeaderEpoch());
+  private void scanRecords(RecordBatch batch, ByteBuf batchBytes) {
+    try (var records = new RecordReader(batchBytes)) {
+      while (canMatch(batch.maxTimestamp()) && records.readNextRecord()) {
+        considerRecord(
+            records.getOffset(), records.getTimestampMillis(), batch.partitionLeaderEpoch());
       }
-    } catch (KafkaException e) {
+    } catch (IOException | RuntimeException e) {
       // A producer sent records that do not decode. The batch header is the best available answer.
       considerRecord(
           Math.max(startOffset, batch.baseOffset()),
