@@ -18,6 +18,7 @@ import io.quorumlog.metadata.MetadataRecord.CreateTopic;
 import io.quorumlog.metadata.MetadataRecord.DeleteTopic;
 import io.quorumlog.metadata.MetadataRecord.NewPartition;
 import io.quorumlog.metadata.TopicConfigCatalog;
+import io.quorumlog.metadata.TopicDefaults;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.ClientSession;
 import io.quorumlog.protocol.KafkaUuids;
@@ -214,7 +215,10 @@ public final class TopicAdministration implements AdminOperations {
       ClusterImage image, ResourceConfiguration resource) {
     return switch (resource) {
       case TopicConfiguration topic ->
-          TopicConfigChanges.planChanges(getTopic(image, topic.topicId()), topic);
+          TopicConfigChanges.planChanges(
+              TopicDefaults.extractFrom(image.getBrokerConfigs()),
+              getTopic(image, topic.topicId()),
+              topic);
       case BrokerConfiguration broker -> BrokerConfigChanges.planChanges(image, broker);
     };
   }
@@ -264,7 +268,9 @@ public final class TopicAdministration implements AdminOperations {
               existing.getConfig().overrides()));
     }
     names.checkName(creation.name());
-    Map<String, String> overrides = TopicConfigChanges.applyChanges(Map.of(), creation.configs());
+    Map<String, String> overrides =
+        TopicConfigChanges.applyChanges(
+            TopicDefaults.extractFrom(image.getBrokerConfigs()), Map.of(), creation.configs());
     var hints =
         new PlacementHints(
             creation.name(),

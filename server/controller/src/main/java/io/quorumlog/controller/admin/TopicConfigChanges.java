@@ -4,6 +4,7 @@ import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.SetTopicConfig;
 import io.quorumlog.metadata.TopicConfigCatalog;
 import io.quorumlog.metadata.TopicConfigKey;
+import io.quorumlog.metadata.TopicDefaults;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.admin.AdminRequest.ConfigChange;
 import io.quorumlog.protocol.admin.AdminRequest.TopicConfiguration;
@@ -22,10 +23,14 @@ final class TopicConfigChanges {
   private TopicConfigChanges() {}
 
   /** Returns no records if the overrides stay the same. */
-  static List<MetadataRecord> planChanges(TopicImage topic, TopicConfiguration request) {
+  static List<MetadataRecord> planChanges(
+      TopicDefaults defaults, TopicImage topic, TopicConfiguration request) {
     Map<String, String> previous = topic.getConfig().overrides();
     Map<String, String> next =
-        applyChanges(request.replacesAll() ? Map.of() : previous, request.changes());
+        applyChanges(
+            defaults.selectForTopic(topic.getName()),
+            request.replacesAll() ? Map.of() : previous,
+            request.changes());
     if (next.equals(previous)) {
       return List.of();
     }
@@ -39,7 +44,7 @@ final class TopicConfigChanges {
    * Returns the overrides after {@code changes}, by key. Applying them twice has the same result.
    */
   static Map<String, String> applyChanges(
-      Map<String, String> previousOverrides, List<ConfigChange> changes) {
+      TopicDefaults defaults, Map<String, String> previousOverrides, List<ConfigChange> changes) {
     Map<String, String> overrides = new TreeMap<>(previousOverrides);
     Set<String> changedKeys = new HashSet<>();
     for (ConfigChange change : changes) {
@@ -52,7 +57,7 @@ final class TopicConfigChanges {
       if (operation == OpType.DELETE) {
         overrides.remove(change.key());
       } else {
-        overrides.put(change.key(), computeValue(change, operation, overrides));
+        overrides.put(change.key(), computeValue(change, operation, overrides, defaults));
       }
     }
     return overrides;
@@ -66,7 +71,10 @@ final class TopicConfigChanges {
   }
 
   private static String computeValue(
-      ConfigChange change, OpType operation, Map<String, String> overrides) {
+      ConfigChange change,
+      OpType operation,
+      Map<String, String> overrides,
+      TopicDefaults defaults) {
     TopicConfigKey<?> key = TopicConfigCatalog.findKey(change.key());
     if (key == null) {
       throw Errors.INVALID_CONFIG.exception("Unknown topic config name: " + change.key());
@@ -81,10 +89,11 @@ final class TopicConfigChanges {
         throw Errors.INVALID_CONFIG.exception(
             "Cannot %s to key %s because its type is not LIST.".formatted(operation, change.key()));
       }
+      String defaultValue =
+          defaults.valuesByTopicKey().getOrDefault(change.key(), key.getDefaultValue());
       Set<String> elements =
           new LinkedHashSet<>(
-              TopicConfigKey.splitList(
-                  overrides.getOrDefault(change.key(), key.getDefaultValue())));
+              TopicConfigKey.splitList(overrides.getOrDefault(change.key(), defaultValue)));
       TopicConfigKey.splitList(value)
           .forEach(operation == OpType.APPEND ? elements::add : elements::remove);
       value = String.join(",", elements);

@@ -3,7 +3,9 @@ package io.quorumlog.controller.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.ChangePartitions;
 import io.quorumlog.metadata.MetadataRecord.PartitionChange;
 import io.quorumlog.metadata.PartitionState;
@@ -252,6 +254,22 @@ class TopicAdministrationTest {
     assertThat(configureTopic(topicId, key, operation, value)).isEqualTo(expected);
     assertThat(cluster.image.getTopic(topicId).getConfig().overrides().get(key))
         .isEqualTo(expected == Errors.NONE ? value : null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"compact, APPEND, compact", "'compact,delete', SUBTRACT, delete"})
+  void changesListFromClusterDefault(String defaultPolicy, OpType operation, String element) {
+    cluster.applyRecords(
+        List.of(
+            new MetadataRecord.SetBrokerConfig(
+                BrokerConfigs.CLUSTER_DEFAULT, Map.of("log.cleanup.policy", defaultPolicy))));
+    UUID topicId = cluster.createTopic("orders", 1, 3).getId();
+
+    assertThat(configureTopic(topicId, "cleanup.policy", operation, element))
+        .isEqualTo(Errors.NONE);
+
+    assertThat(cluster.image.getTopic(topicId).getConfig().overrides())
+        .containsEntry("cleanup.policy", "compact");
   }
 
   @Test
