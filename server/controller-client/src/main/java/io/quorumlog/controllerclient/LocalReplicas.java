@@ -11,6 +11,9 @@ public interface LocalReplicas {
    */
   long getSyncedWalPosition();
 
+  /** Returns the highest leader epoch that any log holds, or -1. Visits every log. */
+  int findLastLeaderEpoch();
+
   /** Returns whether recovery found that synced data is missing or damaged. */
   boolean hasLostSyncedData();
 

@@ -18,6 +18,8 @@ import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Service;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -45,6 +47,7 @@ public final class QuorumSession implements ControllerSession {
   private final MetadataBarrier barrier;
   private final long responseTimeoutNanos;
   private final long shutdownTimeoutNanos;
+  private final SortedSet<Long> pendingAdminSequences = new TreeSet<>();
   private BrokerRegistration.@Nullable State reportedState;
   private long registrationNanos;
   private long lossAppliedNanos;
@@ -55,6 +58,7 @@ public final class QuorumSession implements ControllerSession {
   private boolean stopping;
   private int @Nullable [] unsentRemovalIds;
   private boolean isRemovalPending;
+  private long nextAdminSequence;
 
   public QuorumSession(
       NodeRuntime runtime,
@@ -179,14 +183,17 @@ public final class QuorumSession implements ControllerSession {
   @Override
   public void sendAdminRequest(
       byte[] request, long timeoutNanos, Consumer<byte @Nullable []> callback) {
+    long sequence = nextAdminSequence++;
+    pendingAdminSequences.add(sequence);
     sendAndApplyRequest(
-        new ControllerRequest.Administer(request),
+        new ControllerRequest.Administer(
+            brokerId, getBrokerEpoch(), sequence, pendingAdminSequences.first(), request),
         timeoutNanos,
-        response ->
-            callback.accept(
-                response instanceof ControllerResponse.AdminResult result
-                    ? result.response()
-                    : null));
+        response -> {
+          pendingAdminSequences.remove(sequence);
+          callback.accept(
+              response instanceof ControllerResponse.AdminResult result ? result.response() : null);
+        });
   }
 
   @Override

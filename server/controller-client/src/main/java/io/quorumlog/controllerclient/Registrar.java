@@ -43,6 +43,7 @@ final class Registrar {
   private final FeatureRange supportedLevels;
   private final long duplicateIdTimeoutNanos;
   private boolean lostSyncedData;
+  private int lastLeaderEpoch;
   private long previousBrokerEpoch;
   private int duplicateIdResponseCount;
 
@@ -94,6 +95,7 @@ final class Registrar {
 
   void startRegistration(LocalReplicas localReplicas) {
     lostSyncedData = localReplicas.hasLostSyncedData();
+    lastLeaderEpoch = localReplicas.findLastLeaderEpoch();
     metadata.addListener(ListenerStage.CONTROLLER_SESSION, _ -> checkRegistration());
     sendRequest();
   }
@@ -119,6 +121,7 @@ final class Registrar {
             internalEndpoint,
             rack,
             history.getRecoveredWalPosition(),
+            lastLeaderEpoch,
             history.getPredecessors(),
             lostSyncedData,
             supportedLevels),

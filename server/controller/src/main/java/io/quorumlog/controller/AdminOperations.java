@@ -12,7 +12,7 @@ import java.util.List;
  */
 public interface AdminOperations {
   /**
-   * Decodes and decides one request. A repeated request gets the response of its first attempt.
+   * Decodes and decides one request.
    *
    * @throws io.quorumlog.common.wire.MalformedMessageException if {@code request} cannot be decoded
    */

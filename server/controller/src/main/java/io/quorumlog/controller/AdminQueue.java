@@ -1,22 +1,29 @@
 package io.quorumlog.controller;
 
 import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.controllerclient.message.ControllerRequest.Administer;
 import io.quorumlog.controllerclient.message.ControllerResponse;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
  * Runs administrative requests one per loop task and only while the pipeline is short, so that
- * fencing, elections and ISR changes, which are decided on arrival, overtake them.
+ * fencing, elections and ISR changes, which are decided on arrival, overtake them. The batch of a
+ * request also holds its response, so a repetition has no effect, even at a later active
+ * controller.
  */
 final class AdminQueue {
   private static final int MAX_PENDING_BATCH_COUNT = 32;
   private static final long MAX_PENDING_BYTES = 1024 * 1024;
   private static final long MAX_QUEUED_BYTES = 64L * 1024 * 1024;
 
-  private record QueuedRequest(byte[] request, Consumer<ControllerResponse> responder) {}
+  private record QueuedRequest(Administer administer, Consumer<ControllerResponse> responder) {}
 
   private final EventLoop loop;
   private final DecisionPipeline pipeline;
@@ -41,12 +48,12 @@ final class AdminQueue {
   }
 
   /** Returns false if the queue is full. */
-  boolean offerRequest(byte[] request, Consumer<ControllerResponse> responder) {
+  boolean offerRequest(Administer administer, Consumer<ControllerResponse> responder) {
     if (requests.size() >= capacity || queuedBytes >= MAX_QUEUED_BYTES) {
       return false;
     }
-    requests.add(new QueuedRequest(request, responder));
-    queuedBytes += request.length;
+    requests.add(new QueuedRequest(administer, responder));
+    queuedBytes += administer.request().length;
     scheduleDrain();
     return true;
   }
@@ -67,17 +74,40 @@ final class AdminQueue {
       return;
     }
     QueuedRequest next = requests.remove();
-    queuedBytes -= next.request().length;
-    pipeline.submitDecision(decideRequest(next.request()), next.responder());
+    queuedBytes -= next.administer().request().length;
+    pipeline.submitDecision(decideRequest(next.administer()), next.responder());
     drainScheduled = false;
     scheduleDrain();
   }
 
-  private Decision<ControllerResponse> decideRequest(byte[] request) {
-    try {
-      Decision<byte[]> decision = operations.decideRequest(pipeline.getImage(), answers, request);
+  private Decision<ControllerResponse> decideRequest(Administer administer) {
+    ClusterImage image = pipeline.getImage();
+    BrokerRegistration sender = image.getBroker(administer.brokerId());
+    if (sender == null || sender.brokerEpoch() != administer.brokerEpoch()) {
+      // The image has dropped the completed requests of that process.
       return new Decision<>(
-          decision.records(), new ControllerResponse.AdminResult(decision.response()));
+          List.of(),
+          new ControllerResponse.Rejected(
+              "brokerId=%d is not registered with brokerEpoch=%d"
+                  .formatted(administer.brokerId(), administer.brokerEpoch())));
+    }
+    byte[] firstResponse =
+        image.getCompletedRequests().findResponse(administer.brokerId(), administer.sequence());
+    if (firstResponse != null) {
+      return new Decision<>(List.of(), new ControllerResponse.AdminResult(firstResponse));
+    }
+    try {
+      Decision<byte[]> decision = operations.decideRequest(image, answers, administer.request());
+      List<MetadataRecord> records = new ArrayList<>(decision.records());
+      if (!records.isEmpty()) {
+        records.add(
+            new MetadataRecord.CompleteRequest(
+                administer.brokerId(),
+                administer.sequence(),
+                administer.firstPendingSequence(),
+                decision.response()));
+      }
+      return new Decision<>(records, new ControllerResponse.AdminResult(decision.response()));
     } catch (MalformedMessageException e) {
       return new Decision<>(
           List.of(),

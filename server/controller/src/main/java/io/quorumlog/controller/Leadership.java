@@ -3,6 +3,7 @@ package io.quorumlog.controller;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.controller.leadership.BrokerTransitions;
+import io.quorumlog.controller.leadership.EpochSkips;
 import io.quorumlog.controller.leadership.PartitionTracker;
 import io.quorumlog.controller.leadership.Registrations;
 import io.quorumlog.controller.leadership.RemovalProposals;
@@ -72,6 +73,8 @@ final class Leadership {
             context.config().adminQueueSize());
     pipeline.appendRecords(
         FeatureUpgrades.planInitialLevel(pipeline.getImage(), context.config().supportedLevels()));
+    pipeline.appendRecords(
+        EpochSkips.planTakeoverSkip(pipeline.getImage(), context.loop().getWallClockMillis()));
     new LeaderlessReport(context, pipeline, recovery).scheduleReport();
     this.witnesses = new WitnessMaintenance(context, pipeline);
     new MaintenanceTasks(context, pipeline, witnesses, spreadMeter).scheduleRound();
@@ -164,7 +167,7 @@ final class Leadership {
                       FeatureUpgrades.decideUpgrade(pipeline.getImage(), quorum, upgrade),
                       responder));
       case ControllerRequest.Administer administer -> {
-        if (!adminQueue.offerRequest(administer.request(), responder)) {
+        if (!adminQueue.offerRequest(administer, responder)) {
           refuseRequest(responder);
         }
       }

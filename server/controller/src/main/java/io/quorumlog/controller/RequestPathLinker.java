@@ -10,6 +10,7 @@ import io.quorumlog.metadata.ClusterImages;
 import io.quorumlog.metadata.MetadataBatches;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.protocol.admin.AdminRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -36,7 +37,7 @@ final class RequestPathLinker {
             new ControllerRequest.ReadCommitOffset(),
             new ControllerRequest.ProposeRemovals(0, 0, new int[0]),
             new ControllerRequest.ChangeIsrs(0, 0, List.of(proposal)),
-            new ControllerRequest.Administer(new byte[0]))) {
+            new ControllerRequest.Administer(0, 0, 0, 0, new byte[0]))) {
       linkCodec(
           ControllerRequest.Envelope.CODEC, new ControllerRequest.Envelope(0, origin, request));
     }
@@ -62,7 +63,10 @@ final class RequestPathLinker {
             false);
     Decision<byte[]> decision =
         operations.decideRequest(image, (_, _) -> null, AdminRequest.CODEC.encodeToBytes(request));
-    var _ = image.applyBatch(2, MetadataBatches.encode(decision.records()));
+    List<MetadataRecord> records = new ArrayList<>(decision.records());
+    records.add(new MetadataRecord.CompleteRequest(0, 0, 0, decision.response()));
+    records.add(new MetadataRecord.SkipEpochs(0, 0));
+    var _ = image.applyBatch(2, MetadataBatches.encode(records));
     return decision.response();
   }
 

@@ -100,6 +100,7 @@ class RegistrationTest {
                 first.internalEndpoint(),
                 "",
                 0,
+                /* lastLeaderEpoch= */ -1,
                 List.of(),
                 false,
                 FeatureRange.createUpTo(FeatureLevels.LATEST)));

@@ -170,6 +170,11 @@ final class ScriptedBroker implements LocalReplicas {
   }
 
   @Override
+  public int findLastLeaderEpoch() {
+    return -1;
+  }
+
+  @Override
   public boolean hasLostSyncedData() {
     return false;
   }

@@ -222,6 +222,11 @@ final class CoordinatorFixture {
     }
 
     @Override
+    public int findLastLeaderEpoch() {
+      return -1;
+    }
+
+    @Override
     public boolean hasLostSyncedData() {
       throw new UnsupportedOperationException();
     }

@@ -14,8 +14,18 @@ public interface ClusterImage {
   /** Returns the offset after the last applied entry. */
   long getEndOffset();
 
-  /** Returns the highest broker epoch ever assigned, or 0. */
+  /** Returns the highest broker epoch ever assigned or skipped, or 0. */
   long getLastBrokerEpoch();
+
+  /** Returns the lowest leader epoch that any existing topic may still start. */
+  int getMinLeaderEpoch();
+
+  /** Returns the leader epoch that the next election of {@code partition} would start. */
+  default int getNextLeaderEpoch(PartitionState partition) {
+    return PartitionChunk.computeNextLeaderEpoch(partition.leaderEpoch(), getMinLeaderEpoch());
+  }
+
+  CompletedRequests getCompletedRequests();
 
   @Nullable BrokerRegistration getBroker(int brokerId);
 

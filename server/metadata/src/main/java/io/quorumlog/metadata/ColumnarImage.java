@@ -23,6 +23,8 @@ final class ColumnarImage implements ClusterImage {
   private final BrokerConfigs brokerConfigs;
   private final long endOffset;
   private final long lastBrokerEpoch;
+  private final int minLeaderEpoch;
+  private final CompletedRequests completedRequests;
   private final int partitionCount;
   private final RecoveryStates recoveryStates;
   private final SortedSet<Integer> slowBrokerIds;
@@ -32,6 +34,8 @@ final class ColumnarImage implements ClusterImage {
   ColumnarImage(
       long endOffset,
       long lastBrokerEpoch,
+      int minLeaderEpoch,
+      CompletedRequests completedRequests,
       SortedMap<Integer, BrokerRegistration> brokers,
       BrokerConfigs brokerConfigs,
       TopicTable topics,
@@ -47,6 +51,8 @@ final class ColumnarImage implements ClusterImage {
     this.features = features;
     this.endOffset = endOffset;
     this.lastBrokerEpoch = lastBrokerEpoch;
+    this.minLeaderEpoch = minLeaderEpoch;
+    this.completedRequests = completedRequests;
     this.brokers = brokers;
     this.brokerConfigs = brokerConfigs;
     this.topics = topics;
@@ -58,6 +64,8 @@ final class ColumnarImage implements ClusterImage {
     return new ColumnarImage(
         0,
         0,
+        0,
+        CompletedRequests.EMPTY,
         new TreeMap<>(),
         BrokerConfigs.EMPTY,
         TopicTable.EMPTY,
@@ -77,6 +85,16 @@ final class ColumnarImage implements ClusterImage {
   @Override
   public long getLastBrokerEpoch() {
     return lastBrokerEpoch;
+  }
+
+  @Override
+  public int getMinLeaderEpoch() {
+    return minLeaderEpoch;
+  }
+
+  @Override
+  public CompletedRequests getCompletedRequests() {
+    return completedRequests;
   }
 
   @Override

@@ -40,6 +40,8 @@ final class ImageEditor {
   private final Map<UUID, TopicEdit> editedTopics = new LinkedHashMap<>();
   private final SortedMap<UUID, ColumnarTopic> deletedTopics = new TreeMap<>();
   private long lastBrokerEpoch;
+  private int minLeaderEpoch;
+  private CompletedRequests completedRequests;
   private RecoveryStates recoveryStates;
   private SortedSet<Integer> slowBrokerIds;
   private SecurityImage security;
@@ -67,6 +69,8 @@ final class ImageEditor {
     this.features = previous.getFeatures();
     this.brokerConfigs = previous.getBrokerConfigs();
     this.lastBrokerEpoch = previous.getLastBrokerEpoch();
+    this.minLeaderEpoch = previous.getMinLeaderEpoch();
+    this.completedRequests = previous.getCompletedRequests();
   }
 
   void applyRecord(MetadataRecord record) {
@@ -83,10 +87,18 @@ final class ImageEditor {
       case RegisterBroker(BrokerRegistration registration) -> {
         editedBrokers.put(registration.brokerId(), registration);
         lastBrokerEpoch = Math.max(lastBrokerEpoch, registration.brokerEpoch());
+        completedRequests = completedRequests.removeBroker(registration.brokerId());
       }
       case UnregisterBroker(int brokerId) -> {
         editedBrokers.put(getBroker(brokerId).brokerId(), null);
         features = features.replaceBrokerRange(brokerId, null);
+        completedRequests = completedRequests.removeBroker(brokerId);
+      }
+      case MetadataRecord.CompleteRequest request ->
+          completedRequests = completedRequests.addRequest(request);
+      case MetadataRecord.SkipEpochs skip -> {
+        minLeaderEpoch = Math.max(minLeaderEpoch, skip.minLeaderEpoch());
+        lastBrokerEpoch = Math.max(lastBrokerEpoch, skip.lastBrokerEpoch());
       }
       case MetadataRecord.SetBrokerFeatureRange(int brokerId, FeatureRange range) ->
           features = features.replaceBrokerRange(getBroker(brokerId).brokerId(), range);
@@ -113,7 +125,7 @@ final class ImageEditor {
       case MetadataRecord.SetBrokerConfig config -> configureBroker(config);
       case MetadataRecord.ChangeReplicas replacement -> {
         TopicEdit edit = editTopic(replacement.topicId());
-        edit.editor.changeReplicas(replacement);
+        edit.editor.changeReplicas(replacement, minLeaderEpoch);
         recoveryStates =
             recoveryStates.dropCommitBound(
                 replacement.topicId(), replacement.change().partitionIndex());
@@ -128,7 +140,7 @@ final class ImageEditor {
   private void changePartitions(ChangePartitions record) {
     TopicEdit edit = editTopic(record.topicId());
     for (PartitionChange change : record.changes()) {
-      edit.editor.changePartition(change);
+      edit.editor.changePartition(change, minLeaderEpoch);
       recoveryStates = recoveryStates.applyChange(record.topicId(), change);
       edit.changedPartitionIndexes.set(change.partitionIndex());
     }
@@ -165,6 +177,8 @@ final class ImageEditor {
         topics.buildImage(
             endOffset,
             lastBrokerEpoch,
+            minLeaderEpoch,
+            completedRequests,
             buildBrokers(),
             brokerConfigs,
             recoveryStates,
@@ -287,13 +301,21 @@ final class ImageEditor {
     List<PartitionState> states = new ArrayList<>(addition.partitions().size());
     TopicEditor editor = editTopic(addition.topicId()).editor;
     int minIsr = editor.getConfig().minInSyncReplicas();
+    // A new topic has a new id, so no broker can hold epochs of its partitions.
+    int leaderEpoch = previous.getTopic(addition.topicId()) == null ? 0 : minLeaderEpoch;
     for (NewPartition partition : addition.partitions()) {
       int replicaMask = (1 << partition.replicas().length) - 1;
       int elrMask =
           Integer.bitCount(partition.isrMask()) < minIsr ? replicaMask & ~partition.isrMask() : 0;
       states.add(
           new PartitionState(
-              partition.replicas(), partition.leaderId(), 0, 0, partition.isrMask(), elrMask, 0));
+              partition.replicas(),
+              partition.leaderId(),
+              leaderEpoch,
+              0,
+              partition.isrMask(),
+              elrMask,
+              0));
     }
     editor.appendPartitions(states);
   }

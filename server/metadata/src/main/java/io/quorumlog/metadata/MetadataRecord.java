@@ -29,7 +29,8 @@ public sealed interface MetadataRecord {
       implements MetadataRecord {}
 
   /**
-   * Appends partitions to a topic, with both epochs at 0. Where the ISR is below the minimum,
+   * Appends partitions to a topic, with partition epoch 0 and the leader epoch {@link
+   * ClusterImage#getMinLeaderEpoch}, or 0 in a new topic. Where the ISR is below the minimum,
    * nothing can commit, so all other replicas start in the ELR.
    */
   @WireTag(5)
@@ -90,12 +91,21 @@ public sealed interface MetadataRecord {
   @WireTag(61)
   record SetBrokerFeatureRange(int brokerId, FeatureRange range) implements MetadataRecord {}
 
+  /** Notes the request of a registered broker whose effect is the rest of this batch. */
+  @WireTag(62)
+  record CompleteRequest(int brokerId, long sequence, long firstPendingSequence, byte[] response)
+      implements MetadataRecord {}
+
+  /** Raises {@link ClusterImage#getMinLeaderEpoch} and {@link ClusterImage#getLastBrokerEpoch}. */
+  @WireTag(63)
+  record SkipEpochs(int minLeaderEpoch, long lastBrokerEpoch) implements MetadataRecord {}
+
   /** A partition's initial state. */
   record NewPartition(int[] replicas, int leaderId, int isrMask) {}
 
   /**
-   * A partition's next state. The partition epoch grows by one, as does the leader epoch if {@code
-   * startsLeaderEpoch}.
+   * A partition's next state. The partition epoch grows by one. If {@code startsLeaderEpoch}, the
+   * leader epoch becomes {@link ClusterImage#getNextLeaderEpoch}.
    */
   record PartitionChange(
       int partitionIndex,

@@ -39,10 +39,24 @@ public final class MetadataSnapshots {
       int topicCount)
       implements Header {}
 
+  /** Only read. */
   @WireTag(3)
   private record HeaderV3(
       FeatureImage features,
       long lastBrokerEpoch,
+      List<BrokerRegistration> brokers,
+      List<SetBrokerConfig> brokerConfigs,
+      List<RecoveryState> recoveryStates,
+      List<Integer> slowBrokerIds,
+      int topicCount)
+      implements Header {}
+
+  @WireTag(4)
+  private record HeaderV4(
+      FeatureImage features,
+      long lastBrokerEpoch,
+      int minLeaderEpoch,
+      CompletedRequests completedRequests,
       List<BrokerRegistration> brokers,
       List<SetBrokerConfig> brokerConfigs,
       List<RecoveryState> recoveryStates,
@@ -81,7 +95,10 @@ public final class MetadataSnapshots {
 
   /** Returns whether two images agree in everything that a snapshot stores. */
   public static boolean haveSameContents(ClusterImage first, ClusterImage second) {
-    if (!createHeader(first).equals(createHeader(second))) {
+    // Responses and credentials contain arrays, which records compare by identity.
+    if (!Arrays.equals(
+        HEADER_CODEC.encodeToBytes(createHeader(first)),
+        HEADER_CODEC.encodeToBytes(createHeader(second)))) {
       return false;
     }
     for (TopicImage topic : first.getTopics()) {
@@ -90,7 +107,6 @@ public final class MetadataSnapshots {
         return false;
       }
     }
-    // Credentials contain arrays, which records compare by identity.
     return Arrays.equals(encodeSecurity(first), encodeSecurity(second));
   }
 
@@ -125,9 +141,11 @@ public final class MetadataSnapshots {
   }
 
   private static Header createHeader(ClusterImage image) {
-    return new HeaderV3(
+    return new HeaderV4(
         image.getFeatures(),
         image.getLastBrokerEpoch(),
+        image.getMinLeaderEpoch(),
+        image.getCompletedRequests(),
         List.copyOf(image.getBrokers()),
         image.getBrokerConfigs().overridesByBrokerId().entrySet().stream()
             .map(entry -> new SetBrokerConfig(entry.getKey(), entry.getValue()))
@@ -140,7 +158,7 @@ public final class MetadataSnapshots {
   private static ClusterImage readImage(
       long endOffset, PayloadReader input, ClusterImage previous) {
     Header storedHeader = input.readValue(HEADER_CODEC);
-    HeaderV3 header = upgradeHeader(storedHeader);
+    HeaderV4 header = upgradeHeader(storedHeader);
     var topics =
         new TopicCollections(
             ColumnarImage.createEmpty(((ColumnarImage) previous).brokerIndex.createEmpty()));
@@ -175,6 +193,8 @@ public final class MetadataSnapshots {
     return topics.buildImage(
         endOffset,
         header.lastBrokerEpoch(),
+        header.minLeaderEpoch(),
+        header.completedRequests(),
         brokers,
         brokerConfigs,
         RecoveryStates.EMPTY.replaceStates(header.recoveryStates()),
@@ -183,21 +203,33 @@ public final class MetadataSnapshots {
         header.features());
   }
 
-  private static HeaderV3 upgradeHeader(Header header) {
+  private static HeaderV4 upgradeHeader(Header header) {
     return switch (header) {
       case HeaderV1(long lastBrokerEpoch, List<BrokerRegistration> brokers, int topicCount) ->
           upgradeHeader(
               new HeaderV2(FeatureImage.EMPTY, lastBrokerEpoch, brokers, List.of(), topicCount));
       case HeaderV2 old ->
-          new HeaderV3(
+          upgradeHeader(
+              new HeaderV3(
+                  old.features(),
+                  old.lastBrokerEpoch(),
+                  old.brokers(),
+                  old.brokerConfigs(),
+                  /* recoveryStates= */ List.of(),
+                  /* slowBrokerIds= */ List.of(),
+                  old.topicCount()));
+      case HeaderV3 old ->
+          new HeaderV4(
               old.features(),
               old.lastBrokerEpoch(),
+              /* minLeaderEpoch= */ 0,
+              CompletedRequests.EMPTY,
               old.brokers(),
               old.brokerConfigs(),
-              /* recoveryStates= */ List.of(),
-              /* slowBrokerIds= */ List.of(),
+              old.recoveryStates(),
+              old.slowBrokerIds(),
               old.topicCount());
-      case HeaderV3 current -> current;
+      case HeaderV4 current -> current;
     };
   }
 
@@ -209,7 +241,7 @@ public final class MetadataSnapshots {
             header.topicId(),
             header.name(),
             topicConfigs.getConfig(header.name(), header.configOverrides()));
-    if (format instanceof HeaderV3 && input.readInt() != 0) {
+    if ((format instanceof HeaderV3 || format instanceof HeaderV4) && input.readInt() != 0) {
       editor.pinTopic();
     }
     List<PartitionState> rows = new ArrayList<>();

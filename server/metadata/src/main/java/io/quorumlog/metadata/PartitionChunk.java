@@ -106,8 +106,12 @@ final class PartitionChunk {
     return (isrMask | formerMemberMask) >>> replicaCount == 0 && (isrMask & formerMemberMask) == 0;
   }
 
+  static int computeNextLeaderEpoch(int leaderEpoch, int minLeaderEpoch) {
+    return Math.max(leaderEpoch + 1, minLeaderEpoch);
+  }
+
   /** Returns false, with no effect, if {@code change} would violate an invariant of {@code row}. */
-  boolean tryApplyChange(int row, PartitionChange change) {
+  boolean tryApplyChange(int row, PartitionChange change, int minLeaderEpoch) {
     int replicaCount = 0;
     int leaderBit = 0;
     for (; replicaCount < replicaStride; replicaCount++) {
@@ -125,7 +129,10 @@ final class PartitionChunk {
             replicaCount, change.isrMask(), change.elrMask() | change.unverifiedMask())) {
       return false;
     }
-    fields[base + LEADER_EPOCH_FIELD] += change.startsLeaderEpoch() ? 1 : 0;
+    if (change.startsLeaderEpoch()) {
+      fields[base + LEADER_EPOCH_FIELD] =
+          computeNextLeaderEpoch(fields[base + LEADER_EPOCH_FIELD], minLeaderEpoch);
+    }
     fields[base + PARTITION_EPOCH_FIELD]++;
     fields[base + ELR_AND_ISR_FIELD] = (change.elrMask() << MASK_BITS) | change.isrMask();
     fields[base + LEADER_AND_UNVERIFIED_FIELD] = (leaderBit << MASK_BITS) | change.unverifiedMask();

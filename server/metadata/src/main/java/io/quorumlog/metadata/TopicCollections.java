@@ -47,6 +47,8 @@ final class TopicCollections {
   ColumnarImage buildImage(
       long endOffset,
       long lastBrokerEpoch,
+      int minLeaderEpoch,
+      CompletedRequests completedRequests,
       SortedMap<Integer, BrokerRegistration> brokers,
       BrokerConfigs brokerConfigs,
       RecoveryStates recoveryStates,
@@ -57,6 +59,8 @@ final class TopicCollections {
     return new ColumnarImage(
         endOffset,
         lastBrokerEpoch,
+        minLeaderEpoch,
+        completedRequests,
         brokers,
         brokerConfigs,
         table,

@@ -68,7 +68,7 @@ final class TopicEditor {
   }
 
   /** Works on the columns, because every node runs this for each change in the cluster. */
-  void changePartition(PartitionChange change) {
+  void changePartition(PartitionChange change, int minLeaderEpoch) {
     checkIndex(change);
     int chunkIndex = change.partitionIndex() / PartitionChunk.CAPACITY;
     int row = change.partitionIndex() % PartitionChunk.CAPACITY;
@@ -77,17 +77,18 @@ final class TopicEditor {
       chunk = chunk.copyForLeadershipChange();
       setChunk(chunkIndex, chunk);
     }
-    if (!chunk.tryApplyChange(row, change)) {
+    if (!chunk.tryApplyChange(row, change, minLeaderEpoch)) {
       throw new InvariantViolationException(
           "%s is invalid for %s in topic %s: a new leader needs a new leader epoch, the leader and the masks must be within the replicas, and the ISR disjoint from the other masks"
               .formatted(change, chunk.getPartition(row), name));
     }
   }
 
-  void changeReplicas(ChangeReplicas record) {
+  void changeReplicas(ChangeReplicas record, int minLeaderEpoch) {
     PartitionChange change = record.change();
     PartitionState next =
-        computeNextState(getPartition(change), record.replicas(), record.reassignment(), change);
+        computeNextState(
+            getPartition(change), record.replicas(), record.reassignment(), change, minLeaderEpoch);
     int chunkIndex = change.partitionIndex() / PartitionChunk.CAPACITY;
     List<PartitionState> rows = new ArrayList<>();
     for (int row = 0; row < getChunk(chunkIndex).getRowCount(); row++) {
@@ -121,7 +122,8 @@ final class TopicEditor {
       PartitionState previous,
       int[] replicas,
       @Nullable Reassignment reassignment,
-      PartitionChange change) {
+      PartitionChange change,
+      int minLeaderEpoch) {
     if (change.leaderId() != previous.leaderId() && !change.startsLeaderEpoch()) {
       throw new InvariantViolationException(
           "%s replaces the leader of %s in topic %s without a new leader epoch"
@@ -131,7 +133,9 @@ final class TopicEditor {
         new PartitionState(
             replicas,
             change.leaderId(),
-            previous.leaderEpoch() + (change.startsLeaderEpoch() ? 1 : 0),
+            change.startsLeaderEpoch()
+                ? PartitionChunk.computeNextLeaderEpoch(previous.leaderEpoch(), minLeaderEpoch)
+                : previous.leaderEpoch(),
             previous.partitionEpoch() + 1,
             change.isrMask(),
             change.elrMask(),

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The quorum as one voter sees it. Only the leader knows the progress of other replicas.
  *
  * @param commitOffset the offset after the last committed entry
+ * @param voterSetVersion the number of voter changes since the cluster was created
  * @param nonVoters the controllers that copy the log without a vote: before their addition, or
  *     after their removal
  * @param witnessIds the last witness set in the log, committed or not
@@ -21,6 +22,7 @@ public record QuorumDescription(
     int leaderEpoch,
     int leaderId,
     long commitOffset,
+    int voterSetVersion,
     List<VoterProgress> voters,
     List<VoterProgress> nonVoters,
     List<Integer> witnessIds,

@@ -9,11 +9,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changeId the same in every attempt, so that one which finds its own change committed
  *     succeeds
+ * @param baseVersion the version of the voter set before the first attempt
  * @param endpoint the address of the voter to add, or null to remove the voter
  * @param directoryId if given, the change is refused for a process with another data directory
  */
 public record VoterChange(
-    UUID changeId, int voterId, @Nullable Endpoint endpoint, @Nullable UUID directoryId) {
+    UUID changeId,
+    int baseVersion,
+    int voterId,
+    @Nullable Endpoint endpoint,
+    @Nullable UUID directoryId) {
   /** How an attempt has ended. */
   public enum Outcome {
     /** The new voter set is committed. */

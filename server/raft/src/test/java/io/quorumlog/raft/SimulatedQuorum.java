@@ -113,9 +113,15 @@ final class SimulatedQuorum {
         .collect(Collectors.joining(","));
   }
 
+  /** Returns a change that applies to any version of the voter set. */
   VoterChange createChange(SimulatedNode node, boolean isAddition) {
+    return createChange(node, isAddition, /* voterSetVersion= */ Integer.MAX_VALUE);
+  }
+
+  VoterChange createChange(SimulatedNode node, boolean isAddition, int voterSetVersion) {
     return new VoterChange(
         new UUID(2, ++changeCount),
+        voterSetVersion,
         node.nodeId,
         isAddition ? node.machine.getInternalEndpoint() : null,
         null);

@@ -38,6 +38,18 @@ class VoterChangeTest {
     quorum.waitForConvergence();
   }
 
+  @Test
+  void repeatedAdditionDoesNotUndoLaterRemoval() {
+    var quorum = startQuorum(1, 3, 3, SMALL_LIMITS);
+    SimulatedNode added = quorum.addController();
+    quorum.runForMillis(1000);
+    VoterChange addition = quorum.createChange(added, true, /* voterSetVersion= */ 0);
+    assertThat(quorum.attemptChange(addition).outcome()).isEqualTo(Outcome.COMPLETED);
+    assertThat(quorum.changeVoters(added, false).outcome()).isEqualTo(Outcome.COMPLETED);
+
+    assertThat(quorum.attemptChange(addition).outcome()).isEqualTo(Outcome.REFUSED);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void observerFindsVotersThroughLastConfiguredOne(boolean isWiped) {

@@ -86,6 +86,11 @@ public final class SimulatedCluster {
     history.stopChecking();
   }
 
+  /** Lets {@link #getImage} follow controllers that have been restored to an earlier offset. */
+  public void resetImage() {
+    latestImage = ClusterImages.createEmpty();
+  }
+
   public Simulator getSimulator() {
     return simulator;
   }

@@ -14,6 +14,7 @@ import io.quorumlog.runtime.EventLoop;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.AddRaftVoterRequestData;
 import org.apache.kafka.common.message.AddRaftVoterResponseData;
@@ -58,7 +59,7 @@ final class VoterChangeHandler {
             : maxTimeoutNanos;
     startChange(
         request.clusterId(),
-        createChange(request.voterId(), endpoint, request.voterDirectoryId()),
+        version -> createChange(version, request.voterId(), endpoint, request.voterDirectoryId()),
         Math.min(timeoutNanos, maxTimeoutNanos),
         responder);
   }
@@ -66,7 +67,7 @@ final class VoterChangeHandler {
   void handleRemoval(RemoveRaftVoterRequestData request, RequestContext context) {
     startChange(
         request.clusterId(),
-        createChange(request.voterId(), null, request.voterDirectoryId()),
+        version -> createChange(version, request.voterId(), null, request.voterDirectoryId()),
         maxTimeoutNanos,
         (error, message) ->
             context.sendResponse(
@@ -83,9 +84,11 @@ final class VoterChangeHandler {
         : new Endpoint(listener.host(), listener.port());
   }
 
-  private VoterChange createChange(int voterId, @Nullable Endpoint endpoint, Uuid directoryId) {
+  private VoterChange createChange(
+      int baseVersion, int voterId, @Nullable Endpoint endpoint, Uuid directoryId) {
     return new VoterChange(
         Uuids.createRandomUuid(loop.getRandom()),
+        baseVersion,
         voterId,
         endpoint,
         directoryId.equals(Uuid.ZERO_UUID) ? null : KafkaUuids.convertFromKafka(directoryId));
@@ -93,7 +96,7 @@ final class VoterChangeHandler {
 
   private void startChange(
       @Nullable String requestedClusterId,
-      VoterChange change,
+      IntFunction<VoterChange> changeFactory,
       long timeoutNanos,
       BiConsumer<Errors, @Nullable String> responder) {
     UUID ownId = view.getClusterId();
@@ -102,11 +105,20 @@ final class VoterChangeHandler {
       responder.accept(
           Errors.INCONSISTENT_CLUSTER_ID, "The id of this cluster is %s.".formatted(clusterId));
     } else {
-      sendAttempt(
-          change,
-          loop.getNanos() + timeoutNanos,
-          "No active controller answered, and the change may still take effect.",
-          responder);
+      long deadlineNanos = loop.getNanos() + timeoutNanos;
+      session.describeQuorum(
+          timeoutNanos,
+          status -> {
+            if (status == null) {
+              responder.accept(Errors.REQUEST_TIMED_OUT, "No active controller answered.");
+            } else {
+              sendAttempt(
+                  changeFactory.apply(status.quorum().voterSetVersion()),
+                  deadlineNanos,
+                  "No active controller answered, and the change may still take effect.",
+                  responder);
+            }
+          });
     }
   }
 

@@ -11,18 +11,21 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Handles InitProducerId. An id is the broker epoch followed by a 32-bit counter. No two processes
- * ever share a broker epoch, so ids are unique with no disk write and no controller.
+ * ever share a broker epoch, so ids are unique with no disk write and no controller. The counter
+ * starts at a random value, in case controllers that have lost metadata issue a broker epoch again.
  */
 public final class ProducerIdHandler {
   private static final int COUNTER_BITS = 32;
 
   private final NodeRuntime runtime;
   private final ControllerSession session;
+  private final int firstCounter;
   private long issuedIdCount;
 
   public ProducerIdHandler(BrokerServices services) {
     runtime = services.runtime();
     session = services.session();
+    firstCounter = services.loop().getRandom().nextInt();
   }
 
   public ApiBinding<InitProducerIdRequestData> getApiBinding() {
@@ -44,7 +47,9 @@ public final class ProducerIdHandler {
       response.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
     } else {
       response
-          .setProducerId(Math.multiplyExact(brokerEpoch, 1L << COUNTER_BITS) + issuedIdCount++)
+          .setProducerId(
+              Math.multiplyExact(brokerEpoch, 1L << COUNTER_BITS)
+                  + Integer.toUnsignedLong(firstCounter + (int) issuedIdCount++))
           .setProducerEpoch((short) 0);
     }
     context.sendResponse(response);

@@ -34,6 +34,7 @@ public sealed interface ControllerRequest {
    * @param previousBrokerEpoch the epoch of the registration to replace, or 0 for none. The
    *     compare-and-set keeps a delayed request of an earlier process from replacing a later one.
    * @param walPosition the synced WAL position that recovery found
+   * @param lastLeaderEpoch the highest leader epoch in any log of the data directory, or -1
    * @param predecessors the earlier processes that the data directory knows of
    */
   @WireTag(1)
@@ -47,6 +48,7 @@ public sealed interface ControllerRequest {
       Endpoint internalEndpoint,
       String rack,
       long walPosition,
+      int lastLeaderEpoch,
       List<EndedIncarnation> predecessors,
       boolean lostSyncedData,
       FeatureRange supportedLevels)
@@ -61,9 +63,16 @@ public sealed interface ControllerRequest {
   @WireTag(3)
   record ShutDown(int brokerId, long brokerEpoch) implements ControllerRequest {}
 
-  /** Runs an encoded administrative request. */
+  /**
+   * Runs an encoded administrative request, at most once.
+   *
+   * @param sequence identifies the request among those of the process with {@code brokerEpoch}
+   * @param firstPendingSequence the sender will repeat no request with a lower sequence
+   */
   @WireTag(4)
-  record Administer(byte[] request) implements ControllerRequest {}
+  record Administer(
+      int brokerId, long brokerEpoch, long sequence, long firstPendingSequence, byte[] request)
+      implements ControllerRequest {}
 
   /** Asks for a commit offset that includes the outcome of any crash being decided. */
   @WireTag(5)

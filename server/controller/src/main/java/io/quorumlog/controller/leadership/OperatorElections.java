@@ -74,7 +74,8 @@ public final class OperatorElections {
       ClusterImage image, List<MetadataRecord> records, List<PartitionId> partitionIds) {
     List<RecoveryState> states = new ArrayList<>();
     for (PartitionId partitionId : partitionIds) {
-      int leaderEpoch = Objects.requireNonNull(image.getPartition(partitionId)).leaderEpoch() + 1;
+      int leaderEpoch =
+          image.getNextLeaderEpoch(Objects.requireNonNull(image.getPartition(partitionId)));
       states.add(new RecoveryState(partitionId, leaderEpoch, /* commitBound= */ null));
     }
     List<MetadataRecord> allRecords = new ArrayList<>(records);

@@ -72,7 +72,9 @@ public final class Registrations {
     }
     BrokerTransitions transitions = new BrokerTransitions(image, leaderCounts);
     transitions.registerBroker(registration, diskCheck instanceof DiskCheck.Verified);
-    List<MetadataRecord> records = new ArrayList<>(transitions.buildRecords());
+    List<MetadataRecord> records =
+        new ArrayList<>(EpochSkips.planRegistrationSkip(image, request.lastLeaderEpoch()));
+    records.addAll(transitions.buildRecords());
     if (!request.supportedLevels().equals(image.getFeatures().getBrokerRange(request.brokerId()))) {
       records.add(
           new MetadataRecord.SetBrokerFeatureRange(request.brokerId(), request.supportedLevels()));

@@ -183,6 +183,7 @@ final class PartitionModel {
                       ENDPOINT,
                       "",
                       broker.getDisk().walPosition(),
+                      /* lastLeaderEpoch= */ -1,
                       List.of(broker.predecessor),
                       false,
                       FeatureRange.createUpTo(FeatureLevels.LATEST)))

@@ -151,6 +151,7 @@ public final class QuorumMember {
         context.getEpoch(),
         election.getLeaderId(),
         log.getCommitOffset(),
+        context.getVoters().version(),
         context.getVoters().getIds().stream().map(this::describeVoter).toList(),
         leadership == null ? List.of() : leadership.getFollowers().describeNonVoters(),
         context.getVoters().witnessIds(),

@@ -163,6 +163,13 @@ final class VoterChanger {
           Outcome.VOTER_NOT_FOUND,
           "Controller %d is not among the voters %s.".formatted(voterId, voters.getIds()));
     }
+    if (voters.version() - change.baseVersion() >= 2) {
+      // An earlier attempt may have made the first of those changes, and another request undone it.
+      return new Result(
+          Outcome.REFUSED,
+          "The voters have changed to %s since this request began. Send it again if it still applies."
+              .formatted(voters.getIds()));
+    }
     if (voters.getSize() == (endpoint == null ? 1 : VoterSet.MAX_SIZE)) {
       return new Result(
           Outcome.REFUSED,

@@ -140,6 +140,7 @@ final class SimulatedBroker {
                     fleet.getEndpoint(),
                     "simulated",
                     0,
+                    /* lastLeaderEpoch= */ -1,
                     List.of(),
                     false,
                     FeatureRange.createUpTo(FeatureLevels.LATEST))));

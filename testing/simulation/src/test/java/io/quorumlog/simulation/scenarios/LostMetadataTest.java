@@ -1,0 +1,146 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.runtime.Disk;
+import io.quorumlog.simulated.SimulatedDisk;
+import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.check.Observation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All controllers return to a backup, while the brokers keep their records. */
+class LostMetadataTest {
+  private final Scenario scenario =
+      new Scenario(Scenario.createBuilder().brokerCount(3).setting("min.insync.replicas", 1));
+  private final List<ClusterNode> controllers = scenario.cluster.getControllers();
+  private final List<SimulatedDisk.Snapshot> backups = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesRecordsOfNewProducers(boolean areClocksSetBack) throws IOException {
+    backUpControllers();
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+    List<String> expectedValues = new ArrayList<>(produceWithNewProducers("before"));
+
+    restoreControllers(areClocksSetBack);
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+    expectedValues.addAll(produceWithNewProducers("after"));
+
+    scenario.assertReplicasHold(expectedValues);
+  }
+
+  @Test
+  void leadsAboveStoredEpochsAlthoughClocksAreSetBack() throws IOException {
+    backUpControllers();
+    scenario.startStoppedNodes();
+    for (int index = 0; index < 3; index++) {
+      scenario.waitUntilConverged();
+      int leaderId = scenario.waitForLeader();
+      scenario.crashAndFence(leaderId);
+      scenario.startBrokers(leaderId);
+    }
+    scenario.waitUntilConverged();
+    scenario.produceValues("before");
+    int lostEpoch = scenario.getState().leaderEpoch();
+
+    restoreControllers(/* areClocksSetBack= */ true);
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+    scenario.produceValues("after");
+
+    assertThat(scenario.getState().leaderEpoch()).isGreaterThan(lostEpoch);
+    scenario.assertReplicasHold("before", "after");
+  }
+
+  /** No running node knows that metadata was lost. */
+  @Test
+  void leadsAboveEpochsOfBrokerThatIsStillDown() throws IOException {
+    backUpControllers();
+    controllers.forEach(scenario::startNode);
+    scenario.startBrokers(2);
+    scenario.waitForLeaderOtherThan(1);
+    for (int index = 0; index < 3; index++) {
+      scenario.getMachine(2).crash();
+      scenario.startBrokers(2);
+      scenario.waitForLeader();
+    }
+    scenario.produceValues("lost");
+    int lostEpoch = scenario.getState().leaderEpoch();
+
+    restoreControllers(/* areClocksSetBack= */ false);
+    controllers.forEach(scenario::startNode);
+    scenario.startBrokers(1, 3);
+    scenario.cluster.waitUntil(
+        "broker 1 or 3 leads",
+        () ->
+            IntStream.of(1, 3)
+                    .mapToObj(brokerId -> scenario.cluster.getBroker(brokerId).findBrokerNode())
+                    .filter(broker -> broker != null && broker.isServingClients())
+                    .count()
+                == 2);
+    scenario.produceValues("kept");
+
+    assertThat(scenario.getLog(scenario.waitForLeader()).getLastEpoch()).isGreaterThan(lostEpoch);
+  }
+
+  /** Writes one record with a new producer id from each broker. */
+  private List<String> produceWithNewProducers(String prefix) {
+    List<String> values = Scenario.createValues(prefix, 3);
+    for (int index = 0; index < values.size(); index++) {
+      int brokerId = index + 1;
+      long producerId =
+          scenario
+              .<Long>callClient(callback -> scenario.client.createProducerId(brokerId, callback))
+              .getResult();
+      var batch =
+          scenario.createBatch(values.get(index), new Observation.ProducerSequence(producerId, 0));
+      assertThat(
+              scenario
+                  .startProduce(scenario.waitForLeader(), batch, false)
+                  .waitForResult()
+                  .isSuccess())
+          .isTrue();
+    }
+    return values;
+  }
+
+  private void backUpControllers() {
+    scenario.cluster.stopCheckingHistory();
+    crashAllNodes();
+    controllers.forEach(node -> backups.add(node.getMachine().getDisk().takeSnapshot()));
+  }
+
+  /** Follows "A node holds lost metadata" in docs/emergencies.md, which takes a minute here. */
+  private void restoreControllers(boolean areClocksSetBack) throws IOException {
+    crashAllNodes();
+    scenario.runForMillis(60_000);
+    scenario.cluster.resetImage();
+    for (int index = 0; index < controllers.size(); index++) {
+      controllers.get(index).getMachine().getDisk().restoreSnapshot(backups.get(index));
+      if (areClocksSetBack) {
+        controllers.get(index).getMachine().getClock().jumpWallClock(Duration.ofDays(-1));
+      }
+    }
+    for (ClusterNode broker : scenario.cluster.getBrokers()) {
+      Disk metadata = broker.getMachine().getDisk().openRoot().openDirectory("metadata");
+      for (String name : metadata.listFiles()) {
+        metadata.deleteFile(name);
+      }
+    }
+  }
+
+  private void crashAllNodes() {
+    scenario.cluster.getNodes().stream()
+        .filter(node -> node.getMachine().isRunning())
+        .forEach(node -> node.getMachine().crash());
+  }
+}
