@@ -46,7 +46,7 @@ public final class ConsumerMessages {
                 .sum())
         + (request.subscribedTopicRegex() == null
             ? 0
-            : TopicPatterns.estimateExpandedLength(request.subscribedTopicRegex()));
+            : TopicPatterns.estimateCompilationCost(request.subscribedTopicRegex()));
   }
 
   /** Returns the error response to a request that no group could accept, or null. */

@@ -12,7 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.apache.kafka.common.errors.InvalidRegularExpression;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Remembers which topics each regular expression matches, so that a name is matched against it
@@ -20,13 +23,15 @@ import org.jspecify.annotations.Nullable;
  * seen. Confined to the coordinator's worker.
  */
 final class PatternMatches {
+  private static final Logger LOG = LoggerFactory.getLogger(PatternMatches.class);
+
   /** Bounds the references and characters in the cache, to a few MiB. */
   private static final long MAX_WEIGHT = 1 << 20;
 
   private static final long ENTRY_WEIGHT = 50;
 
   /** Bounds a step, in instructions of the expression times characters of the matched names. */
-  private static final long MAX_STEP_COST = 4_000_000;
+  private static final long MAX_STEP_COST = 500_000;
 
   private final Map<String, Long> numbersByName = new HashMap<>();
   private final TreeMap<Long, String> namesByNumber = new TreeMap<>();
@@ -52,7 +57,10 @@ final class PatternMatches {
     private @Nullable Matches partialMatches;
     private long stepCost;
 
-    /** Each of {@code regexes} must be validated. */
+    /**
+     * One of {@code regexes} that is refused, as an earlier version may have stored it, matches
+     * nothing.
+     */
     Resolution(Collection<String> regexes) {
       remainingRegexes = new ArrayDeque<>(regexes);
     }
@@ -99,7 +107,16 @@ final class PatternMatches {
             .forEach(names::add);
       }
       if (endNumber < nextNumber) {
-        Pattern pattern = Pattern.compile(regex);
+        Pattern pattern;
+        stepCost += TopicPatterns.estimateCompilationCost(regex);
+        try {
+          pattern = TopicPatterns.compileRegex(regex);
+        } catch (InvalidRegularExpression e) {
+          if (previous == null) {
+            LOG.warn("A stored subscription matches no topic, because {}", e.getMessage());
+          }
+          return new Matches(names, nextNumber);
+        }
         long instructionCount = TopicPatterns.estimateExpandedLength(regex);
         for (Map.Entry<Long, String> topic : namesByNumber.tailMap(endNumber).entrySet()) {
           if (stepCost >= MAX_STEP_COST) {
