@@ -101,6 +101,13 @@ public final class CoordinatorSettings {
           Integer.MAX_VALUE,
           "The least growth of an offsets partition between two checkpoints, which let the log before them be deleted.");
 
+  public static final Setting<List<LogLimits.LogStart>> SALVAGED_LOGS =
+      new Setting<>(
+          "offsets.salvage.partitions",
+          "",
+          text -> Setting.parseList(text).stream().map(LogLimits.LogStart::parseLogStart).toList(),
+          "The offsets partitions without a complete checkpoint that may continue with the offsets they still hold, each as PARTITION:START_OFFSET from the broker's error.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           MIN_SESSION_TIMEOUT,
@@ -116,7 +123,8 @@ public final class CoordinatorSettings {
           WRITE_TIMEOUT,
           OFFSETS_RETENTION_MINUTES,
           RETENTION_CHECK_INTERVAL,
-          CHECKPOINT_INTERVAL_BYTES);
+          CHECKPOINT_INTERVAL_BYTES,
+          SALVAGED_LOGS);
 
   private CoordinatorSettings() {}
 
@@ -145,6 +153,9 @@ public final class CoordinatorSettings {
   }
 
   static LogLimits readLogLimits(Settings settings) {
-    return new LogLimits(settings.get(WRITE_TIMEOUT), settings.get(CHECKPOINT_INTERVAL_BYTES));
+    return new LogLimits(
+        settings.get(WRITE_TIMEOUT),
+        settings.get(CHECKPOINT_INTERVAL_BYTES),
+        settings.get(SALVAGED_LOGS));
   }
 }

@@ -16,6 +16,7 @@ import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.partition.CoordinatorEnvironment;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
+import io.quorumlog.coordinator.partition.RunningClock;
 import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.protocol.ApiBinding;
@@ -64,6 +65,7 @@ public final class GroupCoordinator {
         new CoordinatorEnvironment(
             runtime,
             loop,
+            new RunningClock(loop),
             background,
             memory,
             metadata,

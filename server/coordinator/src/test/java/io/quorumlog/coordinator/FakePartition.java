@@ -6,17 +6,27 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.coordinator.state.ConsumerMembership.Subscription;
+import io.quorumlog.coordinator.state.OffsetsLogRecord;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
+import io.quorumlog.storage.ReadableLog.EpochEnd;
+import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * holds one record.
  */
 final class FakePartition {
+  private static final WireCodec<OffsetsLogRecord> CODEC =
+      WireCodec.forType(OffsetsLogRecord.class);
+
   private final EventLoop loop;
   private final PartitionId partitionId;
   private final List<byte[]> batches = new ArrayList<>();
@@ -40,6 +53,9 @@ final class FakePartition {
   boolean confirmsLeadership = true;
 
   boolean belowMinIsr;
+
+  /** Selects the records whose append is refused, as an overloaded replica does. */
+  Predicate<OffsetsLogRecord> refusalCondition = _ -> false;
 
   FakePartition(EventLoop loop, PartitionId partitionId, int leaderId) {
     this.loop = loop;
@@ -101,6 +117,30 @@ final class FakePartition {
       var entry = callbacksByOffset.pollFirstEntry();
       entry.getValue().completeAppend(Errors.NONE, entry.getKey(), 0);
     }
+  }
+
+  /** Appends and commits {@code record} without a coordinator, as an earlier version may have. */
+  void storeRecord(OffsetsLogRecord record) {
+    batches.add(
+        Utils.toArray(
+            MemoryRecords.withRecords(
+                    batches.size(), Compression.NONE, new SimpleRecord(CODEC.encodeToBytes(record)))
+                .buffer()));
+    commitRecords(getUncommittedCount());
+  }
+
+  long getEndOffset() {
+    return batches.size();
+  }
+
+  void setStartOffset(long startOffset) {
+    this.startOffset = startOffset;
+  }
+
+  private static OffsetsLogRecord decodeRecord(ByteBuf batch) {
+    return CODEC.decodeFully(
+        Unpooled.wrappedBuffer(
+            MemoryRecords.readableRecords(batch.nioBuffer()).records().iterator().next().value()));
   }
 
   private void scheduleCommit() {
@@ -172,7 +212,7 @@ final class FakePartition {
 
     @Override
     public void appendBatch(ByteBuf batch, AppendCallback callback) {
-      if (!isLeader() || belowMinIsr) {
+      if (!isLeader() || belowMinIsr || refusalCondition.test(decodeRecord(batch))) {
         callback.completeAppend(
             isLeader() ? Errors.NOT_ENOUGH_REPLICAS : Errors.NOT_LEADER_OR_FOLLOWER, -1, -1);
         return;

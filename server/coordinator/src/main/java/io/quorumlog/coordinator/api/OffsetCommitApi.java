@@ -129,6 +129,7 @@ public final class OffsetCommitApi {
     // The record precedes that of any later generation, whose members therefore read it.
     shard.writeCommit(
         commit.record(),
+        request.retentionTimeMs(),
         source,
         writeError -> sendResponse(context, commit.response(), writeError));
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Reads the topics from the member metadata of the "consumer" protocol type. Every version begins
  * with a version number and the topic names.
  */
-final class ConsumerSubscriptions {
+public final class ConsumerSubscriptions {
 
   private ConsumerSubscriptions() {}
 
@@ -20,7 +20,7 @@ final class ConsumerSubscriptions {
    * Returns null if {@code protocolType} is another one, or {@code metadata} is missing or
    * malformed.
    */
-  static @Nullable Set<String> parseTopics(String protocolType, byte @Nullable [] metadata) {
+  public static @Nullable Set<String> parseTopics(String protocolType, byte @Nullable [] metadata) {
     if (metadata == null || !protocolType.equals(ConsumerMembership.PROTOCOL_TYPE)) {
       return null;
     }

@@ -5,8 +5,10 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.GroupStore;
+import io.quorumlog.coordinator.state.OffsetsLogRecord;
 import io.quorumlog.coordinator.state.OffsetsLogRecord.CheckpointChunk;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +24,12 @@ final class LogReplay {
   private static final byte[] NO_BYTES = {};
 
   private final long startOffset;
+
+  /** Every entry that was read while {@link #store} was null. */
   private final List<LogEntry> deferredEntries = new ArrayList<>();
+
   private final List<byte[]> checkpointChunks = new ArrayList<>();
+  private long collectedCheckpointOffset;
   private @Nullable GroupStore store;
   private long collectedBytes;
   private long lastCheckpointOffset;
@@ -53,34 +59,42 @@ final class LogReplay {
     return bytesSinceCheckpoint;
   }
 
+  /** Returns the entries that a missing checkpoint keeps from being applied. */
+  List<LogEntry> getDeferredEntries() {
+    return Collections.unmodifiableList(deferredEntries);
+  }
+
   void applyEntry(LogEntry entry) {
+    if (store == null) {
+      deferredEntries.add(entry);
+    }
     switch (entry.record()) {
-      case CheckpointChunk chunk -> collectChunk(chunk);
+      case CheckpointChunk chunk -> collectChunk(chunk, /* replacesState= */ false);
+      case OffsetsLogRecord.ReplacementChunk(CheckpointChunk chunk) ->
+          collectChunk(chunk, /* replacesState= */ true);
       case GroupRecord record -> {
         bytesSinceCheckpoint += entry.sizeBytes();
-        applyChange(entry, record);
+        if (store != null) {
+          store.applyRecord(record, entry.offset());
+        }
       }
     }
   }
 
-  private void applyChange(LogEntry entry, GroupRecord record) {
-    if (store == null) {
-      deferredEntries.add(entry);
-    } else {
-      store.applyRecord(record, entry.offset());
-    }
-  }
-
-  private void collectChunk(CheckpointChunk chunk) {
-    // The chunks of a checkpoint are consecutive. A leader change can cut off the last ones.
-    if (chunk.chunkIndex() != checkpointChunks.size()) {
+  private void collectChunk(CheckpointChunk chunk, boolean replacesState) {
+    // A leader change can cut off the last chunks. Logs of earlier versions can also lack the first
+    // ones, so the index alone does not show which checkpoint a chunk continues.
+    if (chunk.chunkIndex() != checkpointChunks.size()
+        || chunk.checkpointOffset() != collectedCheckpointOffset) {
       checkpointChunks.clear();
       if (chunk.chunkIndex() != 0) {
         return;
       }
     }
+    collectedCheckpointOffset = chunk.checkpointOffset();
     // A replay that has its state needs only the checkpoint's size.
-    checkpointChunks.add(store == null ? chunk.bytes() : NO_BYTES);
+    boolean needsState = store == null || replacesState;
+    checkpointChunks.add(needsState ? chunk.bytes() : NO_BYTES);
     collectedBytes = (chunk.chunkIndex() == 0 ? 0 : collectedBytes) + chunk.bytes().length;
     if (checkpointChunks.size() < chunk.chunkCount()) {
       return;
@@ -90,12 +104,12 @@ final class LogReplay {
     lastCheckpointOffset = chunk.checkpointOffset();
     lastCheckpointBytes = collectedBytes;
     bytesSinceCheckpoint = 0;
-    if (store == null && lastCheckpointOffset >= startOffset) {
+    if (needsState && lastCheckpointOffset >= startOffset) {
       store = GroupStore.decodeCheckpoint(ByteBufUtil.getBytes(checkpoint));
       for (LogEntry entry : deferredEntries) {
         if (entry.offset() >= lastCheckpointOffset
             && entry.record() instanceof GroupRecord record) {
-          applyChange(entry, record);
+          store.applyRecord(record, entry.offset());
         }
       }
       deferredEntries.clear();

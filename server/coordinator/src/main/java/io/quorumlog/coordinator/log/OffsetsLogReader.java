@@ -94,6 +94,10 @@ public final class OffsetsLogReader {
     }
   }
 
+  public boolean isStopped() {
+    return stopped;
+  }
+
   public void stop() {
     stopped = true;
   }

@@ -2,12 +2,9 @@ package io.quorumlog.coordinator.log;
 
 import io.quorumlog.coordinator.group.BackgroundWork;
 import io.quorumlog.coordinator.state.GroupStore;
-import io.quorumlog.coordinator.state.OffsetsLogRecord;
 import io.quorumlog.replication.Replica;
+import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
-import io.quorumlog.runtime.SliceScheduler;
-import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * Keeps an offsets log bounded: the leader writes the committed state into the log, and deletes the
@@ -19,21 +16,20 @@ import java.util.stream.IntStream;
  */
 public final class OffsetsLogTrimmer {
   /** Limits checkpoints to a fifth of the bytes written. */
-  private static final int GROWTH_FACTOR = 4;
-
-  private static final int MAX_CHUNK_BYTES = 256 << 10;
+  static final int GROWTH_FACTOR = 4;
 
   private final NodeRuntime runtime;
   private final BackgroundWork background;
   private final Replica replica;
   private final OffsetsLogReader reader;
-  private final OffsetsLogWriter writer;
+  private final CheckpointWriter checkpointWriter;
   private final int intervalBytes;
   private boolean writing;
   private boolean deleting;
 
   public OffsetsLogTrimmer(
       NodeRuntime runtime,
+      EventLoop loop,
       BackgroundWork background,
       Replica replica,
       OffsetsLogReader reader,
@@ -43,7 +39,7 @@ public final class OffsetsLogTrimmer {
     this.background = background;
     this.replica = replica;
     this.reader = reader;
-    this.writer = writer;
+    checkpointWriter = new CheckpointWriter(runtime, loop, background.slices(), writer, limits);
     intervalBytes = limits.checkpointIntervalBytes();
   }
 
@@ -68,7 +64,9 @@ public final class OffsetsLogTrimmer {
           .worker()
           .computeResult(
               store.captureCheckpoint(),
-              checkpoint -> writeCheckpoint(checkpoint, checkpointOffset));
+              checkpoint ->
+                  checkpointWriter.writeCheckpoint(
+                      checkpoint, checkpointOffset, chunk -> chunk, () -> writing = false));
     }
   }
 
@@ -79,37 +77,11 @@ public final class OffsetsLogTrimmer {
 
   private boolean isCheckpointDue() {
     LogReplay replay = reader.getReplay();
+    // An earlier version may have deleted the log behind an incomplete checkpoint.
+    boolean lacksCheckpoint = replay.getLastCheckpointOffset() < replica.getLog().getStartOffset();
     return !writing
-        && replay.getBytesSinceCheckpoint()
-            >= Math.max(intervalBytes, GROWTH_FACTOR * replay.getLastCheckpointBytes());
-  }
-
-  private void writeCheckpoint(byte[] checkpoint, long checkpointOffset) {
-    // A small interval also gives small chunks, so that simulations cover incomplete checkpoints.
-    int chunkBytes =
-        Math.min(
-            MAX_CHUNK_BYTES,
-            Math.max(intervalBytes / GROWTH_FACTOR, Math.ceilDiv(checkpoint.length, 16)));
-    int chunkCount = Math.ceilDiv(checkpoint.length, chunkBytes);
-    background
-        .slices()
-        .<Integer>processItems(
-            IntStream.range(0, chunkCount).boxed().toList(),
-            chunkIndex -> {
-              int startIndex = chunkIndex * chunkBytes;
-              byte[] bytes =
-                  Arrays.copyOfRange(
-                      checkpoint, startIndex, Math.min(checkpoint.length, startIndex + chunkBytes));
-              writer.writeRecord(
-                  new OffsetsLogRecord.CheckpointChunk(
-                      checkpointOffset, chunkIndex, chunkCount, bytes),
-                  _ -> {
-                    if (chunkIndex == chunkCount - 1) {
-                      writing = false;
-                    }
-                  });
-              return SliceScheduler.UNITS_PER_SLICE * bytes.length / MAX_CHUNK_BYTES;
-            },
-            () -> {});
+        && (lacksCheckpoint
+            || replay.getBytesSinceCheckpoint()
+                >= Math.max(intervalBytes, GROWTH_FACTOR * replay.getLastCheckpointBytes()));
   }
 }

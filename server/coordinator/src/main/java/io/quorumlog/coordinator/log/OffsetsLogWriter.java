@@ -43,20 +43,23 @@ public final class OffsetsLogWriter {
    *
    * @param callback receives NONE, INVALID_COMMIT_OFFSET_SIZE, or one of NOT_COORDINATOR and
    *     COORDINATOR_NOT_AVAILABLE, after which the record may still be committed
+   * @return false if the record was refused, and so is not in the log
    */
-  public void writeRecord(OffsetsLogRecord record, Consumer<Errors> callback) {
+  public boolean writeRecord(OffsetsLogRecord record, Consumer<Errors> callback) {
     ByteBuf batch = LogEntry.encodeBatch(record, loop.getWallClockMillis());
     Errors refusal = checkCapacity(batch);
     if (refusal != Errors.NONE) {
       loop.execute(() -> callback.accept(refusal));
-      return;
+      return false;
     }
+    long endOffset = replica.getLog().getEndOffset();
     PendingWrite write = new PendingWrite(loop.getNanos() + timeoutNanos, callback);
     pendingWrites.add(write);
     scheduleTimeout();
     appending = true;
     replica.appendBatch(batch, write);
     appending = false;
+    return replica.getLog().getEndOffset() > endOffset;
   }
 
   /**
@@ -70,9 +73,7 @@ public final class OffsetsLogWriter {
               callback.accept(closed ? Errors.NOT_COORDINATOR : Errors.COORDINATOR_NOT_AVAILABLE));
       return;
     }
-    long endOffset = replica.getLog().getEndOffset();
-    writeRecord(record, callback);
-    changeRefused = replica.getLog().getEndOffset() == endOffset;
+    changeRefused = !writeRecord(record, callback);
   }
 
   /** Reports the writes at the head of the queue that have failed or have been applied. */
@@ -86,6 +87,10 @@ public final class OffsetsLogWriter {
       }
       pendingWrites.removeFirst().callback.accept(outcome);
     }
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   /** Fails all pending and later writes. */

@@ -15,6 +15,7 @@ import java.time.Duration;
 public record CoordinatorEnvironment(
     NodeRuntime runtime,
     EventLoop loop,
+    RunningClock runningClock,
     BackgroundWork background,
     GroupMemory memory,
     MetadataView metadata,

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
@@ -75,6 +76,7 @@ public final class CoordinatorShard implements GroupHost {
     trimmer =
         new OffsetsLogTrimmer(
             environment.runtime(),
+            environment.loop(),
             environment.background(),
             replica,
             reader,
@@ -205,9 +207,14 @@ public final class CoordinatorShard implements GroupHost {
   /**
    * Writes {@code commit} as {@link OffsetsLogWriter#writeRecord} describes, or reports {@link
    * GroupMemory#EXHAUSTED}.
+   *
+   * @param retentionMillis how long the offsets must be kept, or at most 0 for the broker's setting
    */
   public void writeCommit(
-      GroupRecord.CommitOffsets commit, CommitOrder.Source source, Consumer<Errors> callback) {
+      GroupRecord.CommitOffsets commit,
+      long retentionMillis,
+      CommitOrder.Source source,
+      Consumer<Errors> callback) {
     long growthBytes = store.estimateGrowthBytes(commit);
     if (!environment.memory().admitGrowth(commit.groupId(), growthBytes)) {
       environment.loop().execute(() -> callback.accept(GroupMemory.EXHAUSTED));
@@ -216,7 +223,9 @@ public final class CoordinatorShard implements GroupHost {
     environment.memory().addUsage(growthBytes);
     commitOrder.startCommit(commit, source);
     writer.writeRecord(
-        commit,
+        retentionMillis > 0
+            ? new GroupRecord.CommitOffsetsWithRetention(commit, retentionMillis)
+            : commit,
         error -> {
           environment.memory().addUsage(-growthBytes);
           commitOrder.finishCommit(commit.groupId());
@@ -260,6 +269,11 @@ public final class CoordinatorShard implements GroupHost {
 
   @Override
   public void writeMembership(GroupRecord record, Consumer<Errors> callback) {
+    List<UUID> subscribedTopicIds = retention.selectSubscribedAgingTopics(record);
+    if (!subscribedTopicIds.isEmpty()) {
+      // If the log refuses this record, it also refuses the next one, which reports the error.
+      writer.writeChange(new GroupRecord.ResetAges(record.groupId(), subscribedTopicIds), _ -> {});
+    }
     writer.writeChange(
         record,
         error -> {

@@ -5,18 +5,22 @@ import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.TopicImage;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Writes the records that expire one shard's unused offsets and remove those of deleted topics. The
  * next check repeats a failed write.
  *
- * <p>No wall clock is read. Each check adds the monotonic time since the previous one to ages that
- * are kept in the log, so only time with a coordinator counts, and a coordinator change forgets
- * less than one check interval of it.
+ * <p>No wall clock is read. Each check adds the {@linkplain RunningClock running time} since the
+ * previous one to ages that are kept in the log, so only time with a coordinator counts, and a
+ * coordinator change forgets less than one check interval of it.
  */
 final class OffsetRetention {
   /** The units of {@link SliceScheduler} that writing a record costs. */
@@ -24,6 +28,7 @@ final class OffsetRetention {
 
   private final CoordinatorShard shard;
   private final CoordinatorEnvironment environment;
+  private final Map<String, PendingAging> pendingAgings = new HashMap<>();
   private long lastAgingNanos;
   private boolean sweepRunning;
   private boolean sweepDue;
@@ -32,7 +37,7 @@ final class OffsetRetention {
   OffsetRetention(CoordinatorShard shard, CoordinatorEnvironment environment) {
     this.shard = shard;
     this.environment = environment;
-    lastAgingNanos = environment.loop().getNanos();
+    lastAgingNanos = environment.runningClock().getNanos();
   }
 
   /**
@@ -46,13 +51,29 @@ final class OffsetRetention {
     startDueSweep();
   }
 
+  /**
+   * Returns the topics that have an age, or are about to get one, and that a member in {@code
+   * change} subscribes to. A check alone would miss a member that leaves before the next one.
+   */
+  List<UUID> selectSubscribedAgingTopics(GroupRecord change) {
+    StoredGroup stored = shard.getStore().getGroup(change.groupId());
+    PendingAging pending = pendingAgings.get(change.groupId());
+    Set<UUID> pendingTopicIds = pending == null ? Set.of() : pending.topicIds;
+    if (stored == null || (stored.getAgesMillis().isEmpty() && pendingTopicIds.isEmpty())) {
+      return List.of();
+    }
+    Set<UUID> agingTopicIds = new HashSet<>(pendingTopicIds);
+    agingTopicIds.addAll(stored.getAgesMillis().keySet());
+    return RecordSubscriptions.selectSubscribedTopics(change, agingTopicIds, shard.getImage());
+  }
+
   private void startDueSweep() {
     if (sweepRunning || !sweepDue) {
       return;
     }
     boolean includesAging = agingDue;
     long elapsedMillis =
-        TimeUnit.NANOSECONDS.toMillis(environment.loop().getNanos() - lastAgingNanos);
+        TimeUnit.NANOSECONDS.toMillis(environment.runningClock().getNanos() - lastAgingNanos);
     sweepRunning = true;
     sweepDue = false;
     agingDue = false;
@@ -68,7 +89,7 @@ final class OffsetRetention {
             () -> {
               sweepRunning = false;
               if (includesAging) {
-                lastAgingNanos = environment.loop().getNanos();
+                lastAgingNanos = environment.runningClock().getNanos();
                 shard.getCommitOrder().removeObsoleteSources();
               }
               startDueSweep();
@@ -99,14 +120,18 @@ final class OffsetRetention {
     }
     long retentionMillis = environment.offsetsRetention().toMillis();
     if (unusedTopicIds.stream()
-        .map(stored.getAgesMillis()::get)
-        .anyMatch(ageMillis -> ageMillis != null && ageMillis + elapsedMillis >= retentionMillis)) {
+        .anyMatch(
+            topicId -> {
+              Long ageMillis = stored.getAgesMillis().get(topicId);
+              return ageMillis != null
+                  && ageMillis + elapsedMillis
+                      >= stored.getRetentionMillis(topicId, retentionMillis);
+            })) {
       environment.runtime().countEvent("coordinator.offsets_expired");
     }
-    shard.writeRecord(
-        new GroupRecord.AgeOffsets(
-            stored.getGroupId(), unusedTopicIds, elapsedMillis, retentionMillis),
-        _ -> {});
+    String groupId = stored.getGroupId();
+    var aging = new GroupRecord.AgeOffsets(groupId, unusedTopicIds, elapsedMillis, retentionMillis);
+    pendingAgings.computeIfAbsent(groupId, _ -> new PendingAging()).writeRecord(aging);
     return 2 * WRITE_UNITS;
   }
 
@@ -121,5 +146,26 @@ final class OffsetRetention {
             .filter(topic -> topic != null && !subscribedTopics.contains(topic.getName()))
             .map(TopicImage::getId)
             .toList();
+  }
+
+  /**
+   * A group's {@link GroupRecord.AgeOffsets} that are not known to be applied. One whose write has
+   * failed may still be.
+   */
+  private final class PendingAging {
+    final Set<UUID> topicIds = new HashSet<>();
+    private int writeCount;
+
+    void writeRecord(GroupRecord.AgeOffsets aging) {
+      topicIds.addAll(aging.unusedTopicIds());
+      int writeNumber = ++writeCount;
+      shard.writeRecord(
+          aging,
+          error -> {
+            if (error == Errors.NONE && writeNumber == writeCount) {
+              pendingAgings.remove(aging.groupId());
+            }
+          });
+    }
   }
 }

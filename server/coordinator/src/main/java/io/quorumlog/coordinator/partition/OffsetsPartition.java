@@ -1,6 +1,8 @@
 package io.quorumlog.coordinator.partition;
 
+import io.quorumlog.coordinator.log.LogLimits;
 import io.quorumlog.coordinator.log.OffsetsLogReader;
+import io.quorumlog.coordinator.log.OffsetsLogSalvage;
 import io.quorumlog.coordinator.state.GroupStore;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.ReadableLog;
@@ -21,6 +23,7 @@ final class OffsetsPartition implements Replica.Listener {
   private final OffsetsLogReader reader;
   private Replica.@Nullable Subscription subscription;
   private @Nullable CoordinatorShard shard;
+  private @Nullable OffsetsLogSalvage salvage;
   private long chargedBytes;
   private int lastReportedEpoch = ReadableLog.NO_EPOCH;
 
@@ -69,6 +72,7 @@ final class OffsetsPartition implements Replica.Listener {
 
   @Override
   public void handleRoleChange(Replica changedReplica) {
+    stopSalvage();
     if (shard != null && !shard.isCurrent()) {
       closeShard(Errors.NOT_COORDINATOR);
     }
@@ -83,6 +87,7 @@ final class OffsetsPartition implements Replica.Listener {
       subscription = null;
     }
     reader.stop();
+    stopSalvage();
     updateMemoryUsage();
     closeShard(Errors.NOT_COORDINATOR);
   }
@@ -117,17 +122,47 @@ final class OffsetsPartition implements Replica.Listener {
 
   private void openShard() {
     GroupStore store = reader.getStore();
+    var logStart =
+        new LogLimits.LogStart(
+            replica.getPartitionId().partitionIndex(), replica.getLog().getStartOffset());
     if (store != null) {
+      stopSalvage();
       shard =
           CoordinatorShard.openShard(
               environment, replica, reader, store, this::handleMembershipWriteFailure);
+    } else if (environment.logLimits().salvagedLogs().contains(logStart) && !reader.isStopped()) {
+      startSalvage();
     } else if (lastReportedEpoch != replica.getLeaderEpoch()) {
       lastReportedEpoch = replica.getLeaderEpoch();
       environment.runtime().countEvent("coordinator.checkpoint_missing");
       LOG.error(
-          "Offsets partition {} has no checkpoint that covers startOffset={}; its groups are unavailable",
+          "Offsets partition {} has no checkpoint that covers startOffset={}; its groups are unavailable. To continue with the offsets that remain, set offsets.salvage.partitions={}:{} (see docs/emergencies.md)",
           replica.getPartitionId(),
-          replica.getLog().getStartOffset());
+          logStart.startOffset(),
+          logStart.partitionIndex(),
+          logStart.startOffset());
+    }
+  }
+
+  private void startSalvage() {
+    if (salvage == null) {
+      environment.runtime().countEvent("coordinator.salvage_started");
+      salvage =
+          new OffsetsLogSalvage(
+              environment.runtime(),
+              environment.loop(),
+              environment.background(),
+              replica,
+              reader,
+              environment.logLimits());
+      salvage.writeSalvagedState();
+    }
+  }
+
+  private void stopSalvage() {
+    if (salvage != null) {
+      salvage.cancelWrites();
+      salvage = null;
     }
   }
 

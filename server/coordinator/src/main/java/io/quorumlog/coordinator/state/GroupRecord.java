@@ -14,6 +14,16 @@ public sealed interface GroupRecord extends OffsetsLogRecord {
   @WireTag(2)
   record CommitOffsets(String groupId, List<TopicOffsets> topics) implements GroupRecord {}
 
+  /** Like {@code commit}, from a request that states how long its offsets must be kept. */
+  @WireTag(15)
+  record CommitOffsetsWithRetention(CommitOffsets commit, long retentionMillis)
+      implements GroupRecord {
+    @Override
+    public String groupId() {
+      return commit.groupId();
+    }
+  }
+
   /** Removes the offsets of single partitions. */
   @WireTag(13)
   record DeleteOffsetsV2(String groupId, PartitionSet partitions) implements GroupRecord {}
@@ -75,8 +85,8 @@ public sealed interface GroupRecord extends OffsetsLogRecord {
   /**
    * Adds {@code elapsedMillis} to the age of each of {@code unusedTopicIds} that has one, starts
    * the age of the others at 0, and removes the age of all remaining topics. It then removes the
-   * offsets that have reached {@code retentionMillis}, and the group if it has neither offsets nor
-   * members.
+   * offsets that have reached both {@code retentionMillis} and the retention of their commit, and
+   * the group if it has neither offsets nor members.
    *
    * <p>A commit removes its topics' ages, so one that was in flight when the leader wrote this
    * record is kept.
@@ -85,6 +95,10 @@ public sealed interface GroupRecord extends OffsetsLogRecord {
   record AgeOffsets(
       String groupId, List<UUID> unusedTopicIds, long elapsedMillis, long retentionMillis)
       implements GroupRecord {}
+
+  /** Removes the ages of topics that have gained a subscriber. */
+  @WireTag(16)
+  record ResetAges(String groupId, List<UUID> topicIds) implements GroupRecord {}
 
   /** Sets for how long members have sent no request to any coordinator. 0 means that they have. */
   @WireTag(10)

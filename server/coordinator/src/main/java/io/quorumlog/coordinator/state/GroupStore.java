@@ -26,6 +26,10 @@ public final class GroupStore {
     /** Has the ages of unused offsets in place of wall-clock times. */
     @WireTag(2)
     record Version2(List<StoredGroup.SnapshotV2> groups) implements Checkpoint {}
+
+    /** Adds the retention periods that commits have requested. */
+    @WireTag(3)
+    record Version3(List<StoredGroup.SnapshotV3> groups) implements Checkpoint {}
   }
 
   /** Restores a store from the result of {@link #captureCheckpoint}. */
@@ -38,6 +42,10 @@ public final class GroupStore {
       case Checkpoint.Version2(List<StoredGroup.SnapshotV2> groups) ->
           groups.forEach(
               snapshot -> store.groupsById.put(snapshot.groupId(), new StoredGroup(snapshot)));
+      case Checkpoint.Version3(List<StoredGroup.SnapshotV3> groups) ->
+          groups.forEach(
+              snapshot ->
+                  store.groupsById.put(snapshot.state().groupId(), new StoredGroup(snapshot)));
     }
     store.heapBytes = store.getGroups().stream().mapToLong(StoredGroup::estimateHeapBytes).sum();
     return store;
@@ -46,7 +54,7 @@ public final class GroupStore {
   /** Captures the state without copying any offset. The result encodes it later, on any thread. */
   public Supplier<byte[]> captureCheckpoint() {
     var checkpoint =
-        new Checkpoint.Version2(
+        new Checkpoint.Version3(
             groupsById.values().stream().map(StoredGroup::createSnapshot).toList());
     return () -> CHECKPOINT_CODEC.encodeToBytes(checkpoint);
   }
@@ -98,9 +106,12 @@ public final class GroupStore {
     }
     switch (record) {
       case GroupRecord.CommitOffsets commit -> {
-        group.putOffsets(commit.topics());
+        group.putOffsets(commit.topics(), 0);
         group.recordActivity(logOffset);
       }
+      case GroupRecord.CommitOffsetsWithRetention retained ->
+          group.putOffsets(retained.commit().topics(), retained.retentionMillis());
+      case GroupRecord.ResetAges reset -> group.resetAges(reset.topicIds());
       case GroupRecord.SetMembership change -> {
         group.setMembership(change.membership());
         group.recordActivity(logOffset);
@@ -138,6 +149,7 @@ public final class GroupStore {
 
   private static boolean createsGroup(GroupRecord record) {
     return record instanceof GroupRecord.CommitOffsets
+        || record instanceof GroupRecord.CommitOffsetsWithRetention
         || record instanceof GroupRecord.SetMembership
         || record instanceof GroupRecord.ChangeConsumerMembers
         || record instanceof GroupRecord.ChangeMixedMembers;

@@ -6,7 +6,8 @@ import io.quorumlog.common.wire.WireTag;
  * The value of one record in an offsets partition. The tag is its version: a new layout gets a new
  * tag.
  */
-public sealed interface OffsetsLogRecord permits GroupRecord, OffsetsLogRecord.CheckpointChunk {
+public sealed interface OffsetsLogRecord
+    permits GroupRecord, OffsetsLogRecord.CheckpointChunk, OffsetsLogRecord.ReplacementChunk {
   /**
    * A part of an encoded {@link GroupStore}.
    *
@@ -16,4 +17,8 @@ public sealed interface OffsetsLogRecord permits GroupRecord, OffsetsLogRecord.C
   @WireTag(1)
   record CheckpointChunk(long checkpointOffset, int chunkIndex, int chunkCount, byte[] bytes)
       implements OffsetsLogRecord {}
+
+  /** A part of a salvaged state. Once complete, it replaces any state that a replica has. */
+  @WireTag(14)
+  record ReplacementChunk(CheckpointChunk chunk) implements OffsetsLogRecord {}
 }

@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.state;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,6 +21,9 @@ public final class StoredGroup {
 
   /** For how long each topic has had no commit and no subscriber. A topic in use has no entry. */
   private final Map<UUID, Long> agesMillis = new TreeMap<>();
+
+  /** The longest retention that a commit has requested for one of each topic's offsets, if any. */
+  private final Map<UUID, Long> retentionsMillis = new TreeMap<>();
 
   private Membership membership = ClassicMembership.NONE;
 
@@ -54,6 +58,9 @@ public final class StoredGroup {
       List<TopicOffsets> topics,
       Map<UUID, Long> agesMillis) {}
 
+  /** A group's entry in a checkpoint of version 3. */
+  record SnapshotV3(SnapshotV2 state, Map<UUID, Long> retentionsMillis) {}
+
   StoredGroup(String groupId) {
     this.groupId = groupId;
   }
@@ -73,8 +80,13 @@ public final class StoredGroup {
     this(snapshot.groupId());
     setMembership(snapshot.membership());
     silencesMillis.putAll(snapshot.silencesMillis());
-    putOffsets(snapshot.topics());
+    putOffsets(snapshot.topics(), 0);
     agesMillis.putAll(snapshot.agesMillis());
+  }
+
+  StoredGroup(SnapshotV3 snapshot) {
+    this(snapshot.state());
+    retentionsMillis.putAll(snapshot.retentionsMillis());
   }
 
   public String getGroupId() {
@@ -92,6 +104,14 @@ public final class StoredGroup {
   /** Returns the age of each unused topic, as {@link GroupRecord.AgeOffsets} defines it. */
   public Map<UUID, Long> getAgesMillis() {
     return Collections.unmodifiableMap(agesMillis);
+  }
+
+  /**
+   * Returns the age at which a topic's offsets expire. A commit can only extend {@code
+   * defaultMillis}.
+   */
+  public long getRetentionMillis(UUID topicId, long defaultMillis) {
+    return Math.max(defaultMillis, retentionsMillis.getOrDefault(topicId, 0L));
   }
 
   /** Returns for how long a member is recorded to have sent no request, or 0. */
@@ -220,16 +240,36 @@ public final class StoredGroup {
           && agesMillis.compute(
                   topicId,
                   (_, ageMillis) -> ageMillis == null ? 0 : ageMillis + aging.elapsedMillis())
-              >= aging.retentionMillis()) {
+              >= getRetentionMillis(topicId, aging.retentionMillis())) {
         removeTopic(topicId);
       }
     }
   }
 
-  void putOffsets(List<TopicOffsets> topics) {
+  void resetAges(List<UUID> topicIds) {
+    topicIds.forEach(agesMillis::remove);
+  }
+
+  /** {@code retentionMillis} is 0 if the commit requests none. */
+  void putOffsets(List<TopicOffsets> topics, long retentionMillis) {
     for (TopicOffsets topic : topics) {
       agesMillis.remove(topic.topicId());
       changeOffsets(topic.topicId(), offsets -> offsets.putOffsets(topic));
+      updateRetention(topic, retentionMillis);
+    }
+  }
+
+  /** A topic expires as a whole, so only a commit of all its offsets can shorten its retention. */
+  private void updateRetention(TopicOffsets update, long retentionMillis) {
+    OffsetTable offsets = offsetsByTopic.get(update.topicId());
+    long previousMillis = getRetentionMillis(update.topicId(), 0);
+    if (offsets == null || retentionMillis == previousMillis) {
+      return;
+    }
+    if (retentionMillis > previousMillis
+        || Arrays.stream(update.partitionIndexes()).distinct().count() == offsets.getRowCount()) {
+      retentionsMillis.compute(
+          update.topicId(), (_, _) -> retentionMillis > 0 ? retentionMillis : null);
     }
   }
 
@@ -248,15 +288,18 @@ public final class StoredGroup {
     OffsetTable offsets = offsetsByTopic.remove(topicId);
     offsetBytes -= offsets == null ? 0 : offsets.estimateHeapBytes();
     agesMillis.remove(topicId);
+    retentionsMillis.remove(topicId);
   }
 
-  SnapshotV2 createSnapshot() {
-    return new SnapshotV2(
-        groupId,
-        getMembership(),
-        new TreeMap<>(silencesMillis),
-        takeSnapshots(),
-        new TreeMap<>(agesMillis));
+  SnapshotV3 createSnapshot() {
+    return new SnapshotV3(
+        new SnapshotV2(
+            groupId,
+            getMembership(),
+            new TreeMap<>(silencesMillis),
+            takeSnapshots(),
+            new TreeMap<>(agesMillis)),
+        new TreeMap<>(retentionsMillis));
   }
 
   private void changeOffsets(UUID topicId, Consumer<OffsetTable> change) {
