@@ -44,7 +44,8 @@ public record VersionedFile<T>(String name, int formatVersion, WireCodec<T> code
   /**
    * Returns the stored value, or null if the file is absent. Blocks.
    *
-   * @throws MalformedMessageException if the file is damaged
+   * @throws MalformedMessageException if the file is damaged; its cause is an {@link IOException}
+   *     if a sector is unreadable
    * @throws StartupException if the file has another format version
    */
   public @Nullable T read(Disk disk) throws IOException {
@@ -60,7 +61,12 @@ public record VersionedFile<T>(String name, int formatVersion, WireCodec<T> code
     byte[] bytes;
     try (DiskFile file = disk.openFile(name)) {
       bytes = new byte[Math.toIntExact(file.getSizeBytes())];
-      file.read(0, ByteBuffer.wrap(bytes));
+      try {
+        file.readWithRetries(0, ByteBuffer.wrap(bytes));
+      } catch (IOException e) {
+        throw new MalformedMessageException(
+            "cannot read %s/%s: %s".formatted(disk.getPath(), name, e.getMessage()), e);
+      }
     }
     ByteBuf contents = Unpooled.wrappedBuffer(bytes);
     int checksumIndex = bytes.length - Integer.BYTES;

@@ -29,6 +29,9 @@ final class FileContents {
   /** The inverted bits of each byte that has not been overwritten since, by position. */
   private final TreeMap<Long, Integer> flippedBits = new TreeMap<>();
 
+  /** The sectors whose reads fail until they are overwritten whole or truncated. */
+  private final BitSet badSectors = new BitSet();
+
   private long sizeBytes;
   private long durableSizeBytes;
 
@@ -55,6 +58,9 @@ final class FileContents {
       int index = getSectorIndex(position);
       int offset = (int) (position % SECTOR_BYTES);
       int length = Math.min(source.remaining(), SECTOR_BYTES - offset);
+      if (length == SECTOR_BYTES) {
+        badSectors.clear(index);
+      }
       boolean isHole = cachedSectors[index] == null && durableSectors[index] == null;
       if (isHole && startsWithZeros(source, length)) {
         source.position(source.position() + length);
@@ -75,6 +81,7 @@ final class FileContents {
     }
     if (newSizeBytes < sizeBytes) {
       zeroFrom(newSizeBytes);
+      badSectors.clear(getSectorIndex(newSizeBytes + SECTOR_BYTES - 1), cachedSectors.length);
     }
     sizeBytes = newSizeBytes;
   }
@@ -155,6 +162,15 @@ final class FileContents {
       sector[(int) (position % SECTOR_BYTES)] ^= (byte) (1 << bitIndex);
       sectors[index] = sector;
     }
+  }
+
+  void markBadSector(long position) {
+    badSectors.set(getSectorIndex(position));
+  }
+
+  boolean hasBadSector(long position, int length) {
+    int index = badSectors.nextSetBit(getSectorIndex(position));
+    return index >= 0 && (long) index * SECTOR_BYTES < position + length;
   }
 
   /** Returns the position after the last byte that is not zero. */

@@ -176,7 +176,7 @@ public final class SimulatedDisk {
     return replacementCount;
   }
 
-  /** Returns whether {@link #flipBit} or {@link #truncateFile} has ever been called. */
+  /** Returns whether a file was ever damaged by one of the methods below. */
   public boolean wasCorrupted() {
     return corrupted;
   }
@@ -215,6 +215,13 @@ public final class SimulatedDisk {
     corrupted = true;
     FileContents file = getFile(path);
     file.flipBit(Objects.checkIndex(position, file.getSizeBytes()), random.nextInt(Byte.SIZE));
+  }
+
+  /** Makes every read of the sector at {@code position} fail, until that sector is replaced. */
+  public void markBadSector(String path, long position) {
+    corrupted = true;
+    FileContents file = getFile(path);
+    file.markBadSector(Objects.checkIndex(position, file.getSizeBytes()));
   }
 
   /** Durably cuts a file to {@code sizeBytes}. */

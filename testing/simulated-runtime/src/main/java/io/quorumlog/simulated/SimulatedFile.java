@@ -30,6 +30,9 @@ final class SimulatedFile implements DiskFile {
           "cannot read %d bytes at position %d of a file of %d bytes"
               .formatted(target.remaining(), position, contents.getSizeBytes()));
     }
+    if (contents.hasBadSector(position, target.remaining())) {
+      throw new IOException("Input/output error (injected into a sector)");
+    }
     disk.countTransfer(target.remaining(), 0);
     contents.read(position, target);
   }

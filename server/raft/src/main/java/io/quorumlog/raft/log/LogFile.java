@@ -108,8 +108,7 @@ final class LogFile {
     }
     ByteBuffer bytes;
     try (DiskFile file = disk.openFile(NAME)) {
-      bytes = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));
-      file.read(0, bytes);
+      bytes = file.readIntactPrefix(Math.toIntExact(file.getSizeBytes()));
     }
     if (!Checksums.isValid(bytes, 0, FILE_HEADER_BYTES)) {
       return null;

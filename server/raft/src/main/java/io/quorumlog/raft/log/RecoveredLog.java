@@ -74,6 +74,10 @@ record RecoveredLog(
       QuorumState.FILE.write(disk, state);
     }
 
+    if (marker.equals(SyncMarker.UNKNOWN) && markerFile.getSizeBytes() > 0) {
+      // The kernel reads a page before it changes a part of it, which a bad sector would fail.
+      markerFile.truncate(0);
+    }
     LogFile logFile;
     EntryBuffer entries;
     if (contents == null || snapshot == null) {

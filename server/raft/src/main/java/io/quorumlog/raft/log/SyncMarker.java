@@ -27,8 +27,7 @@ record SyncMarker(long logStartOffset, long syncedSizeBytes, long commitOffset) 
     if (file.getSizeBytes() < SIZE_BYTES) {
       return UNKNOWN;
     }
-    ByteBuffer bytes = ByteBuffer.allocate(SIZE_BYTES);
-    file.read(0, bytes);
+    ByteBuffer bytes = file.readIntactPrefix(SIZE_BYTES);
     if (!Checksums.isValid(bytes, 0, SIZE_BYTES)) {
       return UNKNOWN;
     }

@@ -8,6 +8,7 @@ import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentBlock;
 import io.quorumlog.storage.segment.SegmentWriter;
+import io.quorumlog.storage.state.LogState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -104,6 +105,7 @@ final class SegmentRewrite implements CleanerJob {
       // The copy keeps a wrong checksum, so that readers fail instead of skipping offsets.
       bytes = ByteBuffer.allocate(BatchHeader.SIZE_BYTES);
       isDamaged = true;
+      markUnreadable(input, e);
     }
     if (writer == null) {
       writer = context.createWriter(fileNumber, window);
@@ -117,15 +119,34 @@ final class SegmentRewrite implements CleanerJob {
     writer.writeBytes(bytes);
   }
 
+  /** Marks the block's log, unless a patch has replaced the block or the log has discarded it. */
+  private void markUnreadable(InputBlock input, DamagedDataException cause) {
+    SegmentBlock block = input.block();
+    LogState log = context.state().logs.get(block.partitionId());
+    if (log != null
+        && block.endOffset() > log.startOffset
+        && log.extents.stream()
+            .filter(input.segment()::overlapsExtent)
+            .anyMatch(
+                extent ->
+                    block.endOffset() > extent.startOffset()
+                        && block.endOffset() <= extent.endOffset())) {
+      log.markUnreadable(block.partitionId(), cause);
+    }
+  }
+
   private void replaceInputs() throws IOException {
     isFinished = true;
-    context.segmentSet().removeSegments(inputs);
-    if (writer != null) {
+    if (writer == null) {
+      context.segmentSet().removeSegments(inputs);
+    } else {
       Segment output =
           writer
               .finishSegment()
               .withRange(inputs.getFirst().firstCheckpoint(), inputs.getLast().lastCheckpoint());
       writer.close();
+      // The inputs must stay if the output cannot be completed.
+      context.segmentSet().removeSegments(inputs);
       context.segmentSet().addSegment(output);
       // Logs may have discarded batches since the blocks were selected.
       context.usage().markStale(List.of(output));

@@ -99,6 +99,8 @@ final class BatchMover {
     long position = log.tail.getPosition(tailIndex);
     long endPosition = position + log.tail.getSizeBytes(tailIndex);
     WalFrame frame = WalFrame.findFrame(frames, position);
+    // A later piece may be damaged, which must not fail the batches before this one.
+    writer.finishBlock();
     writer.indexBatch(
         partitionId,
         log.tail.getEndOffset(tailIndex),

@@ -99,9 +99,15 @@ record Checkpoint(
     return newest;
   }
 
-  /** Returns the readable copies, the newest first. */
+  /**
+   * Returns the readable copies, the newest first.
+   *
+   * @throws IOException if there is none and a read failed. The device may recover, whereas a start
+   *     without a checkpoint deletes every log.
+   */
   static List<Checkpoint> readCopies(Disk disk, Consumer<String> onDamage) throws IOException {
     List<Checkpoint> copies = new ArrayList<>();
+    IOException readError = null;
     for (String name : FILE_NAMES) {
       // Decoding is a large part of a cold start, and the copies differ only after a crash or
       // damage.
@@ -124,7 +130,13 @@ record Checkpoint(
         }
       } catch (MalformedMessageException e) {
         onDamage.accept(String.valueOf(e.getMessage()));
+        if (e.getCause() instanceof IOException cause) {
+          readError = new IOException(e.getMessage(), cause);
+        }
       }
+    }
+    if (copies.isEmpty() && readError != null) {
+      throw readError;
     }
     copies.sort(Comparator.comparingInt(Checkpoint::number).reversed());
     return copies;
@@ -187,9 +199,7 @@ record Checkpoint(
 
   private static ByteBuffer readContents(Disk disk, String name) throws IOException {
     try (DiskFile file = disk.openFile(name)) {
-      ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));
-      file.read(0, contents);
-      return contents.flip();
+      return file.readIntactPrefix(Math.toIntExact(file.getSizeBytes()));
     }
   }
 

@@ -11,11 +11,6 @@ import java.util.LinkedHashMap;
 public final class OpenFiles implements Closeable {
   private static final int MAX_OPEN_FILES = 128;
 
-  /**
-   * A read error that persists indicates a bad sector, which needs the same repair as a bit flip.
-   */
-  private static final int MAX_READ_ATTEMPTS = 4;
-
   private final Disk disk;
   private final boolean isUncached;
   private final LinkedHashMap<String, DiskFile> filesByName = new LinkedHashMap<>(16, 0.75f, true);
@@ -44,17 +39,30 @@ public final class OpenFiles implements Closeable {
       throw new DamagedDataException("fileOffset=%d is outside %s".formatted(fileOffset, name));
     }
     DiskFile file = getFile(name);
-    int startIndex = target.position();
-    for (int attempt = 1; ; attempt++) {
-      try {
-        file.read(fileOffset, target.position(startIndex));
-        return;
-      } catch (IOException e) {
-        if (attempt == MAX_READ_ATTEMPTS) {
-          throw new DamagedDataException(
-              "cannot read %s at fileOffset=%d: %s".formatted(name, fileOffset, e.getMessage()), e);
-        }
+    try {
+      file.readWithRetries(fileOffset, target);
+    } catch (IOException e) {
+      throw new DamagedDataException(
+          "cannot read %s at fileOffset=%d: %s".formatted(name, fileOffset, e.getMessage()), e);
+    }
+  }
+
+  /**
+   * Fills {@code target} like {@link #read}, or a prefix of at least {@code requiredBytes} if a
+   * later sector is unreadable. Returns how many bytes it read.
+   */
+  public int readAhead(String name, long fileOffset, ByteBuffer target, int requiredBytes)
+      throws IOException {
+    try {
+      read(name, fileOffset, target.slice());
+      return target.remaining();
+    } catch (DamagedDataException e) {
+      if (target.remaining() <= requiredBytes) {
+        throw e;
       }
+      // Halving finds the readable prefix with few failed reads, each of which can take seconds.
+      int halfBytes = Math.max(1, target.remaining() / requiredBytes / 2) * requiredBytes;
+      return readAhead(name, fileOffset, target.slice(target.position(), halfBytes), requiredBytes);
     }
   }
 

@@ -100,7 +100,7 @@ public record ProducerFileReader(
     for (ProducerFile file : files) {
       if (file.isValidFor(spill)) {
         readIntactCopy(
-            file, copy -> segmentReader.visitBlocks(List.of(copy), partitionId, -1, visitor));
+            file, copy -> segmentReader.visitOpaqueBlocks(copy, partitionId, -1, visitor));
       }
     }
     return selectLatest(producersById.values(), ProducerTable.MAX_ENCODED_COUNT);
@@ -127,8 +127,8 @@ public record ProducerFileReader(
   private @Nullable StoredProducer findPart(Segment copy, PartitionId partitionId, long producerId)
       throws IOException {
     List<StoredProducer> entries = new ArrayList<>();
-    segmentReader.visitBlocks(
-        List.of(copy),
+    segmentReader.visitOpaqueBlocks(
+        copy,
         partitionId,
         producerId - 1,
         (_, block) -> {

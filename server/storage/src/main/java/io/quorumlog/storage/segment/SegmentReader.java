@@ -88,24 +88,67 @@ public final class SegmentReader implements Closeable {
   public boolean visitBlocks(
       List<Segment> segments, PartitionId partitionId, long fromOffset, BlockVisitor visitor)
       throws IOException {
+    return visitBlocks(segments, partitionId, fromOffset, true, visitor);
+  }
+
+  /** Like {@link #visitBlocks}, for a file whose blocks hold no batches. */
+  public boolean visitOpaqueBlocks(
+      Segment segment, PartitionId partitionId, long fromOffset, BlockVisitor visitor)
+      throws IOException {
+    return visitBlocks(List.of(segment), partitionId, fromOffset, false, visitor);
+  }
+
+  /**
+   * @param holdsBatches whether a block's first batch can prove that the damaged entries or files
+   *     before it hold none of the requested offsets
+   */
+  private boolean visitBlocks(
+      List<Segment> segments,
+      PartitionId partitionId,
+      long fromOffset,
+      boolean holdsBatches,
+      BlockVisitor visitor)
+      throws IOException {
     int firstIndex =
         segments.size() == 1
             ? 0
             : findFirstNotBefore(
                 segments.size(),
                 index -> compareSegment(segments.get(index), partitionId, fromOffset));
+    long nextOffset = fromOffset;
+    DamagedDataException skippedDamage = null;
     for (Segment segment : segments.subList(firstIndex, segments.size())) {
-      for (int index = findBlock(segment, partitionId, fromOffset);
-          index < segment.blockCount();
-          index++) {
-        SegmentBlock block = readEntry(segment, index);
+      int index = segment.blockCount();
+      try {
+        index = findBlock(segment, partitionId, fromOffset);
+      } catch (DamagedDataException e) {
+        skippedDamage = e;
+      }
+      for (; index < segment.blockCount(); index++) {
+        SegmentBlock block;
+        try {
+          block = readEntry(segment, index);
+        } catch (DamagedDataException e) {
+          skippedDamage = e;
+          continue;
+        }
         if (!block.partitionId().equals(partitionId)) {
           break;
         }
+        if (skippedDamage != null
+            && (!holdsBatches
+                || readBlock(segment, block).getLong(BatchHeader.BASE_OFFSET) > nextOffset)) {
+          throw skippedDamage;
+        }
+        skippedDamage = null;
+        nextOffset = block.endOffset();
         if (!visitor.visitBlock(segment, block)) {
           return false;
         }
       }
+    }
+    if (skippedDamage != null) {
+      throw skippedDamage;
     }
     return true;
   }

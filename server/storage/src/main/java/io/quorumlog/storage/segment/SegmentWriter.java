@@ -65,8 +65,8 @@ public final class SegmentWriter implements Closeable {
    * Indexes the next batch. Its bytes follow through {@link #commitFreeSpace} or {@link
    * #writeBytes}.
    *
-   * @param isDamaged whether the bytes could not be read; the block then gets a wrong checksum, so
-   *     that readers fail instead of skipping offsets
+   * @param isDamaged whether the bytes could not be read; they then get a block of their own with a
+   *     wrong checksum, so that readers fail there instead of skipping offsets
    */
   public void indexBatch(
       PartitionId partitionId,
@@ -74,7 +74,10 @@ public final class SegmentWriter implements Closeable {
       long maxTimestampMillis,
       ByteBuffer batch,
       boolean isDamaged) {
-    if (blockSizeBytes >= blockBytes || !partitionId.equals(blockPartitionId)) {
+    if (blockSizeBytes >= blockBytes
+        || isDamaged
+        || isBlockDamaged
+        || !partitionId.equals(blockPartitionId)) {
       finishBlock();
       blockPartitionId = partitionId;
     }
@@ -174,7 +177,8 @@ public final class SegmentWriter implements Closeable {
     }
   }
 
-  private void finishBlock() {
+  /** Makes the next batch start a block. */
+  public void finishBlock() {
     if (blockPartitionId == null) {
       return;
     }

@@ -93,9 +93,10 @@ public final class FrameReader {
     if (fileOffset < bufferFileOffset || fileOffset >= bufferFileOffset + bufferedBytes) {
       int length = (int) Math.min(buffer.capacity(), endFileOffset - fileOffset);
       bufferedBytes = 0;
-      files.read(bufferFileName, fileOffset, buffer.slice(0, length));
       bufferFileOffset = fileOffset;
-      bufferedBytes = length;
+      bufferedBytes =
+          files.readAhead(
+              bufferFileName, fileOffset, buffer.slice(0, length), WalSector.SIZE_BYTES);
     }
     return (int) (fileOffset - bufferFileOffset);
   }

@@ -163,7 +163,13 @@ public final class WalScanner {
   }
 
   private void checkNoWriteStart(int generation, long fileOffset) throws IOException {
-    int sectorIndex = loadSector(generation, fileOffset);
+    int sectorIndex;
+    try {
+      sectorIndex = loadSector(generation, fileOffset);
+    } catch (DamagedDataException _) {
+      // Like wrong bytes, a bad sector after the end of the WAL is no evidence of a write.
+      return;
+    }
     if (sectors.hasFlag(sectorIndex, WalSector.FIRST_OF_FRAME | WalSector.SEAL)
         && sectors.hasGeneration(sectorIndex, generation)) {
       throw createDamageException("an incomplete frame precedes the write", generation, fileOffset);
@@ -178,10 +184,15 @@ public final class WalScanner {
       if (length < WalSector.SIZE_BYTES) {
         throw createDamageException("unexpected end of file", generation, fileOffset);
       }
-      files.read(FileNames.getFrameFileName(generation), fileOffset, buffer.slice(0, length));
+      bufferedBytes = 0;
       bufferGeneration = generation;
       bufferFileOffset = fileOffset;
-      bufferedBytes = length;
+      bufferedBytes =
+          files.readAhead(
+              FileNames.getFrameFileName(generation),
+              fileOffset,
+              buffer.slice(0, length),
+              WalSector.SIZE_BYTES);
     }
     return (int) (fileOffset - bufferFileOffset);
   }

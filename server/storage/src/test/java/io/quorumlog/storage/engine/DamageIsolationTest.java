@@ -1,0 +1,172 @@
+package io.quorumlog.storage.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorumlog.common.StartupException;
+import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.storage.StorageSettings;
+import io.quorumlog.storage.TestBatch;
+import io.quorumlog.storage.file.FileNames;
+import io.quorumlog.storage.wal.WalSector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A fault makes only the batches unreadable that it has hit. */
+class DamageIsolationTest {
+  private final StoreHarness harness = new StoreHarness(3);
+
+  @BeforeEach
+  void startStore() {
+    harness.startStore();
+  }
+
+  @Test
+  void rewriteKeepsNeighborsOfDamagedBlockAndReportsIt() {
+    for (int index = 0; index < 3; index++) {
+      harness.appendSynced(0, 1, 100);
+      harness.openLog(0).advanceHighWatermark(Long.MAX_VALUE);
+      harness.appendCheckpointed(1, 5, 2_000);
+    }
+    harness.disk.flipBit(harness.listPaths(FileNames.SEGMENT_PREFIX).get(1), 100);
+    harness.restartAfterPowerLoss();
+
+    harness.store.deleteLog(StoreHarness.getPartitionId(1));
+    harness.waitForCheckpoint();
+    harness.waitForCheckpoint();
+
+    assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX)).hasSize(1);
+    assertThat(harness.damageReports).containsExactly(StoreHarness.getPartitionId(0));
+    assertThat(listUnreadableOffsets(0)).containsExactly(1L);
+  }
+
+  @Test
+  void checkpointKeepsNeighborsOfDamagedBatch() {
+    harness.appendSynced(0, 3, 100);
+    harness.waitForCheckpoint();
+    harness.disk.flipBit(harness.listPaths(FileNames.TAIL_PREFIX).getFirst(), 600);
+
+    harness.appendCheckpointed(0, 1, 100);
+    harness.restartAfterPowerLoss();
+
+    assertThat(listUnreadableOffsets(0)).containsExactly(1L);
+  }
+
+  @Test
+  void checkpointKeepsBatchesThatShareAReadWithABadSector() {
+    PartitionLog log = harness.openLog(0);
+    for (int offset = 0; offset < 3; offset++) {
+      log.appendBatches(TestBatch.createPlain(offset, 0, 3_000).encode());
+    }
+    log.advanceHighWatermark(3);
+    harness.syncStore();
+    harness.disk.markBadSector(harness.listPaths(FileNames.WAL_PREFIX).getLast(), 5_000);
+
+    harness.waitForCheckpoint();
+    harness.restartAfterPowerLoss();
+
+    assertThat(listUnreadableOffsets(0)).containsExactly(1L);
+  }
+
+  @Test
+  void badSectorInUnusedWalSpaceLosesNothing() {
+    harness.setValue(StorageSettings.WAL_FILE_BYTES, 1 << 20);
+    harness.restartAfterPowerLoss();
+    List<TestBatch> batches = harness.appendSynced(0, 3, 100);
+    harness.machine.losePower();
+    harness.disk.markBadSector(
+        harness.listPaths(FileNames.WAL_PREFIX).getLast(), 6 * WalSector.PAGE_BYTES);
+
+    harness.startStore();
+
+    harness.assertContents(0, batches);
+    assertThat(harness.store.hasLostSyncedData()).isFalse();
+  }
+
+  @Test
+  void badSectorInWalFrameKeepsEarlierFrames() {
+    List<TestBatch> batches = harness.appendSynced(0, 4, 100);
+    harness.machine.losePower();
+    harness.disk.markBadSector(
+        harness.listPaths(FileNames.WAL_PREFIX).getLast(), 2 * WalSector.PAGE_BYTES);
+
+    harness.startStore();
+
+    harness.assertContents(0, batches.subList(0, 2));
+    assertThat(harness.openLog(0).hasLostTail()).isTrue();
+  }
+
+  @Test
+  void missingSegmentHidesNoOtherSegmentOfItsExtent() {
+    int segmentCount = 12;
+    for (int index = 0; index < segmentCount; index++) {
+      harness.appendCheckpointed(0, 1, 100);
+    }
+    harness.machine.losePower();
+    assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX)).hasSize(segmentCount);
+    harness.deleteFile(harness.listPaths(FileNames.SEGMENT_PREFIX).get(1));
+
+    harness.startStore();
+
+    assertThat(listUnreadableOffsets(0)).containsExactly(1L);
+  }
+
+  @Test
+  void damagedIndexEntryHidesNoOtherBlock() {
+    List<TestBatch> batches = harness.appendCheckpointed(0, 4, 700);
+    harness.machine.losePower();
+    int indexFileOffset = TestBatch.encodeAll(batches).readableBytes();
+    int secondEntryFileOffset = indexFileOffset + 56;
+    harness.disk.flipBit(
+        harness.listPaths(FileNames.SEGMENT_PREFIX).getFirst(), secondEntryFileOffset);
+
+    harness.startStore();
+
+    assertThat(listUnreadableOffsets(0)).containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint-a", "checkpoint-b"})
+  void repairsCheckpointCopyWithBadSector(String name) {
+    List<TestBatch> batches = harness.appendCheckpointed(0, 2, 100);
+    harness.disk.markBadSector(harness.listPaths(name).getFirst(), 0);
+
+    harness.restartAfterPowerLoss();
+
+    assertThat(harness.store.hasLostSyncedData()).isFalse();
+    harness.assertContents(0, batches);
+  }
+
+  /** The device may recover, and a start without a checkpoint would delete every segment. */
+  @Test
+  void refusesToStartWhileNoCheckpointCopyCanBeRead() {
+    harness.appendCheckpointed(0, 2, 100);
+    harness.listPaths("checkpoint").forEach(path -> harness.disk.markBadSector(path, 0));
+
+    assertThatThrownBy(harness::restartAfterPowerLoss)
+        .isInstanceOf(StartupException.class)
+        .hasMessageContaining("checkpoint-b");
+
+    assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX)).isNotEmpty();
+  }
+
+  private List<Long> listUnreadableOffsets(int partitionIndex) {
+    PartitionLog log = harness.openLog(partitionIndex);
+    List<Long> offsets = new ArrayList<>();
+    for (long offset : LongStream.range(0, log.getEndOffset()).toArray()) {
+      LogSlice slice = harness.readSlice(log, offset, log.getEndOffset(), 1);
+      if (slice == null) {
+        offsets.add(offset);
+      } else {
+        assertThat(slice.getEndOffset()).isEqualTo(offset + 1);
+      }
+    }
+    return offsets;
+  }
+}
