@@ -90,6 +90,9 @@ final class DecisionPipeline {
     ControllerResponse response = decision.response();
     if (decision.records().isEmpty()) {
       runAfterConfirmation(() -> responder.accept(response));
+    } else if (cause != ChangeCause.OTHER) {
+      appendRecords(cause, decision.records());
+      runAfterCommit(() -> responder.accept(response));
     } else if (tryAppendRecords(cause, decision.records())) {
       runAfterCommit(() -> responder.accept(response));
     } else {
@@ -121,16 +124,20 @@ final class DecisionPipeline {
     return true;
   }
 
-  /** Appends {@code records}, whose number the caller has bounded. */
+  /** Appends {@code records} as one entry if they fit, and otherwise by {@link BatchSplitter}. */
   void appendRecords(List<MetadataRecord> records) {
     appendRecords(ChangeCause.OTHER, records);
   }
 
   void appendRecords(ChangeCause cause, List<MetadataRecord> records) {
-    if (!tryAppendRecords(cause, records)) {
-      throw new InvariantViolationException(
-          "a batch of %d records exceeds %d bytes"
-              .formatted(records.size(), Voter.MAX_ENTRY_BYTES));
+    if (tryAppendRecords(cause, records)) {
+      return;
+    }
+    for (List<MetadataRecord> part : BatchSplitter.splitBatch(records)) {
+      if (!tryAppendRecords(cause, part)) {
+        throw new InvariantViolationException(
+            "a batch of %d records exceeds %d bytes".formatted(part.size(), Voter.MAX_ENTRY_BYTES));
+      }
     }
   }
 

@@ -34,10 +34,7 @@ final class Leadership {
   /** Above this many unanswered requests, brokers are told to retry. */
   private static final int MAX_OPEN_REQUEST_COUNT = 16_384;
 
-  /**
-   * Keeps a batch below the entry size limit with up to 8,000 replicas on each broker. The rest
-   * follows in the next decision.
-   */
+  /** Bounds the time to plan and apply a batch. The rest follows in the next decision. */
   private static final int MAX_BROKERS_PER_BATCH = 200;
 
   /** Ranks a suspected or slow broker behind every other candidate for a leadership. */
