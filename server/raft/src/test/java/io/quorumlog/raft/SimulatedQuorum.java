@@ -107,7 +107,7 @@ final class SimulatedQuorum {
     return node;
   }
 
-  private static String formatVoters(Stream<SimulatedNode> nodes) {
+  static String formatVoters(Stream<SimulatedNode> nodes) {
     return nodes
         .map(node -> node.nodeId + "@" + node.machine.getInternalEndpoint())
         .collect(Collectors.joining(","));

@@ -4,6 +4,7 @@ import static io.quorumlog.raft.SimulatedQuorum.SMALL_LIMITS;
 import static io.quorumlog.raft.SimulatedQuorum.startQuorum;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.raft.VoterChange.Outcome;
 import io.quorumlog.simulated.SimulatedDisk;
 import java.time.Duration;
@@ -156,6 +157,52 @@ class VoterChangeTest {
 
     assertThat(quorum.waitForLeader()).isSameAs(first);
     assertThat(nonVoter.voterIds).containsExactly(first.nodeId);
+  }
+
+  @Test
+  void doesNotLeadAloneOnImageFromItsTimeAsSoleVoter() {
+    var quorum = startQuorum(1, 1, 3);
+    SimulatedNode first = quorum.waitForLeader();
+    SimulatedDisk.Snapshot image = first.machine.getDisk().takeSnapshot();
+    growToThreeVotersAndCrash(quorum, first);
+    first.machine.getDisk().restoreSnapshot(image);
+    quorum.simulator.getNetwork().isolate(first.machine);
+
+    first.startProcess();
+
+    assertThat(quorum.simulator.runUntil(Duration.ofSeconds(10), first::isLeader)).isFalse();
+    quorum.simulator.getNetwork().heal();
+    quorum.commitEntries(1);
+    quorum.waitForConvergence();
+  }
+
+  @Test
+  void repairsDamagedEntryFromItsTimeAsSoleVoter() {
+    var quorum = startQuorum(1, 1, 3);
+    SimulatedNode first = quorum.waitForLeader();
+    long damagedPosition = first.machine.getDisk().getSizeBytes("metadata/entries.log") - 1;
+    growToThreeVotersAndCrash(quorum, first);
+    first.machine.getDisk().flipBit("metadata/entries.log", damagedPosition);
+
+    first.startProcess();
+
+    quorum.commitEntries(1);
+    quorum.waitForConvergence();
+    assertThat(first.voterIds).hasSize(3);
+  }
+
+  /** Also writes all three voters into the configuration of {@code first}. */
+  private static void growToThreeVotersAndCrash(SimulatedQuorum quorum, SimulatedNode first) {
+    for (int index = 0; index < 2; index++) {
+      assertThat(quorum.changeVoters(quorum.addController(), true))
+          .isEqualTo(VoterChange.Result.COMPLETED);
+    }
+    quorum.commitEntries(5);
+    quorum.waitForConvergence();
+    first.machine.crash();
+    first.settings =
+        quorum.settings.withValue(
+            NodeSettings.VOTERS.key(), SimulatedQuorum.formatVoters(quorum.voters.stream()));
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.quorumlog.common.StartupException;
 import io.quorumlog.runtime.Disk;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -56,8 +57,20 @@ public final class ControllerDirectory {
     return Objects.requireNonNullElse(storedVoters.get(), configuredVoters);
   }
 
-  public int getConfiguredVoterCount() {
-    return configuredVoters.getSize();
+  /**
+   * Returns the other configured voters that have not reported a voter set of this cluster. A list
+   * that lacks this node was written before its addition, so it names no later voter.
+   */
+  public List<Integer> listUnreportedConfiguredVoters() {
+    if (!configuredVoters.containsVoter(nodeId)) {
+      return List.of();
+    }
+    return configuredVoters.getIds().stream()
+        .filter(
+            id ->
+                id != nodeId
+                    && !(reports.containsKey(id) && hasReported(id, pinnedClusterId.get())))
+        .toList();
   }
 
   public SortedMap<Integer, Endpoint> getEndpoints(VoterSet voters) {

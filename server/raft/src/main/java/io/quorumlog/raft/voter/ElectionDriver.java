@@ -28,6 +28,7 @@ import io.quorumlog.raft.log.LogPosition;
 import io.quorumlog.raft.log.MetadataLog;
 import io.quorumlog.raft.message.VoterMessage;
 import io.quorumlog.raft.observer.FetchServer;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -98,6 +99,9 @@ final class ElectionDriver {
 
   void handleTick() {
     handleEvent(new Tick());
+    if (mayHaveForgottenOtherVoters()) {
+      logUnreportedVoters();
+    }
     if (isIdleFollower()) {
       context.clock().skipTicks(TICKS_PER_IDLE_TICK);
     }
@@ -276,7 +280,16 @@ final class ElectionDriver {
     return context.getVoters().getSize() == 1
         && !context.verification().isVerified()
         && (directory.isVoterSetOutdated()
-            || (directory.getConfiguredVoterCount() > 1
-                && context.clock().getNanos() < context.timing().witnessConnectWaitNanos()));
+            || !directory.listUnreportedConfiguredVoters().isEmpty());
+  }
+
+  private void logUnreportedVoters() {
+    List<Integer> voterIds = context.directory().listUnreportedConfiguredVoters();
+    if (!voterIds.isEmpty() && context.clock().getNanos() >= nextWarningNanos) {
+      nextWarningNanos = context.clock().getNanos() + Timing.WARNING_INTERVAL_NANOS;
+      LOG.warn(
+          "This controller is the only voter in its log, but its disk may be an old image: controller.quorum.voters also lists {}. Start them, or remove them from that list if they are no voters",
+          voterIds);
+    }
   }
 }

@@ -13,9 +13,9 @@ import io.quorumlog.raft.log.MetadataLog;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.runtime.NodeRuntime;
-import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 
 /** The parts of a voter that all of its roles use. */
 record VoterContext(
@@ -50,8 +50,10 @@ record VoterContext(
             loop,
             clock,
             stored ->
-                !List.of(identity.nodeId())
-                    .equals(stored == null ? List.copyOf(configured.keySet()) : stored.getIds()));
+                Stream.concat(
+                        configured.keySet().stream(),
+                        stored == null ? Stream.empty() : stored.getIds().stream())
+                    .anyMatch(voterId -> voterId != identity.nodeId()));
     var directory =
         new ControllerDirectory(
             identity.nodeId(),
