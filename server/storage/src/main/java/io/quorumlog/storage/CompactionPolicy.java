@@ -8,16 +8,34 @@ package io.quorumlog.storage;
  * @param overdueCutoffMillis an uncompacted record without a later timestamp makes a compaction due
  * @param tombstoneCutoffMillis tombstones that were first compacted by this time are removed
  * @param minDirtyRatio the share of uncompacted bytes at which a compaction is due
+ * @param maxOffset a batch end. Later records are not removed, and supersede no others
  */
 public record CompactionPolicy(
     long maxNowMillis,
     long recordCutoffMillis,
     long overdueCutoffMillis,
     long tombstoneCutoffMillis,
-    double minDirtyRatio) {
-  /** Never due. It cancels a request that has not started. */
+    double minDirtyRatio,
+    long maxOffset) {
+  /** Never due. */
   public static final CompactionPolicy DISABLED =
-      new CompactionPolicy(0, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 1);
+      new CompactionPolicy(0, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 1, 0);
+
+  /** Creates a policy for all committed records. */
+  public CompactionPolicy(
+      long maxNowMillis,
+      long recordCutoffMillis,
+      long overdueCutoffMillis,
+      long tombstoneCutoffMillis,
+      double minDirtyRatio) {
+    this(
+        maxNowMillis,
+        recordCutoffMillis,
+        overdueCutoffMillis,
+        tombstoneCutoffMillis,
+        minDirtyRatio,
+        Long.MAX_VALUE);
+  }
 
   /** Returns this policy with a {@code minDirtyRatio} of at most {@code maxRatio}. */
   public CompactionPolicy limitDirtyRatio(double maxRatio) {
@@ -26,6 +44,7 @@ public record CompactionPolicy(
         recordCutoffMillis,
         overdueCutoffMillis,
         tombstoneCutoffMillis,
-        Math.min(minDirtyRatio, maxRatio));
+        Math.min(minDirtyRatio, maxRatio),
+        maxOffset);
   }
 }

@@ -37,13 +37,29 @@ public interface PartitionLog extends ReadableLog {
   long findOffsetRetainingBytes(long retentionBytes);
 
   /**
-   * Finds the offset below which all records are committed and older than {@code cutoffMillis}. The
-   * callback may run at once, and gets 0 if the log cannot be read.
+   * Finds the end of the last record that is older than {@code cutoffMillis}, is committed, and
+   * follows no younger one. The callback may run at once. It gets at most the start offset if there
+   * is no such record or the log cannot be read.
    */
   void findExpiredOffset(long cutoffMillis, LongConsumer callback);
 
+  /** Returns whether {@link #requestCompaction} would have an effect. */
+  boolean isCompactionDue(CompactionPolicy policy);
+
   /** Queues a compaction of committed batches, if {@code policy} makes one due. */
   void requestCompaction(CompactionPolicy policy);
+
+  /**
+   * Abandons the queued and the running compaction. What they have already removed disappears from
+   * reads with the next checkpoint, which starts early.
+   */
+  void cancelCompaction();
+
+  /**
+   * Returns the timestamp by which the oldest uncompacted batch becomes overdue, or {@link
+   * Long#MAX_VALUE} if there is none.
+   */
+  long findOldestUncompactedTimestamp();
 
   /** Records the {@link #getTombstoneHorizon} of the batches that are copied from a leader. */
   void inheritTombstoneHorizon(long horizonOffset);

@@ -177,6 +177,39 @@ class CompactionScenarioTest {
     }
   }
 
+  @Test
+  void compactsWithinSecondsOfLongMaxCompactionLagAtDefaultIntervals() {
+    cluster = SimulatedCluster.builder().seed(7).setting("log.checkpoint.bytes", 32 << 20).build();
+    createPartition(Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", 28_000));
+
+    for (int round = 0; round < 4; round++) {
+      produceRecord("a", "old");
+      produceRecord("a", "new");
+      cluster.getSimulator().runFor(Duration.ofSeconds(28 + 6));
+
+      assertRecordsOnAllReplicas((2 * round + 1) + ":a=new");
+    }
+  }
+
+  @Test
+  void raisesStartOffsetOnlyToTheEndOfExpiredRecords() {
+    createPartition("compact,delete", 90_000, 0);
+    produceRecord("a", "a0");
+    cluster.getSimulator().runFor(Duration.ofSeconds(45));
+    for (int index = 0; index < 5; index++) {
+      produceRecord("b", "b" + index);
+    }
+    waitForCompaction();
+    assertRecordsOnAllReplicas("0:a=a0", "5:b=b4");
+
+    cluster.getSimulator().runFor(Duration.ofSeconds(35));
+    assertRecordsOnAllReplicas("5:b=b4");
+    assertThat(getLog(1).getStartOffset()).isOne();
+
+    restartBroker(1);
+    assertThat(getLog(1).getStartOffset()).isOne();
+  }
+
   private void assertRecordsOnAllReplicas(String... expectedRecords) {
     for (int brokerId = 1; brokerId <= 3; brokerId++) {
       assertThat(readRecords(brokerId))

@@ -50,6 +50,7 @@ public final class ReplicaManager implements Replicas {
   private final PartitionServices services;
   private final Peers peers;
   private final RetentionClock retentionClock;
+  private final CompactionSweep compactionSweep;
   private final Map<PartitionId, PartitionReplica> replicas = new LinkedHashMap<>();
   private final ReplicaLifecycle lifecycle;
   private final IsolationDetector isolation;
@@ -105,7 +106,8 @@ public final class ReplicaManager implements Replicas {
     lifecycle = new ReplicaLifecycle(services, replicas);
     metadata.addListener(ListenerStage.REPLICA_ROLES, this::applyDelta);
     new RetentionSweep(environment, settings, peers, replicas, retentionClock).scheduleSweep();
-    new CompactionSweep(environment, settings, peers, replicas, retentionClock).startSweeps();
+    compactionSweep = new CompactionSweep(environment, settings, peers, replicas, retentionClock);
+    compactionSweep.startSweeps();
     store.addSyncListener(this::handleSync);
     store.addDamageListener(partitionId -> loop.execute(() -> handleDamage(partitionId)));
     loop.getNetwork().serve(Service.REPLICATION, peers::acceptConnection);
@@ -130,12 +132,12 @@ public final class ReplicaManager implements Replicas {
 
   @Override
   public long getAppendTimeMillis(long wallClockMillis) {
-    return retentionClock.getAppendTimeMillis(wallClockMillis, peers.selectIds(_ -> true));
+    return retentionClock.getAppendTimeMillis(wallClockMillis, peers);
   }
 
   @Override
   public ClockRange getClockRange() {
-    return retentionClock.getRange(peers.selectIds(_ -> true));
+    return retentionClock.getRange(peers);
   }
 
   @Override
@@ -235,6 +237,8 @@ public final class ReplicaManager implements Replicas {
         .scheduleAligned(environment.config().getMonitorIntervalNanos(), this::runMonitor);
     environment.clock().recordTick(environment.config().getMonitorIntervalNanos());
     isolation.handleMonitorRun();
+    retentionClock.handleMonitorRun();
+    compactionSweep.handleMonitorRun();
     services.tickInterval().adaptToLoad(environment.loop().getNanos(), peers.getPeerCount());
     peers.checkPeers();
 

@@ -3,8 +3,10 @@ package io.quorumlog.replication.retention;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicConfig;
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.replication.ClockRange;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.ReplicationSettings;
@@ -12,25 +14,36 @@ import io.quorumlog.replication.link.Peers;
 import io.quorumlog.replication.partition.PartitionReplica;
 import io.quorumlog.runtime.Timer;
 import io.quorumlog.storage.CompactionPolicy;
+import io.quorumlog.storage.PartitionLog;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each replica's log its topic's compaction policy, whenever a compaction may have become
- * due: after a checkpoint or a metadata change, and when the shortest {@code max.compaction.lag.ms}
- * or the retention check interval has passed.
+ * due: after a checkpoint or a metadata change, when a record reaches {@code
+ * max.compaction.lag.ms}, and when the retention check interval has passed.
+ *
+ * <p>A compaction is requested through {@link PendingRemovals}. It can run for hours, so it is
+ * cancelled when its settings change, and when this broker would no longer learn of a change.
  */
 public final class CompactionSweep {
+  /** Longer than a controller failover, which must not cancel the compactions of all brokers. */
+  private static final long QUORUM_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ReplicationEnvironment environment;
   private final Peers peers;
+  private final Map<PartitionId, PartitionReplica> replicas;
   private final ReplicaTraversal traversal;
+  private final PendingRemovals removals;
   private final RetentionClock retentionClock;
   private final long maxIntervalNanos;
   private long earliestStartNanos;
   private long nextStartNanos = Long.MAX_VALUE;
+  private long lastQuorumNanos;
+  private boolean mayHaveRequests;
   private boolean isRunning;
   private @Nullable Timer timer;
 
@@ -42,8 +55,10 @@ public final class CompactionSweep {
       RetentionClock retentionClock) {
     this.environment = environment;
     this.peers = peers;
+    this.replicas = replicas;
     this.traversal =
-        new ReplicaTraversal(environment, replicas, this::createVisitor, this::finishSweep);
+        new ReplicaTraversal(environment, replicas, this::createVisitor, this::finishTraversal);
+    this.removals = new PendingRemovals(environment, traversal);
     this.retentionClock = retentionClock;
     this.maxIntervalNanos = settings.get(ReplicationSettings.RETENTION_CHECK_INTERVAL).toNanos();
   }
@@ -54,11 +69,40 @@ public final class CompactionSweep {
         .metadata()
         .addListener(
             delta -> {
+              cancelReconfiguredCompactions(delta);
               if (!delta.changedPartitions().isEmpty() || !delta.reconfiguredTopicIds().isEmpty()) {
                 requestSweep(Timing.POLL_INTERVAL_NANOS);
               }
             });
     requestSweep(maxIntervalNanos);
+  }
+
+  public void handleMonitorRun() {
+    long nowNanos = environment.loop().getNanos();
+    if (environment.session().isQuorumReachable()) {
+      lastQuorumNanos = nowNanos;
+    } else if (mayHaveRequests && nowNanos - lastQuorumNanos > QUORUM_TIMEOUT_NANOS) {
+      mayHaveRequests = false;
+      replicas.values().forEach(replica -> replica.getLog().cancelCompaction());
+    }
+  }
+
+  private void cancelReconfiguredCompactions(MetadataDelta delta) {
+    for (UUID topicId : delta.reconfiguredTopicIds()) {
+      TopicImage previous = delta.previousImage().getTopic(topicId);
+      TopicImage topic = delta.image().getTopic(topicId);
+      if (previous == null
+          || topic == null
+          || hasSamePolicy(previous.getConfig(), topic.getConfig())) {
+        continue;
+      }
+      for (int index = 0; index < topic.getPartitionCount(); index++) {
+        PartitionReplica replica = replicas.get(new PartitionId(topicId, index));
+        if (replica != null) {
+          replica.getLog().cancelCompaction();
+        }
+      }
+    }
   }
 
   private void requestSweep(long delayNanos) {
@@ -91,22 +135,59 @@ public final class CompactionSweep {
     traversal.startTraversal();
   }
 
-  private void finishSweep() {
+  private void finishTraversal() {
+    removals.applyRemovals(this::finishSweep);
+  }
+
+  private void finishSweep(boolean wasMetadataCurrent) {
+    if (!wasMetadataCurrent) {
+      requestSweep(Timing.POLL_INTERVAL_NANOS);
+    }
     isRunning = false;
     scheduleSweep();
   }
 
   private ReplicaTraversal.Visitor createVisitor() {
-    ClockRange now = retentionClock.getRange(peers.selectIds(_ -> true));
+    ClockRange now = retentionClock.getRange(peers);
     return (replica, config) -> {
-      replica.getLog().requestCompaction(createPolicy(config, replica.getState(), now));
       if (config.compactionEnabled()) {
-        requestSweep(
-            Math.min(
-                maxIntervalNanos, TimeUnit.MILLISECONDS.toNanos(config.maxCompactionLagMillis())));
+        checkReplica(replica, config, now);
       }
       return true;
     };
+  }
+
+  private void checkReplica(PartitionReplica replica, TopicConfig config, ClockRange now) {
+    PartitionLog log = replica.getLog();
+    long maxOffset = log.getHighWatermark();
+    CompactionPolicy policy = createPolicy(config, isIsrComplete(replica), now, maxOffset);
+    if (log.isCompactionDue(policy)) {
+      removals.addRemoval(
+          replica,
+          replica.getLeaderEpoch(),
+          currentConfig -> {
+            mayHaveRequests = true;
+            log.requestCompaction(
+                createPolicy(currentConfig, isIsrComplete(replica), now, maxOffset));
+          });
+    }
+    // A record that arrives after this sweep is not overdue before the whole lag has passed.
+    long delayMillis = config.maxCompactionLagMillis();
+    long oldestMillis = log.findOldestUncompactedTimestamp();
+    if (oldestMillis > policy.overdueCutoffMillis() && oldestMillis < now.earliestMillis()) {
+      delayMillis -= now.earliestMillis() - oldestMillis;
+    }
+    requestSweep(Math.min(maxIntervalNanos, TimeUnit.MILLISECONDS.toNanos(delayMillis)));
+  }
+
+  private static boolean isIsrComplete(PartitionReplica replica) {
+    PartitionState state = replica.getState();
+    return Arrays.stream(state.replicas()).allMatch(state::isInSync);
+  }
+
+  private static boolean hasSamePolicy(TopicConfig first, TopicConfig second) {
+    var now = new ClockRange(0, 0);
+    return createPolicy(first, true, now, 0).equals(createPolicy(second, true, now, 0));
   }
 
   /**
@@ -114,12 +195,11 @@ public final class CompactionSweep {
    * whole log again.
    */
   private static CompactionPolicy createPolicy(
-      TopicConfig config, PartitionState state, ClockRange now) {
+      TopicConfig config, boolean isIsrComplete, ClockRange now, long maxOffset) {
     if (!config.compactionEnabled() || now.equals(ClockRange.UNKNOWN)) {
       return CompactionPolicy.DISABLED;
     }
     long nowMillis = now.earliestMillis();
-    boolean isIsrComplete = Arrays.stream(state.replicas()).allMatch(state::isInSync);
     return new CompactionPolicy(
         now.latestMillis(),
         config.minCompactionLagMillis() == 0
@@ -127,6 +207,7 @@ public final class CompactionSweep {
             : nowMillis - config.minCompactionLagMillis(),
         nowMillis - config.maxCompactionLagMillis(),
         isIsrComplete ? nowMillis - config.tombstoneRetentionMillis() : Long.MIN_VALUE,
-        config.minDirtyRatio());
+        config.minDirtyRatio(),
+        maxOffset);
   }
 }

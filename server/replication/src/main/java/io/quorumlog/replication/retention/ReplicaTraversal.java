@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * its position, so replicas may be created and deleted meanwhile.
  */
 final class ReplicaTraversal {
-  private static final int PARTITIONS_PER_TASK = 256;
+  static final int PARTITIONS_PER_TASK = 256;
 
   /** What a sweep does with each replica. */
   @FunctionalInterface
@@ -59,6 +59,12 @@ final class ReplicaTraversal {
     return topic == null || topic.getName().equals(TopicImage.OFFSETS_TOPIC_NAME)
         ? null
         : topic.getConfig();
+  }
+
+  /** Returns false once {@code replica} has been closed. */
+  @SuppressWarnings("ReferenceEquality") // A partition that returns gets another replica object.
+  boolean containsReplica(PartitionReplica replica) {
+    return replicas.get(replica.getPartitionId()) == replica;
   }
 
   private void visitNextReplicas() {

@@ -2,10 +2,9 @@ package io.quorumlog.replication.retention;
 
 import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.replication.ClockRange;
+import io.quorumlog.replication.link.Peers;
 import io.quorumlog.runtime.EventLoop;
-import java.util.Arrays;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -14,8 +13,10 @@ import java.util.stream.LongStream;
  * The time by which records expire: this broker's wall clock, but no later than a second source
  * confirms. A clock that jumps forward on one broker therefore deletes nothing early.
  *
- * <p>The other sources are the replication peers. A broker without any has the controllers, which
- * may share its machine and its clock, and so needs the monotonic clock to agree as well.
+ * <p>The other sources are the connected replication peers. A broker without any has the
+ * controllers, which may share its machine and its clock, and so needs the monotonic clock to agree
+ * as well. That clock is measured from both this broker's and the controllers' time at start-up, so
+ * one of the two may have been wrong and be corrected later.
  */
 public final class RetentionClock {
   /** The time if no other source has reported its clock. No record is older. */
@@ -29,31 +30,49 @@ public final class RetentionClock {
   private final EventLoop loop;
   private final ControllerSession session;
   private final Map<Integer, Reading> readingsByPeerId = new TreeMap<>();
-  private Reading ownReading;
+
+  /** The earlier and the later of the times at start-up. A later confirmed time replaces each. */
+  private Reading lowerReading;
+
+  private Reading upperReading;
+  private boolean hasControllerReading;
 
   public RetentionClock(EventLoop loop, ControllerSession session) {
     this.loop = loop;
     this.session = session;
-    this.ownReading = new Reading(loop.getWallClockMillis(), loop.getNanos());
+    this.lowerReading = new Reading(loop.getWallClockMillis(), loop.getNanos());
+    this.upperReading = lowerReading;
   }
 
   public void recordPeerClock(int peerId, long wallClockMillis) {
     readingsByPeerId.put(peerId, new Reading(wallClockMillis, loop.getNanos()));
   }
 
-  /** Returns the time that a second source confirms. */
-  long getConfirmedMillis(int[] peerIds) {
-    long confirmedMillis = estimateOtherClocks(peerIds).max().orElse(UNKNOWN);
-    if (peerIds.length == 0) {
-      long elapsedMillis = getElapsedMillis(ownReading);
-      confirmedMillis =
-          Math.min(
-              confirmedMillis,
-              ownReading.wallClockMillis() + elapsedMillis + elapsedMillis / MAX_DRIFT_DIVISOR);
+  /** Takes the controllers' time at start-up, once this broker has registered with them. */
+  public void handleMonitorRun() {
+    if (hasControllerReading || session.getBrokerEpoch() == ControllerSession.UNREGISTERED) {
+      return;
     }
+    long[] clocksMillis = session.estimateControllerClocks().sorted().toArray();
+    if (clocksMillis.length > 0) {
+      hasControllerReading = true;
+      var median = new Reading(clocksMillis[clocksMillis.length / 2], loop.getNanos());
+      if (median.wallClockMillis() < extrapolateMillis(lowerReading)) {
+        lowerReading = median;
+      } else if (median.wallClockMillis() > extrapolateMillis(upperReading)) {
+        upperReading = median;
+      }
+    }
+  }
+
+  /** Returns the time that a second source confirms. */
+  long getConfirmedMillis(Peers peers) {
+    long confirmedMillis = estimatePeerClocks(peers).max().orElseGet(this::getControllerLimit);
     long ownMillis = loop.getWallClockMillis();
-    if (ownMillis <= confirmedMillis && ownMillis >= getMonotonicMillis()) {
-      ownReading = new Reading(ownMillis, loop.getNanos());
+    if (ownMillis <= confirmedMillis) {
+      var reading = new Reading(ownMillis, loop.getNanos());
+      lowerReading = ownMillis >= extrapolateMillis(lowerReading) ? reading : lowerReading;
+      upperReading = ownMillis >= extrapolateMillis(upperReading) ? reading : upperReading;
     }
     return Math.min(ownMillis, confirmedMillis);
   }
@@ -62,42 +81,55 @@ public final class RetentionClock {
    * Returns the latest time that this broker or another source shows. It dates the start of a
    * retention period, which a clock that is behind must not shorten.
    */
-  long getLatestMillis(int[] peerIds) {
+  long getLatestMillis(Peers peers) {
+    long otherMillis =
+        estimatePeerClocks(peers)
+            .max()
+            .orElseGet(() -> session.estimateControllerClocks().max().orElse(UNKNOWN));
     return Math.max(
-        Math.max(loop.getWallClockMillis(), getMonotonicMillis()),
-        estimateOtherClocks(peerIds).max().orElse(UNKNOWN));
+        Math.max(loop.getWallClockMillis(), extrapolateMillis(lowerReading)), otherMillis);
   }
 
   /**
    * Returns the timestamp for a batch: {@code ownMillis}, but no earlier than all other sources
    * show. Retention would delete a batch early that a clock which is behind has dated.
    */
-  public long getAppendTimeMillis(long ownMillis, int[] peerIds) {
-    long earliestMillis = estimateOtherClocks(peerIds).min().orElse(getMonotonicMillis());
-    return Math.max(
-        Math.max(ownMillis, earliestMillis), peerIds.length == 0 ? getMonotonicMillis() : UNKNOWN);
+  public long getAppendTimeMillis(long ownMillis, Peers peers) {
+    long earliestMillis =
+        estimatePeerClocks(peers)
+            .min()
+            .orElseGet(
+                () ->
+                    Math.max(
+                        extrapolateMillis(lowerReading),
+                        session.estimateControllerClocks().min().orElse(UNKNOWN)));
+    return Math.max(ownMillis, earliestMillis);
   }
 
-  public ClockRange getRange(int[] peerIds) {
-    long confirmedMillis = getConfirmedMillis(peerIds);
+  public ClockRange getRange(Peers peers) {
+    long confirmedMillis = getConfirmedMillis(peers);
     return confirmedMillis == UNKNOWN
         ? ClockRange.UNKNOWN
-        : new ClockRange(confirmedMillis, getLatestMillis(peerIds));
+        : new ClockRange(confirmedMillis, getLatestMillis(peers));
   }
 
-  private LongStream estimateOtherClocks(int[] peerIds) {
-    if (peerIds.length == 0) {
-      return session.estimateControllerClocks();
-    }
-    return Arrays.stream(peerIds)
-        .mapToObj(readingsByPeerId::get)
-        .filter(Objects::nonNull)
-        .mapToLong(reading -> reading.wallClockMillis() + getElapsedMillis(reading));
+  /** The reading of a disconnected peer does not count, because no later one could correct it. */
+  private LongStream estimatePeerClocks(Peers peers) {
+    return readingsByPeerId.entrySet().stream()
+        .filter(entry -> peers.findLink(entry.getKey()) != null)
+        .mapToLong(entry -> extrapolateMillis(entry.getValue()));
   }
 
-  /** Returns the last confirmed reading of this broker's wall clock, plus the time since. */
-  private long getMonotonicMillis() {
-    return ownReading.wallClockMillis() + getElapsedMillis(ownReading);
+  /** Returns the latest time that both a controller and the monotonic clock confirm. */
+  private long getControllerLimit() {
+    return Math.min(
+        session.estimateControllerClocks().max().orElse(UNKNOWN),
+        extrapolateMillis(upperReading) + getElapsedMillis(upperReading) / MAX_DRIFT_DIVISOR);
+  }
+
+  /** Returns the time of {@code reading}, plus what the monotonic clock has counted since. */
+  private long extrapolateMillis(Reading reading) {
+    return reading.wallClockMillis() + getElapsedMillis(reading);
   }
 
   private long getElapsedMillis(Reading reading) {

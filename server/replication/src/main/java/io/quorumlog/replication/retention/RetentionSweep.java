@@ -12,12 +12,14 @@ import java.util.Map;
 
 /**
  * Applies each topic's retention to the partitions that this broker leads, once per interval and
- * one partition at a time. A partition in which nothing has expired costs no I/O.
+ * one partition at a time. A partition in which nothing has expired costs no I/O. The start offsets
+ * rise at the end of a sweep, through {@link PendingRemovals}.
  */
 public final class RetentionSweep {
   private final ReplicationEnvironment environment;
   private final Peers peers;
   private final ReplicaTraversal traversal;
+  private final PendingRemovals removals;
   private final RetentionClock retentionClock;
   private final long intervalNanos;
   private long nowMillis;
@@ -31,8 +33,8 @@ public final class RetentionSweep {
     this.environment = environment;
     this.peers = peers;
     this.traversal =
-        new ReplicaTraversal(
-            environment, replicas, () -> this::applyRetention, this::scheduleSweep);
+        new ReplicaTraversal(environment, replicas, () -> this::applyRetention, this::finishSweep);
+    this.removals = new PendingRemovals(environment, traversal);
     this.retentionClock = retentionClock;
     this.intervalNanos = settings.get(ReplicationSettings.RETENTION_CHECK_INTERVAL).toNanos();
   }
@@ -42,15 +44,18 @@ public final class RetentionSweep {
   }
 
   private void startSweep() {
-    int[] peerIds = peers.selectIds(_ -> true);
-    for (int peerId : peerIds) {
+    for (int peerId : peers.selectIds(_ -> true)) {
       PeerLink link = peers.findLink(peerId);
       if (link != null) {
         link.sendClock();
       }
     }
-    nowMillis = retentionClock.getConfirmedMillis(peerIds);
+    nowMillis = retentionClock.getConfirmedMillis(peers);
     traversal.startTraversal();
+  }
+
+  private void finishSweep() {
+    removals.applyRemovals(_ -> scheduleSweep());
   }
 
   /** Returns false if the traversal has to wait for a search by time. */
@@ -58,9 +63,10 @@ public final class RetentionSweep {
     if (!replica.isLeader() || !config.deletionEnabled()) {
       return true;
     }
+    int leaderEpoch = replica.getLeaderEpoch();
     if (config.retentionBytes() >= 0) {
-      replica.expireRecordsBefore(
-          replica.getLog().findOffsetRetainingBytes(config.retentionBytes()));
+      long offset = replica.getLog().findOffsetRetainingBytes(config.retentionBytes());
+      addExpiry(replica, leaderEpoch, config, offset);
     }
     if (config.retentionMillis() < 0 || nowMillis <= config.retentionMillis()) {
       return true;
@@ -70,11 +76,24 @@ public final class RetentionSweep {
         .findExpiredOffset(
             nowMillis - config.retentionMillis(),
             offset -> {
-              if (config.equals(traversal.findConfig(replica.getPartitionId()))) {
-                replica.expireRecordsBefore(offset);
-              }
+              addExpiry(replica, leaderEpoch, config, offset);
               traversal.resumeTraversal();
             });
     return false;
+  }
+
+  /** {@code startOffset} was found under {@code config}, and is void under any other. */
+  private void addExpiry(
+      PartitionReplica replica, int leaderEpoch, TopicConfig config, long startOffset) {
+    if (startOffset > replica.getLog().getStartOffset()) {
+      removals.addRemoval(
+          replica,
+          leaderEpoch,
+          currentConfig -> {
+            if (currentConfig.equals(config)) {
+              replica.expireRecordsBefore(startOffset);
+            }
+          });
+    }
   }
 }

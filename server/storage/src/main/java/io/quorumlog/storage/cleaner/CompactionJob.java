@@ -98,7 +98,7 @@ final class CompactionJob implements CleanerJob {
     long targetOffset =
         log == null ? 0 : log.findCompactionOffset(request.policy(), request.maxOffset());
     if (log != null && targetOffset > 0) {
-      compactions.add(new LogCompaction(context, partitionId, log, request.policy(), targetOffset));
+      compactions.add(new LogCompaction(context, partitionId, log, request, targetOffset));
     }
   }
 

@@ -50,6 +50,7 @@ final class LogCompaction {
   private final TailIndex tail;
 
   private final CompactionPolicy policy;
+  private final CompactionPermit permit;
   private final long expiredOffset;
 
   /** The compacted extents after a patch must be compacted again together with it. */
@@ -71,13 +72,14 @@ final class LogCompaction {
       CleanerContext context,
       PartitionId partitionId,
       LogState log,
-      CompactionPolicy policy,
+      CompactionRequest request,
       long targetOffset) {
     this.context = context;
     this.partitionId = partitionId;
     this.log = log;
     this.tail = log.tail;
-    this.policy = policy;
+    this.policy = request.policy();
+    this.permit = request.permit();
     this.minTargetOffset =
         log.extents.stream()
             .filter(Extent::isCompacted)
@@ -96,7 +98,7 @@ final class LogCompaction {
   }
 
   boolean isFinished() {
-    return offsetsByKey == null || !isLogUnchanged();
+    return offsetsByKey == null || isAbandoned();
   }
 
   /** Returns whether the keys are mapped, so that steps now copy batches. */
@@ -148,7 +150,7 @@ final class LogCompaction {
    */
   void commitProgress() throws IOException {
     long replacedOffset = getReplacedOffset();
-    if (replacedOffset <= log.startOffset || !isLogUnchanged()) {
+    if (replacedOffset <= log.startOffset || isAbandoned()) {
       return;
     }
     extents.removeIf(extent -> extent.endOffset() <= log.startOffset);
@@ -190,6 +192,10 @@ final class LogCompaction {
   /** Returns the end of the last batch that was written. */
   private long getReplacedOffset() {
     return extents.isEmpty() ? 0 : extents.getLast().endOffset();
+  }
+
+  private boolean isAbandoned() {
+    return permit.isRevoked() || !isLogUnchanged();
   }
 
   private boolean isLogUnchanged() {

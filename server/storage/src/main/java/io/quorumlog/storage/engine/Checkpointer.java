@@ -156,6 +156,12 @@ final class Checkpointer {
     cleanerScheduler.requestCompaction(partitionId, request);
   }
 
+  /** Starts an early checkpoint, which lists what a running job has committed so far. */
+  void publishCleanerChanges() {
+    hasCleanerChanges = true;
+    requestEarlyCheckpoint();
+  }
+
   /** Reports whether {@code patch} was applied, once a checkpoint has published the result. */
   void applyPatch(RangePatch patch, Consumer<Boolean> callback) {
     if (phase == Phase.CLOSED) {

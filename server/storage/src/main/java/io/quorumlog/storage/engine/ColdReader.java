@@ -123,13 +123,13 @@ final class ColdReader {
       TimestampScan scan,
       Consumer<TimestampSearch> onFound,
       Consumer<IOException> onFailure) {
-    long startOffset = log.startOffset;
+    long startOffset = scan.getStartOffset();
     List<Extent> extents = log.extents;
     // The first match of the tail may lie below the start offset, in which case the second decides.
     List<TailBatch> batches = new ArrayList<>();
     long previousCopyBytes = searchCopyBytes;
     int committedCount = log.tail.findBatch(log.highWatermark);
-    for (int index = log.tail.findBatch(log.getCheckpointedOffset());
+    for (int index = log.tail.findBatch(Math.max(startOffset, log.getCheckpointedOffset()));
         index < committedCount && batches.size() < 2;
         index++) {
       if (scan.canMatch(log.tail.getMaxTimestamp(index))) {

@@ -5,7 +5,6 @@ import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.state.LogState;
-import io.quorumlog.storage.state.RetentionLimits;
 import io.quorumlog.storage.state.TailIndex;
 import io.quorumlog.storage.state.TimestampScan;
 import io.quorumlog.storage.wal.WalBuffer;
@@ -22,6 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 final class PartitionReader {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionReader.class);
+  private static final long SEARCH_FAILED = -1;
 
   private final WalLogStore store;
   private final WalBuffer cache;
@@ -38,8 +38,13 @@ final class PartitionReader {
   /** Counts truncations, so that a read on the worker can tell whether its batches may be gone. */
   private int truncationCount;
 
-  /** The last answer of a search for expired records, which holds while the log starts there. */
+  /**
+   * The last answer of a search for expired records, which holds while the log starts between
+   * {@link #expiredEndOffset} and that record.
+   */
   private TimestampSearch.@Nullable Found firstUnexpiredRecord;
+
+  private long expiredEndOffset;
 
   /**
    * @param onDamage receives the cause when a read finds damaged batches
@@ -128,7 +133,8 @@ final class PartitionReader {
     long highWatermark = state.highWatermark;
     if (state.startOffset == highWatermark
         || (firstUnexpiredRecord != null
-            && firstUnexpiredRecord.offset() == state.startOffset
+            && expiredEndOffset <= state.startOffset
+            && firstUnexpiredRecord.offset() >= state.startOffset
             && firstUnexpiredRecord.timestampMillis() >= cutoffMillis)) {
       callback.accept(state.startOffset);
       return;
@@ -136,16 +142,50 @@ final class PartitionReader {
     searchTimestamp(
         TimestampScan.forTimestamp(state, cutoffMillis),
         result -> {
-          long offset =
-              switch (result) {
-                case TimestampSearch.Found found -> {
+          if (result instanceof TimestampSearch.Failed) {
+            callback.accept(0);
+            return;
+          }
+          TimestampSearch.Found found =
+              result instanceof TimestampSearch.Found unexpired ? unexpired : null;
+          long maxOffset = found == null ? highWatermark : found.offset();
+          // Unless the log is compacted, the first probe finds the answer.
+          findDatedRecordsEnd(
+              state.startOffset,
+              maxOffset,
+              maxOffset - 1,
+              endOffset -> {
+                if (endOffset != SEARCH_FAILED) {
                   firstUnexpiredRecord = found;
-                  yield found.offset();
+                  expiredEndOffset = endOffset;
                 }
-                case TimestampSearch.NotFound _ -> highWatermark;
-                case TimestampSearch.Failed _ -> 0;
-              };
-          callback.accept(RetentionLimits.excludeUndatedBatches(state, offset));
+                callback.accept(Math.max(0, endOffset));
+              });
+        });
+  }
+
+  /**
+   * Bisects for the end of the last record below {@code maxOffset} that has a timestamp, and
+   * reports {@code minOffset} if none ends above it. The offsets after that record have not
+   * expired: they are compacted, or their records have an unknown age.
+   */
+  private void findDatedRecordsEnd(
+      long minOffset, long maxOffset, long probeOffset, LongConsumer callback) {
+    if (minOffset >= maxOffset) {
+      callback.accept(minOffset);
+      return;
+    }
+    searchTimestamp(
+        TimestampScan.forDatedRecord(state, probeOffset),
+        result -> {
+          if (result instanceof TimestampSearch.Failed) {
+            callback.accept(SEARCH_FAILED);
+          } else if (result instanceof TimestampSearch.Found found && found.offset() < maxOffset) {
+            long endOffset = found.offset() + 1;
+            findDatedRecordsEnd(endOffset, maxOffset, (endOffset + maxOffset) >>> 1, callback);
+          } else {
+            findDatedRecordsEnd(minOffset, probeOffset, (minOffset + probeOffset) >>> 1, callback);
+          }
         });
   }
 

@@ -7,6 +7,7 @@ import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.CompactionPolicy;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.storage.cleaner.CompactionPermit;
 import io.quorumlog.storage.cleaner.CompactionRequest;
 import io.quorumlog.storage.cleaner.RangePatch;
 import io.quorumlog.storage.state.LogState;
@@ -55,7 +56,9 @@ final class WalPartitionLog implements PartitionLog {
   /** Whether a repair has given up lost producers since the last reset. */
   private boolean acceptsProducerLoss;
 
-  private boolean hasRequestedCompaction;
+  /** Shared by all compactions that were requested since the last cancellation, if any. */
+  private @Nullable CompactionPermit compactionPermit;
+
   private long loggedHighWatermark;
 
   /** Whether the store will call {@link #appendHighWatermark}. */
@@ -212,20 +215,44 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   @Override
+  public boolean isCompactionDue(CompactionPolicy topicPolicy) {
+    CompactionPolicy policy = topicPolicy.limitDirtyRatio(store.getMaxDirtyRatio());
+    return state.hasOverdueTail(policy)
+        || state.findCompactionOffset(policy, policy.maxOffset()) > 0;
+  }
+
+  @Override
   public void requestCompaction(CompactionPolicy topicPolicy) {
     CompactionPolicy policy = topicPolicy.limitDirtyRatio(store.getMaxDirtyRatio());
-    long maxOffset = state.getCheckpointedOffset();
+    long maxOffset = Math.min(policy.maxOffset(), state.getCheckpointedOffset());
     boolean isDue = state.findCompactionOffset(policy, maxOffset) > 0;
-    if (isDue || hasRequestedCompaction) {
+    if (isDue) {
+      if (compactionPermit == null) {
+        compactionPermit = new CompactionPermit();
+      }
       store
           .getCheckpointer()
-          .requestCompaction(partitionId, new CompactionRequest(policy, maxOffset));
+          .requestCompaction(
+              partitionId, new CompactionRequest(policy, maxOffset, compactionPermit));
     }
-    hasRequestedCompaction = isDue;
     // Only a checkpoint gives the cleaner new batches, and readers the result of a compaction.
     if (state.hasOverdueTail(policy) || (isDue && state.isCompactionOverdue(policy))) {
       store.getCheckpointer().requestEarlyCheckpoint();
     }
+  }
+
+  @Override
+  public void cancelCompaction() {
+    if (compactionPermit != null) {
+      compactionPermit.revoke();
+      compactionPermit = null;
+      store.getCheckpointer().publishCleanerChanges();
+    }
+  }
+
+  @Override
+  public long findOldestUncompactedTimestamp() {
+    return state.findOldestUncompactedTimestamp();
   }
 
   @Override
@@ -258,6 +285,8 @@ final class WalPartitionLog implements PartitionLog {
 
   @Override
   public void resetTo(long startOffset) {
+    // The offsets of a queued request may belong to other records from now on.
+    cancelCompaction();
     applyMutation(WalEntry.Type.RESET, startOffset);
     resetPosition = wal.getAppendedPosition();
     loggedHighWatermark = startOffset;

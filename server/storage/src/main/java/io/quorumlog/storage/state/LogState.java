@@ -244,19 +244,33 @@ public final class LogState {
   }
 
   /**
-   * Returns whether the first uncompacted record may be older than the maximum lag. An extent has
-   * only its largest timestamp, so that of the extent before it serves as its smallest.
+   * Returns whether the first uncompacted record in a segment may be older than the maximum lag.
    */
   public boolean isCompactionOverdue(CompactionPolicy policy) {
+    return estimateOldestDirtyTimestamp() <= policy.overdueCutoffMillis();
+  }
+
+  /** See {@link PartitionLog#findOldestUncompactedTimestamp}. */
+  public long findOldestUncompactedTimestamp() {
+    int index = tail.findBatch(getCheckpointedOffset());
+    return Math.min(
+        estimateOldestDirtyTimestamp(),
+        index < tail.getBatchCount() ? tail.getMaxTimestamp(index) : Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns {@link Long#MAX_VALUE} if all extents are compacted. An extent has only its largest
+   * timestamp, so that of the extent before it serves as its smallest.
+   */
+  private long estimateOldestDirtyTimestamp() {
     long previousMillis = -1;
     for (Extent extent : extents) {
       if (!extent.isCompacted()) {
-        return Math.min(previousMillis, extent.maxTimestampMillis())
-            <= policy.overdueCutoffMillis();
+        return Math.min(previousMillis, extent.maxTimestampMillis());
       }
       previousMillis = extent.maxTimestampMillis();
     }
-    return false;
+    return Long.MAX_VALUE;
   }
 
   /** Returns whether an overdue batch waits for a checkpoint, without which it is not compacted. */

@@ -26,25 +26,4 @@ public final class RetentionLimits {
     }
     return Math.max(offset, log.startOffset);
   }
-
-  /**
-   * Lowers {@code offset} past the extents and batches before it that have no timestamp. Their age
-   * is unknown, so they expire only together with a later record.
-   */
-  public static long excludeUndatedBatches(LogState log, long offset) {
-    long limit = log.startOffset;
-    for (Extent extent : log.extents) {
-      if (extent.startOffset() < offset && extent.maxTimestampMillis() >= 0) {
-        limit = Math.max(limit, extent.endOffset());
-      }
-    }
-    for (int index = 0;
-        index < log.tail.getBatchCount() && log.tail.getPreviousEndOffset(index) < offset;
-        index++) {
-      if (log.tail.getMaxTimestamp(index) >= 0) {
-        limit = Math.max(limit, log.tail.getEndOffset(index));
-      }
-    }
-    return Math.min(offset, limit);
-  }
 }

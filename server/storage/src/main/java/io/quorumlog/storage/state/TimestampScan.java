@@ -26,6 +26,11 @@ public final class TimestampScan {
     return new TimestampScan(log.startOffset, timestampMillis, false);
   }
 
+  /** Returns a search for the first record at or after {@code fromOffset} that has a timestamp. */
+  public static TimestampScan forDatedRecord(LogState log, long fromOffset) {
+    return new TimestampScan(Math.max(log.startOffset, fromOffset), 0, false);
+  }
+
   /**
    * Returns a search for the first record with the largest timestamp. The indexes give a lower
    * bound only, because the maximum of a range that contains the start offset may lie below that
@@ -53,6 +58,10 @@ public final class TimestampScan {
    */
   public boolean canMatch(long maxTimestampMillis) {
     return !isFinished && maxTimestampMillis >= minTimestampMillis;
+  }
+
+  public long getStartOffset() {
+    return startOffset;
   }
 
   public TimestampSearch getResult() {

@@ -9,6 +9,7 @@ import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TestBatch;
+import io.quorumlog.storage.cleaner.CompactionPermit;
 import io.quorumlog.storage.cleaner.CompactionRequest;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.state.ProducerHistory;
@@ -136,7 +137,8 @@ class CompactionTest {
     ((WalLogStore) harness.store)
         .getCheckpointer()
         .requestCompaction(
-            StoreHarness.getPartitionId(0), new CompactionRequest(REMOVE_TOMBSTONES, 3));
+            StoreHarness.getPartitionId(0),
+            new CompactionRequest(REMOVE_TOMBSTONES, 3, new CompactionPermit()));
     harness.waitForCheckpoint();
 
     assertThat(harness.damageReports).isEmpty();

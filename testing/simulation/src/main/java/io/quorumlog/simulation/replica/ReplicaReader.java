@@ -41,7 +41,7 @@ public final class ReplicaReader {
   }
 
   /** The log only loses records, so two equal scans show its state at one instant. */
-  private Observation.ReplicaRead readSnapshot(TopicPartition partition, int brokerId) {
+  public Observation.ReplicaRead readSnapshot(TopicPartition partition, int brokerId) {
     List<StoredRecord> previous = null;
     for (int count = 0; count < MAX_SCAN_COUNT; count++) {
       ReadableLog log = findLog(partition, brokerId);

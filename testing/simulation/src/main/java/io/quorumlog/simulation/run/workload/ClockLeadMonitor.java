@@ -1,6 +1,7 @@
 package io.quorumlog.simulation.run.workload;
 
 import io.quorumlog.simulated.SimulatedClock;
+import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.Observation;
 import java.util.Arrays;
@@ -8,7 +9,8 @@ import java.util.List;
 
 /**
  * Reports how far the time by which records expire may be ahead of true time. A wall clock that has
- * jumped counts only as far as that of a second broker has, unless a broker may have no peer.
+ * jumped counts only as far as that of a second broker or a controller has, unless a broker may
+ * have no peer.
  */
 final class ClockLeadMonitor {
   private final SimulatedCluster cluster;
@@ -21,6 +23,7 @@ final class ClockLeadMonitor {
   /** What fast monotonic clocks have gained in all. They extrapolate the peers' wall clocks. */
   private long gainedNanos;
 
+  private long maxControllerLeadMillis;
   private long reportedLeadMillis;
 
   private ClockLeadMonitor(SimulatedCluster cluster, int replicationFactor) {
@@ -52,12 +55,19 @@ final class ClockLeadMonitor {
       gainedNanos += Math.max(0, offsetNanos - monotonicOffsetNanos[index]);
       monotonicOffsetNanos[index] = offsetNanos;
     }
+    for (ClusterNode controller : cluster.getControllers()) {
+      maxControllerLeadMillis =
+          Math.max(
+              maxControllerLeadMillis,
+              controller.getMachine().getClock().getWallClockMillis()
+                  - trueClock.getWallClockMillis());
+    }
     long[] sortedLeadMillis = maxLeadMillis.clone();
     Arrays.sort(sortedLeadMillis);
     long leadMillis =
         Math.min(
             sortedLeadMillis[clocks.size() - 1],
-            sortedLeadMillis[clocks.size() - requiredClockCount]
+            Math.max(maxControllerLeadMillis, sortedLeadMillis[clocks.size() - requiredClockCount])
                 + Math.ceilDiv(gainedNanos, 1_000_000));
     if (leadMillis > reportedLeadMillis) {
       reportedLeadMillis = leadMillis;
