@@ -91,6 +91,7 @@ public final class BrokerNode implements Node {
 
   private final IncarnationHistory history;
   private final BrokerServices services;
+  private final ClientSecurity security;
   private final GroupCoordinator coordinator;
   private final KafkaServer server;
   private final ClientGate clientGate;
@@ -121,7 +122,7 @@ public final class BrokerNode implements Node {
             loop,
             NodeSettings.getSupportedLevels(settings),
             ClusterImages.createEmptyForBroker(brokerId));
-    ClientSecurity security = new ClientSecurity(runtime, loop, settings, metadata);
+    security = new ClientSecurity(runtime, loop, settings, metadata);
     Observer observer = RaftObserver.start(runtime, settings, identity, loop, metadata);
     ControllerSession session =
         new QuorumSession(runtime, loop, settings, identity, history, metadata, observer);
@@ -135,7 +136,9 @@ public final class BrokerNode implements Node {
     coordinator
         .getApiBindings()
         .forEach(binding -> bindings.add(services.loadMeter().observeGroups(binding)));
-    var adminApis = new AdminApis(runtime, loop, settings, metadata, session, replicas, SETTINGS);
+    var adminApis =
+        new AdminApis(
+            runtime, loop, settings, metadata, session, replicas, security::enforcesAcls, SETTINGS);
     bindings.addAll(adminApis.getApiBindings());
     server =
         new KafkaServer(
@@ -199,6 +202,11 @@ public final class BrokerNode implements Node {
 
   public boolean isServingClients() {
     return clientGate.isOpen();
+  }
+
+  @Override
+  public void handleTlsReload(Settings settings) {
+    security.handleTlsReload(settings);
   }
 
   @Override

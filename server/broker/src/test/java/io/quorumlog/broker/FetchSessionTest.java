@@ -7,6 +7,7 @@ import static io.quorumlog.broker.TestRequests.createPosition;
 import static io.quorumlog.broker.TestRequests.produceValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.runtime.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -108,6 +109,17 @@ class FetchSessionTest extends FetchFixture {
         .isEqualTo(Errors.FETCH_SESSION_ID_NOT_FOUND.code());
 
     broker.runForMillis(200_000);
+    assertThat(openSession(20)).isNotZero();
+  }
+
+  @Test
+  void chargesTopicNamesToSessionMemory() {
+    broker.machine.setMemoryBudget(new MemoryBudget(4 << 20, 128 << 20));
+    var request = createFetch("x".repeat(32_000), createPositions(2)).setSessionEpoch(0);
+
+    var response = broker.client.sendRequest(request, 11, FetchResponseData.class);
+
+    assertThat(response.waitForResponse().sessionId()).isZero();
     assertThat(openSession(20)).isNotZero();
   }
 }

@@ -52,6 +52,8 @@ final class StubReplica implements Replica, ReadableLog {
 
   int readCount;
   boolean logAccessed;
+  boolean failsLogAccess;
+  boolean failsAppend;
   int runningDiskReadCount;
 
   private final EventLoop loop;
@@ -122,12 +124,18 @@ final class StubReplica implements Replica, ReadableLog {
 
   @Override
   public ReadableLog getLog() {
+    if (failsLogAccess) {
+      throw new IllegalStateException("injected");
+    }
     logAccessed = true;
     return this;
   }
 
   @Override
   public void appendBatch(ByteBuf bytes, AppendCallback callback) {
+    if (failsAppend) {
+      throw new IllegalStateException("injected");
+    }
     long baseOffset = getEndOffset();
     bytes
         .setLong(BatchHeader.BASE_OFFSET, baseOffset)

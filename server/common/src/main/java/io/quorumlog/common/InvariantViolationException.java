@@ -5,4 +5,8 @@ public final class InvariantViolationException extends RuntimeException {
   public InvariantViolationException(String message) {
     super(message);
   }
+
+  public InvariantViolationException(String message, Throwable cause) {
+    super(message, cause);
+  }
 }

@@ -1,6 +1,5 @@
 package io.quorumlog.node;
 
-import io.quorumlog.common.StartupException;
 import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -30,7 +29,6 @@ import org.slf4j.LoggerFactory;
 final class FileReloader {
   private static final Logger LOG = LoggerFactory.getLogger(FileReloader.class);
 
-  private final SystemRuntime runtime;
   private final Settings initialSettings;
   private final Supplier<Settings> settingsReader;
   private final @Nullable Path configFile;
@@ -38,47 +36,48 @@ final class FileReloader {
   /** The last valid contents of the configuration file. */
   private Settings settings;
 
-  FileReloader(
-      SystemRuntime runtime,
-      Settings settings,
-      Supplier<Settings> settingsReader,
-      @Nullable Path configFile) {
-    this.runtime = runtime;
+  private List<String> versions;
+
+  /** Must precede the node's start, so that a change during a long recovery is not missed. */
+  FileReloader(Settings settings, Supplier<Settings> settingsReader, @Nullable Path configFile) {
     this.initialSettings = settings;
     this.settings = settings;
     this.settingsReader = settingsReader;
     this.configFile = configFile;
+    versions = readFileVersions();
   }
 
   /** Runs until the process ends. */
-  void watchFiles() throws InterruptedException {
-    List<String> versions = readFileVersions();
+  void watchFiles(RunningNode node) throws InterruptedException {
     while (true) {
       TimeUnit.NANOSECONDS.sleep(Timing.POLL_INTERVAL_NANOS);
       List<String> latestVersions = readFileVersions();
       if (!latestVersions.equals(versions)) {
         versions = latestVersions;
-        reloadFiles();
+        reloadFiles(node);
       }
     }
   }
 
   /** A mistake in the configuration file must not keep a renewed certificate from being used. */
-  private void reloadFiles() {
-    runReload("the configuration file", this::reloadConfigFile);
+  private void reloadFiles(RunningNode node) {
+    SystemRuntime runtime = node.runtime();
+    runReload(runtime, "the configuration file", this::reloadConfigFile);
     runReload(
+        runtime,
         "the cluster secret or a certificate",
         () -> {
           runtime.getSecurity().reloadFiles(settings);
+          node.node().handleTlsReload(settings);
           runtime.countEvent("config.reloaded");
           LOG.info("Reloaded the cluster secret and the certificates");
         });
   }
 
-  private void runReload(String subject, Runnable reload) {
+  private static void runReload(SystemRuntime runtime, String subject, Runnable reload) {
     try {
       reload.run();
-    } catch (StartupException e) {
+    } catch (RuntimeException e) {
       runtime.countEvent("config.reload_failed");
       LOG.warn(
           "Cannot reload {}, so the previous version stays in use: {}", subject, e.getMessage());

@@ -28,17 +28,17 @@ final class NodeProcess {
     if (role == NodeRole.BROKER) {
       CompilerPriority.lowerOptimizerPriority();
     }
-    RunningNode node = RunningNode.start(role, settings);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(node), "shutdown"));
-    ClassPreloader.preloadClasses(role);
-    new FileReloader(
-            node.runtime(),
+    var reloader =
+        new FileReloader(
             settings,
             () ->
                 ConfigReport.checkValues(role, NodeConfigFiles.mergeValues(configFile, overrides))
                     .getSettings(),
-            configFile)
-        .watchFiles();
+            configFile);
+    RunningNode node = RunningNode.start(role, settings);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(node), "shutdown"));
+    ClassPreloader.preloadClasses(role);
+    reloader.watchFiles(node);
   }
 
   private static void shutDownNode(RunningNode node) {

@@ -10,8 +10,8 @@ import org.apache.kafka.common.utils.Utils;
  *
  * @param requestType the generated class that {@code apiKey} decodes to, such as {@code
  *     JoinGroupRequestData}
- * @param handler called in arrival order. Record batches in the request are valid only during the
- *     call.
+ * @param handler called in arrival order, after the earlier requests of the connection have taken
+ *     effect. Record batches in the request are valid only during the call.
  */
 public record ApiBinding<T extends ApiMessage>(
     ApiKeys apiKey,

@@ -17,7 +17,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's connection. Requests are handled as they arrive, and responses leave in request
+ * One client's connection. Requests start in {@link RequestOrder}, and responses leave in request
  * order.
  *
  * <p>A response whose turn has come is encoded straight into the transport. Any other is buffered.
@@ -27,6 +27,9 @@ final class ClientConnection implements ConnectionHandler {
   /** The bounds on what one client can make the broker hold. */
   record Limits(int maxInFlightRequests, int maxBufferedBytes, int maxRequestFields) {}
 
+  /** For how long after a client's disconnect its waiting requests may still start. */
+  private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final KafkaServer server;
   private final ClientSession session;
   private final Connection transport;
@@ -35,6 +38,7 @@ final class ClientConnection implements ConnectionHandler {
   private final long openNanos;
   private final ClientProfile profile = new ClientProfile();
   private final ClientMemory.Account memoryAccount;
+  private final RequestOrder order = new RequestOrder();
 
   /** The requests whose responses have not been passed to the transport, in arrival order. */
   private final ArrayDeque<ClientRequest> inFlightRequests = new ArrayDeque<>(4);
@@ -48,6 +52,11 @@ final class ClientConnection implements ConnectionHandler {
   private int readSuspensionCount;
   private boolean readEnabled = true;
   private boolean open = true;
+  private boolean hasReceivedFrame;
+  private boolean startScheduled;
+
+  /** Set if the client has disconnected while requests were waiting to start. */
+  private @Nullable Timer drainTimer;
 
   private @Nullable Timer throttleTimer;
   private long throttleEndNanos;
@@ -82,6 +91,26 @@ final class ClientConnection implements ConnectionHandler {
   public void handleFrame(ByteBuf frame) {
     idleSweepCount = 0;
     memoryAccount.releaseRequest();
+    if (!hasReceivedFrame) {
+      hasReceivedFrame = true;
+      if (!runContained(session::handleFirstFrame) || !open) {
+        return;
+      }
+    }
+    short apiKeyId = RequestOrder.getApiKeyId(frame);
+    ClientRequest previous = inFlightRequests.peekLast();
+    if (previous != null
+        && (apiKeyId == ApiKeys.OFFSET_FOR_LEADER_EPOCH.id || apiKeyId == ApiKeys.METADATA.id)) {
+      previous.handleLeaderQuery();
+    }
+    if (order.deferFrame(frame)) {
+      handleBufferChange();
+    } else {
+      startRequest(frame);
+    }
+  }
+
+  private void startRequest(ByteBuf frame) {
     RequestDecoder.Request decoded;
     ClientRequest request;
     try {
@@ -125,7 +154,25 @@ final class ClientConnection implements ConnectionHandler {
 
   @Override
   public void handleClose(CloseReason reason) {
-    close();
+    if (order.getWaitingCount() == 0) {
+      close();
+      return;
+    }
+    // A client may disconnect right after a Produce with acks=0, or an asynchronous commit.
+    drainTimer = server.getLoop().schedule(DRAIN_TIMEOUT_NANOS, this::close);
+    memoryAccount.releaseRequest();
+    List.copyOf(inFlightRequests).forEach(ClientRequest::handleDisconnect);
+    scheduleWaitingRequests();
+  }
+
+  void handlePipelining() {
+    order.recordPipelining();
+    scheduleWaitingRequests();
+  }
+
+  void handleCompletion(boolean wasPipelined) {
+    order.recordCompletion(wasPipelined);
+    scheduleWaitingRequests();
   }
 
   ClientProfile getProfile() {
@@ -136,13 +183,15 @@ final class ClientConnection implements ConnectionHandler {
     return session;
   }
 
+  /** Returns whether a response can still reach the client. */
   boolean isOpen() {
-    return open;
+    return open && drainTimer == null;
   }
 
   long getHeldBytes() {
     return open
         ? inFlightRequestBytes
+            + order.getWaitingBytes()
             + bufferedBytes
             + sharedFrameBytes
             + transport.getUnsentBytes()
@@ -278,6 +327,10 @@ final class ClientConnection implements ConnectionHandler {
       open = false;
       inFlightRequests.forEach(ClientRequest::handleDisconnect);
       inFlightRequests.clear();
+      order.discardFrames();
+      if (drainTimer != null) {
+        drainTimer.cancel();
+      }
       cancelThrottle();
       session.handleClose();
       memoryAccount.close();
@@ -325,37 +378,59 @@ final class ClientConnection implements ConnectionHandler {
             profile.wasLastRequestEpochQuery());
     profile.recordRequest(apiKey);
     inFlightRequestBytes += request.heapBytes;
-    ClientRequest previous = inFlightRequests.peekLast();
     inFlightRequests.addLast(request);
-    if (previous != null
-        && (apiKey == ApiKeys.OFFSET_FOR_LEADER_EPOCH || apiKey == ApiKeys.METADATA)) {
-      previous.handleLeaderQuery();
-    }
+    order.recordStart(apiKey.id);
     return request;
   }
 
-  /** Runs a handler or an encoder, so that its failure costs one connection and not the node. */
-  private void runContained(Runnable task) {
+  /** Implements {@link RequestContext#runContained}. */
+  boolean runContained(Runnable task) {
     try {
       task.run();
+      return true;
     } catch (InvariantViolationException e) {
       throw e;
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | StackOverflowError e) {
       server.abortConnection(this, "protocol.handler_failure", "a request handler failed", e);
+      return false;
     }
   }
 
+  /** Uses a task of its own, because a completion may be reported from inside any state change. */
+  private void scheduleWaitingRequests() {
+    if (!startScheduled && order.hasStartableFrame() && acceptsRequest()) {
+      startScheduled = true;
+      server.getLoop().execute(this::startWaitingRequests);
+    }
+  }
+
+  private void startWaitingRequests() {
+    while (acceptsRequest() && order.pollStartableFrame() instanceof ByteBuf frame) {
+      startRequest(frame);
+    }
+    startScheduled = false;
+    if (drainTimer != null && order.getWaitingCount() == 0) {
+      close();
+    }
+  }
+
+  private boolean acceptsRequest() {
+    return readSuspensionCount == 0
+        && throttleTimer == null
+        // A client that reads no responses must not make the broker produce further ones.
+        && (drainTimer != null
+            || (transport.isWritable() && bufferedBytes < limits.maxBufferedBytes() / 16));
+  }
+
   void updateReadEnabled() {
+    scheduleWaitingRequests();
     boolean hasCapacity =
-        readSuspensionCount == 0
-            && throttleTimer == null
-            // A client that reads no responses must not make the broker produce further ones.
-            && transport.isWritable()
-            && inFlightRequests.size() < limits.maxInFlightRequests()
-            && bufferedBytes < limits.maxBufferedBytes() / 16
+        acceptsRequest()
+            && !order.isFull()
+            && inFlightRequests.size() + order.getWaitingCount() < limits.maxInFlightRequests()
             && memoryAccount.permitsReading(
                 !inFlightRequests.isEmpty() || transport.getUnsentBytes() > 0);
-    if (open && hasCapacity != readEnabled) {
+    if (isOpen() && hasCapacity != readEnabled) {
       readEnabled = hasCapacity;
       transport.setReadEnabled(hasCapacity);
     }

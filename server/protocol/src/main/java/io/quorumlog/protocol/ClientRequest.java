@@ -26,6 +26,7 @@ final class ClientRequest implements RequestContext {
   private final boolean isFirstRequest;
   private boolean completed;
   private boolean suspendsReading;
+  private boolean pipelined;
 
   /** The encoded response while it waits for its turn. Managed by the connection. */
   @Nullable BufferedResponse bufferedResponse;
@@ -191,7 +192,22 @@ final class ClientRequest implements RequestContext {
   public void closeConnection(String reason) {
     if (markCompleted()) {
       connection.abortConnection("protocol.closed_by_handler", reason);
+    } else {
+      connection.close();
     }
+  }
+
+  @Override
+  public void allowPipelining() {
+    if (!completed && !pipelined) {
+      pipelined = true;
+      connection.handlePipelining();
+    }
+  }
+
+  @Override
+  public boolean runContained(Runnable task) {
+    return connection.runContained(task);
   }
 
   @Override
@@ -236,15 +252,17 @@ final class ClientRequest implements RequestContext {
 
   void handleLeaderQuery() {
     if (!completed && leaderQueryListener != null) {
-      leaderQueryListener.run();
+      runContained(leaderQueryListener);
     }
   }
 
   /** Drops the buffered response, because a handler may keep this object for long. */
   void handleDisconnect() {
     bufferedResponse = null;
-    if (!completed && disconnectListener != null) {
-      disconnectListener.run();
+    Runnable listener = disconnectListener;
+    disconnectListener = null;
+    if (!completed && listener != null) {
+      runContained(listener);
     }
   }
 
@@ -262,6 +280,7 @@ final class ClientRequest implements RequestContext {
     completed = true;
     statistics.durations().recordNanos(connection.getNanos() - startNanos);
     resumeReading();
+    connection.handleCompletion(pipelined);
     return connection.isOpen();
   }
 }

@@ -21,6 +21,9 @@ public interface ClientSession {
   /** Returns the listener whose addresses the client is told. */
   String getListenerName();
 
+  /** Called once, before any request is decoded. It may close the connection. */
+  default void handleFirstFrame() {}
+
   default String getPrincipal() {
     return ANONYMOUS_PRINCIPAL;
   }

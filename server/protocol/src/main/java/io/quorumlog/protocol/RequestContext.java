@@ -5,10 +5,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client request in progress. The handler completes it exactly once, at any later time, and the
  * response leaves in request order. Completing it after the client has disconnected does nothing.
+ * The connection's next request starts after the completion, unless the handler calls {@link
+ * #allowPipelining}.
  */
 public interface RequestContext {
   short getApiVersion();
@@ -64,6 +67,27 @@ public interface RequestContext {
   default void deferInput(long deadlineNanos) {}
 
   boolean isConnected();
+
+  /**
+   * Declares that later requests of the same API can no longer take effect before this one, so they
+   * may start before it is completed.
+   */
+  default void allowPipelining() {}
+
+  /**
+   * Runs a step of this request, and returns whether it has succeeded. Its failure closes the
+   * connection and does not reach the caller, unless it is an {@code InvariantViolationException}.
+   * A handler's own call is contained already, but each of its callbacks needs this.
+   */
+  default boolean runContained(Runnable task) {
+    task.run();
+    return true;
+  }
+
+  /** Returns a callback that calls {@code callback} through {@link #runContained}. */
+  default <T extends @Nullable Object> Consumer<T> containFailures(Consumer<T> callback) {
+    return value -> runContained(() -> callback.accept(value));
+  }
 
   /**
    * Returns whether the request's record batches stay valid after the handler has returned, as

@@ -105,7 +105,7 @@ public final class ResponseWorker {
           worker.submit(
               () -> runContained(task),
               result -> {
-                onSuccess.accept(result);
+                context.runContained(() -> onSuccess.accept(result));
                 startNextTask();
               },
               failure -> {
@@ -125,7 +125,7 @@ public final class ResponseWorker {
       return task.run();
     } catch (InvariantViolationException e) {
       throw e;
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | StackOverflowError e) {
       throw new IOException(e);
     }
   }

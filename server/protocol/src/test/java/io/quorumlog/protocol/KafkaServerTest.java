@@ -32,6 +32,8 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class KafkaServerTest {
   private static final Endpoint ENDPOINT = new Endpoint("broker", 9092);
@@ -47,6 +49,8 @@ class KafkaServerTest {
   private final List<RequestContext> contexts = new ArrayList<>();
 
   private Consumer<RequestContext> handler = contexts::add;
+  private boolean pipelinesHeartbeats = true;
+  private int produceCount;
 
   @BeforeEach
   void startServer() {
@@ -76,12 +80,23 @@ class KafkaServerTest {
             () -> CLUSTER_ID,
             List.of(
                 ApiBinding.of(
-                    HeartbeatRequestData.class, 1, 4, (_, context) -> handler.accept(context)),
+                    HeartbeatRequestData.class,
+                    1,
+                    4,
+                    (_, context) -> {
+                      if (pipelinesHeartbeats) {
+                        context.allowPipelining();
+                      }
+                      handler.accept(context);
+                    }),
                 ApiBinding.of(
                     ProduceRequestData.class,
                     3,
                     10,
-                    (_, context) -> context.completeWithoutResponse())))
+                    (_, context) -> {
+                      produceCount++;
+                      context.completeWithoutResponse();
+                    })))
         .startListening(
             new ClientListener("PLAINTEXT", SecurityProtocol.PLAINTEXT, ENDPOINT),
             (listener, _, _) -> listener::name);
@@ -93,13 +108,82 @@ class KafkaServerTest {
     client.sendHeartbeats(2);
     client.sendRequest(new ProduceRequestData(), 9);
     client.sendHeartbeats(1);
-    completeRequest(2, 0);
     completeRequest(1, 0);
     assertThat(client.frames).isEmpty();
 
     completeRequest(0, 0);
+    completeRequest(2, 0);
     assertThat(client.frames).extracting(frame -> frame.getInt(0)).containsExactly(0, 1, 3);
     assertThat(contexts).allMatch(context -> context.getClientId().equals("client-id"));
+  }
+
+  @Test
+  void startsRequestOfAnotherApiAfterAllEarlierOnesAreComplete() {
+    Client client = new Client();
+    client.sendHeartbeats(2);
+    client.sendRequest(new ProduceRequestData(), 9);
+    client.sendHeartbeats(1);
+    completeRequest(0, 0);
+    assertThat(produceCount).isZero();
+    assertThat(contexts).hasSize(2);
+
+    completeRequest(1, 0);
+    assertThat(produceCount).isOne();
+    assertThat(contexts).hasSize(3);
+  }
+
+  @Test
+  void startsRequestOfSameApiOnceItsPredecessorAllowsPipelining() {
+    pipelinesHeartbeats = false;
+    new Client().sendHeartbeats(3);
+    assertThat(contexts).hasSize(1);
+
+    loop.execute(contexts.getFirst()::allowPipelining);
+    simulator.runFor(Duration.ofMillis(100));
+    assertThat(contexts).hasSize(2);
+    completeRequest(0, 0);
+    assertThat(contexts).hasSize(2);
+    completeRequest(1, 0);
+    assertThat(contexts).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "6, 0"})
+  void startsWaitingRequestsOfDisconnectedClientWithinDrainTimeout(
+      int completionDelaySeconds, int expectedProduceCount) {
+    Client client = new Client();
+    client.sendHeartbeats(1);
+    client.sendRequest(new ProduceRequestData(), 9);
+    client.sendRequest(new ProduceRequestData(), 9);
+    client.connection.close();
+    simulator.runFor(Duration.ofSeconds(completionDelaySeconds));
+    assertThat(contexts.getFirst().isConnected()).isFalse();
+
+    completeRequest(0, 0);
+    assertThat(produceCount).isEqualTo(expectedProduceCount);
+    List<Client> clients = List.of(new Client(), new Client(), new Client());
+    simulator.runFor(Duration.ofMillis(100));
+    assertThat(clients).as("within max.connections").noneMatch(other -> other.closed);
+  }
+
+  @Test
+  void containsFailureOfWorkerCallbackAndServesNextTask() {
+    ResponseWorker worker = new ResponseWorker(loop, "test");
+    handler =
+        context ->
+            worker.submitTask(
+                context,
+                () -> true,
+                _ -> {
+                  throw new IllegalStateException("injected");
+                });
+    Client failing = new Client();
+    failing.sendHeartbeats(1);
+    assertThat(failing.closed).isTrue();
+
+    handler = context -> worker.submitTask(context, () -> context, contexts::add);
+    new Client().sendHeartbeats(1);
+    assertThat(contexts).hasSize(1);
   }
 
   @Test

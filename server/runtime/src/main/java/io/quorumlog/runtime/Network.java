@@ -6,8 +6,11 @@ import java.util.function.Function;
 
 /** Connections that carry length-prefixed frames, with all callbacks on one {@link EventLoop}. */
 public interface Network {
-  /** The largest node-to-node frame. */
-  int MAX_NODE_FRAME_BYTES = 128 * 1024 * 1024;
+  /**
+   * The largest node-to-node frame. It holds a chunk of replicated batches and one further batch,
+   * which in a log of an earlier release can be as large as the largest request, 1 GiB.
+   */
+  int MAX_NODE_FRAME_BYTES = (1024 + 128) << 20;
 
   /**
    * Accepts Kafka clients on {@code endpoint}. A frame above {@code maxFrameBytes} closes its

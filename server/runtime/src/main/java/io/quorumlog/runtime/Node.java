@@ -1,5 +1,7 @@
 package io.quorumlog.runtime;
 
+import io.quorumlog.common.config.Settings;
+
 /** A running broker or controller. */
 public interface Node {
   /**
@@ -7,4 +9,7 @@ public interface Node {
    * thread. Thread-safe.
    */
   void shutDown(Runnable onStopped);
+
+  /** Called on any thread once the TLS keys of {@code settings} apply to new connections. */
+  default void handleTlsReload(Settings settings) {}
 }

@@ -3,6 +3,7 @@ package io.quorumlog.runtime;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
 /**
@@ -40,18 +41,41 @@ public final class SliceScheduler {
    */
   public <T> void processItems(
       Iterable<? extends T> items, ToIntFunction<T> action, Runnable onComplete) {
+    runSlices(createSlices(items, action, onComplete));
+  }
+
+  /**
+   * Like {@link #processItems}, but stops at the first slice that fails.
+   *
+   * @param runner runs a slice, and returns false if it has failed
+   */
+  public <T> void processItemsUntilFailure(
+      Predicate<Runnable> runner,
+      Iterable<? extends T> items,
+      ToIntFunction<T> action,
+      Runnable onComplete) {
+    runSlicesUntilFailure(runner, createSlices(items, action, onComplete));
+  }
+
+  /** Like {@link #runSlices}, with a {@code runner} as in {@link #processItemsUntilFailure}. */
+  public void runSlicesUntilFailure(Predicate<Runnable> runner, BooleanSupplier slice) {
+    boolean[] isComplete = {false};
+    runSlices(() -> !runner.test(() -> isComplete[0] = slice.getAsBoolean()) || isComplete[0]);
+  }
+
+  private static <T> BooleanSupplier createSlices(
+      Iterable<? extends T> items, ToIntFunction<T> action, Runnable onComplete) {
     Iterator<? extends T> iterator = items.iterator();
-    runSlices(
-        () -> {
-          for (long unitCount = 0; iterator.hasNext(); ) {
-            if (unitCount >= UNITS_PER_SLICE) {
-              return false;
-            }
-            unitCount += Math.max(1, action.applyAsInt(iterator.next()));
-          }
-          onComplete.run();
-          return true;
-        });
+    return () -> {
+      for (long unitCount = 0; iterator.hasNext(); ) {
+        if (unitCount >= UNITS_PER_SLICE) {
+          return false;
+        }
+        unitCount += Math.max(1, action.applyAsInt(iterator.next()));
+      }
+      onComplete.run();
+      return true;
+    };
   }
 
   private void scheduleSlice() {

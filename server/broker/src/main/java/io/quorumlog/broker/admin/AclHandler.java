@@ -6,7 +6,11 @@ import io.quorumlog.metadata.SecurityImage;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.ClientAddresses;
 import io.quorumlog.protocol.RequestContext;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AccessControlEntryFilter;
@@ -40,10 +44,13 @@ final class AclHandler {
   private static final String NOT_ENFORCED =
       "This broker enforces no ACLs: see authorizer.class.name.";
 
-  private final SecurityChannel channel;
-  private final boolean enforcesAcls;
+  /** Bounds the memory of a DeleteAcls request, whose response lists an ACL once per filter. */
+  private static final int MAX_REPEATED_MATCH_COUNT = 10_000;
 
-  AclHandler(SecurityChannel channel, boolean enforcesAcls) {
+  private final SecurityChannel channel;
+  private final BooleanSupplier enforcesAcls;
+
+  AclHandler(SecurityChannel channel, BooleanSupplier enforcesAcls) {
     this.channel = channel;
     this.enforcesAcls = enforcesAcls;
   }
@@ -112,11 +119,18 @@ final class AclHandler {
   private void deleteAcls(DeleteAclsRequestData request, RequestContext context) {
     List<DeleteAclsFilterResult> filterResults =
         request.filters().stream().map(_ -> new DeleteAclsFilterResult()).toList();
+    Set<Acl> matchedAcls = new HashSet<>();
+    AtomicInteger repeatedMatchCount = new AtomicInteger();
     channel.forwardChanges(
         context,
         IntStream.range(0, filterResults.size()).boxed().toList(),
         (index, image) -> {
+          checkRepeatedMatches(repeatedMatchCount.get());
           List<Acl> matches = findAcls(request.filters().get(index), image);
+          checkRepeatedMatches(
+              repeatedMatchCount.addAndGet(
+                  (int) matches.stream().filter(matchedAcls::contains).count()));
+          matchedAcls.addAll(matches);
           filterResults
               .get(index)
               .setMatchingAcls(
@@ -139,6 +153,14 @@ final class AclHandler {
           }
           return new DeleteAclsResponseData().setFilterResults(filterResults);
         });
+  }
+
+  private static void checkRepeatedMatches(int repeatedMatchCount) {
+    if (repeatedMatchCount > MAX_REPEATED_MATCH_COUNT) {
+      throw Errors.POLICY_VIOLATION.exception(
+          "The request's filters overlap in more than %d matches: send this one separately."
+              .formatted(MAX_REPEATED_MATCH_COUNT));
+    }
   }
 
   private List<Acl> findAcls(DeleteAclsFilter requested, SecurityImage image) {
@@ -206,7 +228,7 @@ final class AclHandler {
   }
 
   private void checkEnforced() {
-    if (!enforcesAcls) {
+    if (!enforcesAcls.getAsBoolean()) {
       throw Errors.SECURITY_DISABLED.exception(NOT_ENFORCED);
     }
   }

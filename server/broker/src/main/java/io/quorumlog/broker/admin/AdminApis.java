@@ -1,6 +1,5 @@
 package io.quorumlog.broker.admin;
 
-import io.quorumlog.broker.security.SecuritySettings;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.common.config.Settings;
@@ -14,6 +13,7 @@ import io.quorumlog.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.message.AddRaftVoterRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
@@ -49,6 +49,7 @@ public final class AdminApis {
       MetadataView view,
       ControllerSession session,
       Replicas replicas,
+      BooleanSupplier enforcesAcls,
       List<Setting<?>> brokerSettings) {
     int brokerId = settings.get(NodeSettings.NODE_ID);
     var controller = new AdminForwarder(runtime, loop, settings, view, session);
@@ -73,8 +74,7 @@ public final class AdminApis {
     var security = new SecurityChannel(view, controller, worker);
     var logDirectories =
         new DescribeLogDirsHandler(loop, brokerId, view, replicas, runtime.getDisk(), worker);
-    bindings.addAll(
-        new AclHandler(security, SecuritySettings.enforcesAcls(settings)).getApiBindings());
+    bindings.addAll(new AclHandler(security, enforcesAcls).getApiBindings());
     bindings.addAll(new ScramCredentialHandler(security).getApiBindings());
     bindings.addAll(new ClientQuotaHandler(security).getApiBindings());
     Collections.addAll(

@@ -96,10 +96,18 @@ final class AdminForwarder {
         });
   }
 
+  /** Like {@link #waitForCurrentMetadata(Consumer)}, for a callback that serves one request. */
+  void waitForCurrentMetadata(RequestContext context, Consumer<Boolean> callback) {
+    waitForCurrentMetadata(context.containFailures(callback));
+  }
+
   /** Forwards the items that convert, and reports one result for every item, in order. */
   <T, F> void forwardItems(
-      Translation<T, F> translation, int timeoutMillis, Consumer<List<ItemResult<T>>> callback) {
-    sendItems(translation, computeDeadline(timeoutMillis), callback);
+      RequestContext context,
+      Translation<T, F> translation,
+      int timeoutMillis,
+      Consumer<List<ItemResult<T>>> callback) {
+    sendItems(context, translation, computeDeadline(timeoutMillis), callback);
   }
 
   /**
@@ -108,13 +116,17 @@ final class AdminForwarder {
    * repeated without affecting a later topic of the same name.
    */
   <T, F> void resolveAndForwardItems(
-      Translation<T, F> translation, int timeoutMillis, Consumer<List<ItemResult<T>>> callback) {
+      RequestContext context,
+      Translation<T, F> translation,
+      int timeoutMillis,
+      Consumer<List<ItemResult<T>>> callback) {
     long deadlineNanos = computeDeadline(timeoutMillis);
     synchronize(
+        context,
         translation.items,
         deadlineNanos,
         callback,
-        () -> sendItems(translation, deadlineNanos, callback));
+        () -> sendItems(context, translation, deadlineNanos, callback));
   }
 
   /**
@@ -132,6 +144,7 @@ final class AdminForwarder {
       Consumer<List<ItemResult<T>>> callback) {
     long deadlineNanos = computeDeadline(DEFAULT_TIMEOUT);
     synchronize(
+        context,
         items,
         deadlineNanos,
         callback,
@@ -140,25 +153,31 @@ final class AdminForwarder {
           worker.submitTask(
               context,
               () -> translationFactory.apply(image),
-              translation -> sendItems(translation, deadlineNanos, callback));
+              translation -> sendItems(context, translation, deadlineNanos, callback));
         });
   }
 
   /** Runs {@code action} once the local image is current, or reports a timeout for each item. */
   private <T> void synchronize(
-      List<T> items, long deadlineNanos, Consumer<List<ItemResult<T>>> onTimeout, Runnable action) {
+      RequestContext context,
+      List<T> items,
+      long deadlineNanos,
+      Consumer<List<ItemResult<T>>> onTimeout,
+      Runnable action) {
     session.sendAdminRequest(
         AdminRequest.CODEC.encodeToBytes(new AdminRequest.Synchronize()),
         getRemainingNanos(deadlineNanos),
-        response -> {
-          if (response == null) {
-            runtime.countEvent("admin.request_timed_out");
-            onTimeout.accept(
-                items.stream().map(item -> new ItemResult<>(item, TIMED_OUT)).toList());
-          } else {
-            action.run();
-          }
-        });
+        response ->
+            context.runContained(
+                () -> {
+                  if (response == null) {
+                    runtime.countEvent("admin.request_timed_out");
+                    onTimeout.accept(
+                        items.stream().map(item -> new ItemResult<>(item, TIMED_OUT)).toList());
+                  } else {
+                    action.run();
+                  }
+                }));
   }
 
   /** Returns 0 for a topic that the local image lacks. */
@@ -192,7 +211,10 @@ final class AdminForwarder {
   }
 
   private <T, F> void sendItems(
-      Translation<T, F> translation, long deadlineNanos, Consumer<List<ItemResult<T>>> callback) {
+      RequestContext context,
+      Translation<T, F> translation,
+      long deadlineNanos,
+      Consumer<List<ItemResult<T>>> callback) {
     List<ItemResult<T>> results = new ArrayList<>(translation.items.size());
     List<F> forwardedItems = new ArrayList<>();
     List<Integer> forwardedIndexes = new ArrayList<>();
@@ -206,7 +228,8 @@ final class AdminForwarder {
           }
           callback.accept(results);
         };
-    slices.<T>processItems(
+    slices.<T>processItemsUntilFailure(
+        context::runContained,
         translation.items,
         item -> {
           TopicResult result = TopicResult.SUCCESS;
@@ -223,11 +246,18 @@ final class AdminForwarder {
           return 1;
         },
         () ->
-            sendSlices(translation, forwardedItems, new ArrayList<>(), deadlineNanos, completion));
+            sendSlices(
+                context,
+                translation,
+                forwardedItems,
+                new ArrayList<>(),
+                deadlineNanos,
+                completion));
   }
 
   /** Forwards the items after those that {@code results} already covers. */
   private <F> void sendSlices(
+      RequestContext context,
       Translation<?, F> translation,
       List<F> items,
       List<TopicResult> results,
@@ -251,10 +281,11 @@ final class AdminForwarder {
         translation.requestFactory.apply(slice),
         slice.size(),
         getRemainingNanos(deadlineNanos),
-        sliceResults -> {
-          results.addAll(sliceResults);
-          sendSlices(translation, items, results, deadlineNanos, callback);
-        });
+        context.containFailures(
+            sliceResults -> {
+              results.addAll(sliceResults);
+              sendSlices(context, translation, items, results, deadlineNanos, callback);
+            }));
   }
 
   private void sendRequest(

@@ -129,6 +129,7 @@ final class AlterConfigsHandler {
                     : 0,
             slice -> new ConfigureResources(slice, validateOnly));
     controller.resolveAndForwardItems(
+        context,
         translation,
         AdminForwarder.DEFAULT_TIMEOUT,
         results ->

@@ -37,6 +37,7 @@ final class CreatePartitionsHandler {
             TopicGrowth::partitionCount,
             growths -> new GrowTopics(growths, request.validateOnly()));
     controller.resolveAndForwardItems(
+        context,
         translation,
         request.timeoutMs(),
         results ->

@@ -57,6 +57,7 @@ final class CreateTopicsHandler {
                 new CreateTopics(
                     creations, request.validateOnly(), context.getSession().getPrincipal()));
     controller.forwardItems(
+        context,
         translation,
         request.timeoutMs(),
         results -> {

@@ -57,6 +57,7 @@ final class DeleteTopicsHandler {
             controller::getPartitionCount,
             DeleteTopics::new);
     controller.resolveAndForwardItems(
+        context,
         translation,
         timeoutMillis,
         results ->

@@ -36,6 +36,7 @@ final class DescribeClusterHandler {
       return;
     }
     controller.waitForCurrentMetadata(
+        context,
         _ -> {
           ClusterDescription cluster = directory.describeClusterOrDisconnect(context);
           if (cluster != null) {

@@ -58,6 +58,7 @@ final class DescribeConfigsHandler {
 
   void handleRequest(DescribeConfigsRequestData request, RequestContext context) {
     controller.waitForCurrentMetadata(
+        context,
         current -> {
           ClusterImage image = view.getImage();
           Access access = context.getAccess();

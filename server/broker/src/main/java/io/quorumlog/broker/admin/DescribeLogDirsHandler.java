@@ -64,7 +64,8 @@ final class DescribeLogDirsHandler {
                 ? image.listPartitionsOfBroker(brokerId)
                 : listRequestedPartitions(request, image),
         partitionIds ->
-            slices.<PartitionId>processItems(
+            slices.<PartitionId>processItemsUntilFailure(
+                context::runContained,
                 partitionIds,
                 partitionId -> readSize(partitionId, sizes),
                 () -> worker.sendResponse(context, () -> createResponse(image, sizes))));

@@ -44,12 +44,15 @@ final class DescribeQuorumHandler {
     session.describeQuorum(
         timeoutNanos,
         status ->
-            context.sendResponse(
-                status == null
-                    ? createFailure(
-                        Errors.REQUEST_TIMED_OUT,
-                        "No active controller answered within the timeout.")
-                    : buildResponse(status, context.getApiVersion() >= DIRECTORY_ID_VERSION)));
+            context.runContained(
+                () ->
+                    context.sendResponse(
+                        status == null
+                            ? createFailure(
+                                Errors.REQUEST_TIMED_OUT,
+                                "No active controller answered within the timeout.")
+                            : buildResponse(
+                                status, context.getApiVersion() >= DIRECTORY_ID_VERSION))));
   }
 
   private static boolean asksForMetadataLog(DescribeQuorumRequestData request) {

@@ -63,6 +63,7 @@ final class ElectionHandler {
             _ -> 1,
             partitionIds -> new AdminRequest.ElectLeaders(partitionIds, isPreferred));
     controller.resolveAndForwardItems(
+        context,
         translation,
         timeoutMillis,
         results ->
@@ -77,6 +78,7 @@ final class ElectionHandler {
             _ -> 0,
             AdminRequest.UnregisterBrokers::new);
     controller.resolveAndForwardItems(
+        context,
         translation,
         AdminForwarder.DEFAULT_TIMEOUT,
         results ->

@@ -67,16 +67,19 @@ final class FeatureHandler {
             ? Math.min(TimeUnit.MILLISECONDS.toNanos(request.timeoutMs()), defaultTimeoutNanos)
             : defaultTimeoutNanos,
         response ->
-            context.sendResponse(
-                switch (response) {
-                  case ControllerResponse.Completed _ -> createSuccess(context.getApiVersion());
-                  case ControllerResponse.Rejected(String reason) ->
-                      createFailure(Errors.INVALID_UPDATE_VERSION, reason);
-                  default ->
-                      createFailure(
-                          Errors.REQUEST_TIMED_OUT,
-                          "No active controller answered within the timeout. The level may still be raised.");
-                }));
+            context.runContained(
+                () ->
+                    context.sendResponse(
+                        switch (response) {
+                          case ControllerResponse.Completed _ ->
+                              createSuccess(context.getApiVersion());
+                          case ControllerResponse.Rejected(String reason) ->
+                              createFailure(Errors.INVALID_UPDATE_VERSION, reason);
+                          default ->
+                              createFailure(
+                                  Errors.REQUEST_TIMED_OUT,
+                                  "No active controller answered within the timeout. The level may still be raised.");
+                        })));
   }
 
   private static UpdateFeaturesResponseData createSuccess(int apiVersion) {

@@ -20,6 +20,7 @@ record ListConfigResourcesHandler(
       return;
     }
     controller.waitForCurrentMetadata(
+        context,
         _ -> {
           ClusterImage image = view.getImage();
           worker.sendConfigResponse(

@@ -89,13 +89,16 @@ final class MetadataHandler {
     if (isProducerRefresh(request, context)) {
       refreshBarrier.waitForLeaders(
           () ->
-              selectTopics(
-                  request,
-                  context,
-                  _ -> Errors.LEADER_NOT_AVAILABLE,
-                  selection -> sendResponse(request, context, selection)));
+              context.runContained(
+                  () ->
+                      selectTopics(
+                          request,
+                          context,
+                          _ -> Errors.LEADER_NOT_AVAILABLE,
+                          selection -> sendResponse(request, context, selection))));
     } else {
-      controller.waitForCurrentMetadata(current -> answerRequest(request, context, current));
+      controller.waitForCurrentMetadata(
+          context, current -> answerRequest(request, context, current));
     }
   }
 
@@ -178,6 +181,7 @@ final class MetadataHandler {
     // Later responses on the connection wait behind this one. After a timeout the client asks
     // again.
     controller.forwardItems(
+        context,
         translation,
         creationTimeoutMillis,
         results -> {

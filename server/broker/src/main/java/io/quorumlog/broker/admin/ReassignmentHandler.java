@@ -54,6 +54,7 @@ final class ReassignmentHandler {
     }
     boolean allowsFactorChange = request.allowReplicationFactorChange();
     controller.resolveAndForwardItems(
+        context,
         new AdminForwarder.Translation<Item, PartitionReassignment>(
             items,
             item -> convertItem(item, allowsFactorChange),
@@ -78,6 +79,7 @@ final class ReassignmentHandler {
    */
   void handleListing(ListPartitionReassignmentsRequestData request, RequestContext context) {
     controller.waitForCurrentMetadata(
+        context,
         _ -> {
           ClusterImage image = view.getImage();
           worker.sendResponse(context, () -> listReassignments(request, image));

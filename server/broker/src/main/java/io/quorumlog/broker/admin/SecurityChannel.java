@@ -29,6 +29,7 @@ record SecurityChannel(MetadataView view, AdminForwarder controller, ResponseWor
   void sendDescription(
       RequestContext context, Function<SecurityImage, ApiMessage> responseBuilder) {
     controller.waitForCurrentMetadata(
+        context,
         _ -> {
           SecurityImage image = view.getImage().getSecurity();
           worker.sendResponse(context, () -> responseBuilder.apply(image));

@@ -99,6 +99,10 @@ public final class FetchHandler {
   }
 
   private void startFetch(FetchSession session, FetchRequestData request, RequestContext context) {
+    if (session.id != FetchSession.NO_SESSION_ID) {
+      // The session's next request completes this one before it takes effect.
+      context.allowPipelining();
+    }
     int maxBytes =
         Math.clamp(
             request.maxBytes(),

@@ -16,6 +16,14 @@ import org.jspecify.annotations.Nullable;
 final class FetchSession {
   static final int NO_SESSION_ID = 0;
 
+  /** Estimates for a session without partitions, and for a partition's objects. */
+  private static final int BASE_HEAP_BYTES = 400;
+
+  private static final int PARTITION_HEAP_BYTES = 184;
+
+  /** A partition's slots in the map and the queue, which stay when the partition is removed. */
+  private static final int SLOT_HEAP_BYTES = 16;
+
   final String principal;
   final boolean usesTopicIds;
 
@@ -39,7 +47,12 @@ final class FetchSession {
 
   @Nullable PendingFetch pendingFetch;
 
+  /** Whether a failed request may have left the partitions' state incomplete. */
+  boolean hasFailed;
+
   private final Map<PartitionKey, SessionPartition> partitions = new LinkedHashMap<>();
+  private long partitionHeapBytes;
+  private int peakPartitionCount;
 
   FetchSession(String principal, boolean usesTopicIds) {
     this.principal = principal;
@@ -48,6 +61,18 @@ final class FetchSession {
 
   int getPartitionCount() {
     return partitions.size();
+  }
+
+  long estimateHeapBytes() {
+    return BASE_HEAP_BYTES
+        + (long) Character.BYTES * principal.length()
+        + partitionHeapBytes
+        + (long) SLOT_HEAP_BYTES * peakPartitionCount;
+  }
+
+  /** A key keeps the name that the client has sent, even if no topic can have it. */
+  private static long estimatePartitionBytes(PartitionKey key) {
+    return PARTITION_HEAP_BYTES + (long) Character.BYTES * key.topicName().length();
   }
 
   /** Adds, updates and removes the partitions that {@code request} lists. */
@@ -60,6 +85,8 @@ final class FetchSession {
         if (partition == null) {
           partition = new SessionPartition(this, key);
           partitions.put(key, partition);
+          partitionHeapBytes += estimatePartitionBytes(key);
+          peakPartitionCount = Math.max(peakPartitionCount, partitions.size());
         }
         partition.updatePosition(position);
         markReady(partition);
@@ -70,6 +97,7 @@ final class FetchSession {
         SessionPartition partition =
             partitions.remove(new PartitionKey(topic.topic(), topic.topicId(), partitionIndex));
         if (partition != null) {
+          partitionHeapBytes -= estimatePartitionBytes(partition.key);
           partition.removed = true;
           partition.unsubscribe();
         }

@@ -13,28 +13,25 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cache of fetch sessions, bounded in sessions and in partitions. When it is full, new
+ * The cache of fetch sessions, bounded in sessions, partitions and bytes. When it is full, new
  * consumers go without a session, so sessions in use never evict each other.
  */
 final class FetchSessions {
-
-  /** An estimate for one partition of a session, with its key, map entry and listener. */
-  private static final int PARTITION_HEAP_BYTES = 200;
-
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final int maxSessionCount;
-  private final int configuredPartitionCount;
+  private final int maxPartitionCount;
   private final long sweepIntervalNanos;
   private final Int2ObjectMap<FetchSession> sessionsById = new Int2ObjectOpenHashMap<>();
   private long partitionCount;
+  private long heapBytes;
   private boolean sweepScheduled;
 
   FetchSessions(BrokerServices services) {
     runtime = services.runtime();
     loop = services.loop();
     maxSessionCount = services.settings().get(RequestSettings.MAX_SESSIONS);
-    configuredPartitionCount = services.settings().get(RequestSettings.MAX_SESSION_PARTITIONS);
+    maxPartitionCount = services.settings().get(RequestSettings.MAX_SESSION_PARTITIONS);
     sweepIntervalNanos =
         services.settings().get(RequestSettings.SESSION_IDLE_TIME).toNanos()
             / Timing.SWEEPS_PER_IDLE_TIME;
@@ -43,19 +40,23 @@ final class FetchSessions {
   /** Another principal can neither read nor close a session. */
   @Nullable FetchSession findSession(int sessionId, String principal) {
     FetchSession session = sessionsById.get(sessionId);
-    return session != null && session.principal.equals(principal) ? session : null;
+    return session != null && !session.hasFailed && session.principal.equals(principal)
+        ? session
+        : null;
   }
 
   /** Caches the new session of a full request, and gives it an id, if it fits. */
   void cacheSession(FetchSession session) {
     if (sessionsById.size() >= maxSessionCount
-        || partitionCount + session.getPartitionCount() > getMaxPartitionCount()) {
+        || partitionCount + session.getPartitionCount() > maxPartitionCount
+        || heapBytes + session.estimateHeapBytes() > getMaxHeapBytes()) {
       runtime.countEvent("broker.fetch_session_cache_full");
       return;
     }
     session.id = chooseSessionId();
     sessionsById.put(session.id, session);
     partitionCount += session.getPartitionCount();
+    heapBytes += session.estimateHeapBytes();
     scheduleSweep();
   }
 
@@ -67,9 +68,11 @@ final class FetchSessions {
     session.finishPendingFetch();
     session.nextEpoch = session.nextEpoch == Integer.MAX_VALUE ? 1 : session.nextEpoch + 1;
     partitionCount -= session.getPartitionCount();
+    heapBytes -= session.estimateHeapBytes();
     session.applyRequest(request);
     partitionCount += session.getPartitionCount();
-    if (partitionCount > getMaxPartitionCount()) {
+    heapBytes += session.estimateHeapBytes();
+    if (partitionCount > maxPartitionCount || heapBytes > getMaxHeapBytes()) {
       runtime.countEvent("broker.fetch_session_evicted");
       removeSession(session);
       return false;
@@ -80,14 +83,12 @@ final class FetchSessions {
   void removeSession(FetchSession session) {
     sessionsById.remove(session.id);
     partitionCount -= session.getPartitionCount();
+    heapBytes -= session.estimateHeapBytes();
     session.close();
   }
 
-  private long getMaxPartitionCount() {
-    return Math.min(
-        configuredPartitionCount,
-        runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.FETCH_SESSIONS)
-            / PARTITION_HEAP_BYTES);
+  private long getMaxHeapBytes() {
+    return runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.FETCH_SESSIONS);
   }
 
   /** Ids are random, so that one from before a restart does not select another client's session. */

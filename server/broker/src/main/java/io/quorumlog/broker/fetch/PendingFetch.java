@@ -99,7 +99,7 @@ final class PendingFetch extends Deadlines.Entry {
 
   /** Answers with what is available, without waiting for disk reads or confirmations. */
   void finishNow() {
-    sendResponse(runPass());
+    runContained(() -> sendResponse(runPass()));
   }
 
   /**
@@ -123,6 +123,28 @@ final class PendingFetch extends Deadlines.Entry {
    * @param onlyIfUrgent whether a response that merely has the newest records waits for the tick
    */
   private void tryFinish(boolean onlyIfUrgent) {
+    runContained(() -> examineSession(onlyIfUrgent));
+  }
+
+  /** A failed request must release what it holds, since other clients wait for the disk budget. */
+  private boolean runContained(Runnable step) {
+    if (context.runContained(step)) {
+      return true;
+    }
+    finished = true;
+    cancelTimeout();
+    if (lookups != null) {
+      lookups.close();
+    }
+    session.pendingFetch = null;
+    if (session.id == FetchSession.NO_SESSION_ID) {
+      session.close();
+    }
+    session.hasFailed = true;
+    return false;
+  }
+
+  private void examineSession(boolean onlyIfUrgent) {
     if (finished || hasRunningLookups()) {
       return;
     }
@@ -142,7 +164,8 @@ final class PendingFetch extends Deadlines.Entry {
     int initialLookupCount = getLookups().getCompletedTaskCount();
     shared
         .slices()
-        .runSlices(
+        .runSlicesUntilFailure(
+            this::runContained,
             () -> {
               if (finished) {
                 return true;

@@ -281,7 +281,9 @@ final class DeferredBatches {
       if (timedOut) {
         oldest.append.request.sequenceGaps.translateError(oldest.append, Errors.REQUEST_TIMED_OUT);
       } else {
-        sink.finishBatch(oldest.append, oldest.batch, validation, oldest.metadataCurrent);
+        oldest.append.request.context.runContained(
+            () ->
+                sink.finishBatch(oldest.append, oldest.batch, validation, oldest.metadataCurrent));
       }
     }
     queues.remove(key);

@@ -2,6 +2,7 @@ package io.quorumlog.broker.produce;
 
 import io.netty.buffer.Unpooled;
 import io.quorumlog.broker.request.LeaderHint;
+import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.BatchHeader;
 import java.nio.ByteBuffer;
@@ -47,7 +48,14 @@ final class PartitionAppend implements Replica.AppendCallback {
   void appendTo(Replica leader, ByteBuffer batch, boolean usesLogAppendTime) {
     this.usesLogAppendTime = usesLogAppendTime;
     logStartOffset = leader.getLog().getStartOffset();
-    leader.appendBatch(Unpooled.wrappedBuffer(batch), this);
+    try {
+      leader.appendBatch(Unpooled.wrappedBuffer(batch), this);
+    } catch (RuntimeException | StackOverflowError e) {
+      throw new InvariantViolationException(
+          "a failed append may have left partition %s half changed: %s"
+              .formatted(leader.getPartitionId(), e),
+          e);
+    }
   }
 
   void refuseBatch(Errors error, @Nullable String message) {

@@ -111,6 +111,10 @@ final class PendingProduce extends Deadlines.Entry {
   private void finishRequest() {
     finished = true;
     cancelTimeout();
+    context.runContained(this::respond);
+  }
+
+  private void respond() {
     if (expectsResponse && context.ownsRecords()) {
       respondInSlices();
       return;
@@ -126,10 +130,11 @@ final class PendingProduce extends Deadlines.Entry {
       // A peer has told this broker of a new leader before the metadata log did. The hint is one
       // round trip away, and without it the client would back off for 100 ms.
       leaders.waitForCurrentMetadata(
-          _ -> {
-            attachLeaderHints();
-            context.sendEncodedResponse(this::encodeResponse);
-          });
+          context.containFailures(
+              _ -> {
+                attachLeaderHints();
+                context.sendEncodedResponse(this::encodeResponse);
+              }));
     }
   }
 
@@ -137,7 +142,8 @@ final class PendingProduce extends Deadlines.Entry {
   private void respondInSlices() {
     ByteBuf body = Unpooled.buffer();
     ResponseWriter writer = startResponse(body);
-    slices.<Integer>processItems(
+    slices.<Integer>processItemsUntilFailure(
+        context::runContained,
         () -> IntStream.range(0, appends.size()).iterator(),
         index -> {
           PartitionAppend append = appends.get(index);

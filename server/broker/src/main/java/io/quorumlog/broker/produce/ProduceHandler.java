@@ -109,6 +109,8 @@ public final class ProduceHandler {
     PendingProduce pending =
         new PendingProduce(
             context, leaders, sequenceGaps, refusalLog, slices, brokerId, request.acks() != 0);
+    // A partition's batches are appended in the order of their submission.
+    context.allowPipelining();
     remainingInlineBytes = inlineDecompressionBytes;
     if (context.ownsRecords()) {
       submitInSlices(request, pending);
@@ -136,7 +138,8 @@ public final class ProduceHandler {
                                 Gatherers.windowFixed(SliceScheduler.UNITS_PER_SLICE / BATCH_UNITS))
                             .map(partitions -> Map.entry(topic.name(), partitions)))
                 .iterator();
-    slices.<Map.Entry<String, List<PartitionProduceData>>>processItems(
+    slices.<Map.Entry<String, List<PartitionProduceData>>>processItemsUntilFailure(
+        pending.context::runContained,
         chunks,
         chunk -> {
           recordBytes.addAndGet(

@@ -30,7 +30,8 @@ final class Recompressor {
   }
 
   /** Returns the converted batch, or null if it has more than {@code maxBytes}. */
-  @Nullable ByteBuffer convertBatch(ByteBuffer batch, TopicCompression target, int maxBytes)
+  @Nullable ByteBuffer convertBatch(
+      ByteBuffer batch, TopicCompression target, int maxBytes, CodecMemory memory)
       throws IOException {
     var output = new ByteBufferOutputStream(batch.limit());
     output.write(batch.slice(0, BatchHeader.SIZE_BYTES));
@@ -42,7 +43,7 @@ final class Recompressor {
                     RecordBatch.MAGIC_VALUE_V2,
                     decompressionBuffers);
         OutputStream compressor =
-            createCompression(target).wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2)) {
+            createCompression(target, memory).wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2)) {
       int length;
       do {
         length = records.readNBytes(chunk, 0, CHUNK_BYTES);
@@ -65,13 +66,13 @@ final class Recompressor {
     return CompressionType.forName(target.codecName());
   }
 
-  private static Compression createCompression(TopicCompression target) {
+  private static Compression createCompression(TopicCompression target, CodecMemory memory) {
     return switch (getCodec(target)) {
       case NONE, SNAPPY -> Compression.of(getCodec(target)).build();
       // Release 0.1.0 accepted level 0, which Kafka's codec refuses.
       case GZIP -> Compression.gzip().level(target.level() == 0 ? 1 : target.level()).build();
       case LZ4 -> Compression.lz4().level(target.level()).build();
-      case ZSTD -> Compression.zstd().level(target.level()).build();
+      case ZSTD -> Compression.zstd().level(memory.limitZstdLevel(target.level())).build();
     };
   }
 }

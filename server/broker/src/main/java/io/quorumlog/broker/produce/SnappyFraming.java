@@ -4,6 +4,7 @@ import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.protocol.ByteBufReader;
 import java.nio.ByteBuffer;
+import java.util.LongSummaryStatistics;
 
 /**
  * Checks the lengths in Snappy data before it is decompressed. The library allocates whatever a
@@ -23,10 +24,24 @@ final class SnappyFraming {
 
   /** Returns the declared size of {@code data} after decompression. */
   static long computeDecompressedBytes(ByteBuffer data) {
-    if (!hasXerialHeader(data, 0)) {
-      return readDeclaredBytes(data, 0, data.limit());
+    return summarizeBlocks(data).getSum();
+  }
+
+  /** Returns whether no block declares over {@code maxBlockBytes}. Invalid data gives false. */
+  static boolean fitsBlockSize(ByteBuffer data, int maxBlockBytes) {
+    try {
+      return summarizeBlocks(data).getMax() <= maxBlockBytes;
+    } catch (RuntimeException _) {
+      return false;
     }
-    long totalBytes = 0;
+  }
+
+  private static LongSummaryStatistics summarizeBlocks(ByteBuffer data) {
+    var declaredSizes = new LongSummaryStatistics();
+    if (!hasXerialHeader(data, 0)) {
+      declaredSizes.accept(readDeclaredBytes(data, 0, data.limit()));
+      return declaredSizes;
+    }
     int index = 0;
     while (index < data.limit()) {
       if (hasXerialHeader(data, index)) {
@@ -34,11 +49,11 @@ final class SnappyFraming {
       } else {
         int blockBytes = data.getInt(index);
         index += Integer.BYTES;
-        totalBytes += readDeclaredBytes(data, index, blockBytes);
+        declaredSizes.accept(readDeclaredBytes(data, index, blockBytes));
         index += blockBytes;
       }
     }
-    return totalBytes;
+    return declaredSizes;
   }
 
   private static boolean hasXerialHeader(ByteBuffer data, int index) {

@@ -15,7 +15,16 @@ import org.jspecify.annotations.Nullable;
  * Checks a batch against its topic's configuration. Each check returns null if the batch passes.
  */
 record TopicRules(EventLoop loop, Replicas replicas) {
+  /** A batch is replicated whole, and delays all other partitions of the link meanwhile. */
+  private static final int MAX_BATCH_BYTES = 128 << 20;
+
   static @Nullable Invalid checkSize(TopicImage topic, ByteBuffer batch) {
+    if (batch.limit() > MAX_BATCH_BYTES) {
+      return new Invalid(
+          Errors.MESSAGE_TOO_LARGE,
+          "the batch has %d bytes, above the limit of %d bytes for replication"
+              .formatted(batch.limit(), MAX_BATCH_BYTES));
+    }
     int maxBytes = topic.getConfig().maxMessageBytes();
     return batch.limit() <= maxBytes
         ? null

@@ -11,9 +11,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -52,12 +52,13 @@ final class ValidatorPool {
    * converts it to the codec of {@code config}, if any. Callbacks may run out of order.
    */
   void prepareBatch(ByteBuffer batch, @Nullable TopicConfig config, Consumer<Result> callback) {
+    CodecMemory memory = CodecMemory.fromBudget(services.runtime().getMemoryBudget());
     submitTask(
         batch,
         member -> {
-          Validation validation = checkRecords(member.validator, batch);
+          Validation validation = checkRecords(member.validator, batch, memory);
           return validation instanceof Validation.Valid && config != null
-              ? convertBatch(member.recompressor, new Result(validation, batch), config)
+              ? convertBatch(member.recompressor, new Result(validation, batch), config, memory)
               : new Result(validation, batch);
         },
         callback);
@@ -92,24 +93,29 @@ final class ValidatorPool {
         services.runtime()::halt);
   }
 
-  private static Result convertBatch(Recompressor recompressor, Result valid, TopicConfig config) {
+  private static Result convertBatch(
+      Recompressor recompressor, Result valid, TopicConfig config, CodecMemory memory) {
     TopicCompression target = config.compression();
     if (target == null || !Recompressor.isNeeded(valid.batch(), target)) {
       return valid;
     }
+    int maxBytes = Math.min(config.maxMessageBytes(), memory.maxBufferBytes());
     Invalid refusal;
     try {
-      ByteBuffer converted =
-          recompressor.convertBatch(valid.batch(), target, config.maxMessageBytes());
+      ByteBuffer converted = recompressor.convertBatch(valid.batch(), target, maxBytes, memory);
       if (converted != null) {
         return new Result(valid.validation(), converted);
       }
       refusal =
           new Invalid(
               Errors.MESSAGE_TOO_LARGE,
-              "with the topic's compression.type, the batch exceeds max.message.bytes=%d"
-                  .formatted(config.maxMessageBytes()));
-    } catch (IOException | KafkaException | LinkageError e) {
+              "with the topic's compression.type, the batch exceeds %s=%d"
+                  .formatted(
+                      maxBytes == config.maxMessageBytes()
+                          ? "max.message.bytes"
+                          : "the broker's codec memory, maxBufferBytes",
+                      maxBytes));
+    } catch (IOException | RuntimeException | LinkageError e) {
       refusal =
           new Invalid(
               Errors.UNSUPPORTED_COMPRESSION_TYPE,
@@ -130,7 +136,15 @@ final class ValidatorPool {
   }
 
   /** Runs on the worker that owns {@code validator}. */
-  private Validation checkRecords(BatchValidator validator, ByteBuffer batch) {
+  private Validation checkRecords(BatchValidator validator, ByteBuffer batch, CodecMemory memory) {
+    if (memory.maxBufferBytes() < maxDecompressedBytes && !memory.decodesAsStream(batch)) {
+      return Objects.requireNonNullElse(
+          validator.checkRecords(batch, memory.maxBufferBytes()),
+          new Invalid(
+              Errors.MESSAGE_TOO_LARGE,
+              "the batch's Snappy block or Zstandard window exceeds the broker's codec memory, maxBufferBytes=%d: use smaller batches"
+                  .formatted(memory.maxBufferBytes())));
+    }
     Validation validation = validator.checkRecords(batch, maxDecompressedBytes);
     return validation != null
         ? validation

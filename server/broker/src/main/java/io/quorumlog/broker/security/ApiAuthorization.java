@@ -112,20 +112,14 @@ public final class ApiAuthorization {
     };
   }
 
-  /**
-   * Returns {@code bindings} with their checks. If ACLs are not enforced, it only verifies that
-   * each has a rule.
-   */
+  /** Returns {@code bindings} with their checks. */
   static List<ApiBinding<?>> guardBindings(
-      List<ApiBinding<?>> bindings,
-      boolean enforcesAcls,
-      NodeRuntime runtime,
-      ResponseWorker worker) {
+      List<ApiBinding<?>> bindings, NodeRuntime runtime, ResponseWorker worker) {
     List<ApiBinding<?>> guarded = new ArrayList<>();
     for (ApiBinding<?> binding : bindings) {
       Rule rule = getRule(binding.apiKey());
       guarded.add(
-          enforcesAcls && !rule.equals(CHECKED_PER_RESOURCE)
+          !rule.equals(CHECKED_PER_RESOURCE)
               ? guardBinding(binding, rule, runtime, worker)
               : binding);
     }

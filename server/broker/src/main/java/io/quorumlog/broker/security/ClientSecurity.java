@@ -28,20 +28,29 @@ import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Creates the sessions of a broker's clients, and keeps them in step with the metadata image. */
 public final class ClientSecurity implements ClientSession.Factory, Authorizer {
-  private record ListenerRules(List<String> mechanisms, SslPrincipalMapper principalMapper) {}
+  private static final Logger LOG = LoggerFactory.getLogger(ClientSecurity.class);
+
+  /** The settings that decide a client's principal, and whether it needs ACLs. */
+  private record Policy(
+      boolean enforcesAcls,
+      Set<String> superUsers,
+      Map<String, SslPrincipalMapper> mappersByListenerName) {}
 
   final QuotaAccounts quotas;
   private final NodeRuntime runtime;
   private final SaslAuthenticator.Shared sasl;
-  private final boolean enforcesAcls;
-  private final Set<String> superUsers;
-  private final Map<String, ListenerRules> rulesByListenerName = new HashMap<>();
+  private final List<ClientListener> listeners;
+  private final boolean hasAutomaticEnforcement;
+  private final Map<String, List<String>> mechanismsByListenerName = new HashMap<>();
   private final Set<SecuredSession> saslSessions = new LinkedHashSet<>();
   private final LogThrottle denialThrottle = new LogThrottle();
   private SecurityImage image;
+  private volatile Policy policy;
 
   /** Must be created before any metadata listener that answers clients. */
   public ClientSecurity(
@@ -49,8 +58,10 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
     this.runtime = runtime;
     image = metadata.getImage().getSecurity();
     quotas = new QuotaAccounts(runtime, loop);
-    enforcesAcls = SecuritySettings.enforcesAcls(settings);
-    superUsers = Set.copyOf(settings.get(SecuritySettings.SUPER_USERS));
+    listeners = ClientListener.listAll(settings);
+    hasAutomaticEnforcement =
+        settings.get(SecuritySettings.AUTHORIZER) == SecuritySettings.Enforcement.AUTOMATIC;
+    policy = readPolicy(settings, SecuritySettings.enforcesAcls(settings));
     sasl =
         new SaslAuthenticator.Shared(
             runtime,
@@ -58,17 +69,32 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
             new CredentialVerifier(loop, metadata),
             settings.get(SecuritySettings.AUTHENTICATION_TIMEOUT).toNanos(),
             settings.get(SecuritySettings.FAILURE_DELAY).toNanos());
-    for (ClientListener listener : ClientListener.listAll(settings)) {
-      rulesByListenerName.put(
-          listener.name(),
-          new ListenerRules(
-              SecuritySettings.listMechanisms(settings, listener),
-              settings
-                  .applyListenerOverrides(listener.name())
-                  .get(SecuritySettings.PRINCIPAL_RULES)));
+    for (ClientListener listener : listeners) {
+      mechanismsByListenerName.put(
+          listener.name(), SecuritySettings.listMechanisms(settings, listener));
     }
     metadata.addListener(
         ListenerStage.CLIENT_SECURITY, delta -> applyImage(delta.image().getSecurity()));
+  }
+
+  /** May be called on any thread. */
+  public boolean enforcesAcls() {
+    return policy.enforcesAcls;
+  }
+
+  /**
+   * Starts to enforce ACLs, on open connections too, if {@code settings} make a running listener
+   * authenticate its clients. Only a restart ends the enforcement. May be called on any one thread.
+   */
+  public void handleTlsReload(Settings settings) {
+    if (!enforcesAcls()
+        && hasAutomaticEnforcement
+        && settings.get(SecuritySettings.AUTHORIZER) != SecuritySettings.Enforcement.DISABLED
+        && SecuritySettings.authenticatesClients(settings, listeners)) {
+      policy = readPolicy(settings, true);
+      LOG.info(
+          "ssl.client.auth has enabled ACLs, with the current super.users and ssl.principal.mapping.rules");
+    }
   }
 
   /** Returns {@code bindings} behind their authorization, together with the SASL APIs. */
@@ -88,20 +114,19 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
             2,
             (request, context) ->
                 SaslAuthenticator.handleAuthenticate(getAuthenticator(context), request, context)));
-    return ApiAuthorization.guardBindings(
-        all, enforcesAcls, runtime, new ResponseWorker(sasl.loop(), "denials"));
+    return ApiAuthorization.guardBindings(all, runtime, new ResponseWorker(sasl.loop(), "denials"));
   }
 
   @Override
   public ClientSession openSession(
       ClientListener listener, Connection transport, Consumer<String> closer) {
-    ListenerRules rules = Objects.requireNonNull(rulesByListenerName.get(listener.name()));
     SaslAuthenticator authenticator =
         listener.protocol().usesSasl()
-            ? new SaslAuthenticator(sasl, rules.mechanisms, closer)
+            ? new SaslAuthenticator(
+                sasl, Objects.requireNonNull(mechanismsByListenerName.get(listener.name())), closer)
             : null;
     SecuredSession session =
-        new SecuredSession(this, listener.name(), transport, rules.principalMapper, authenticator);
+        new SecuredSession(this, listener.name(), transport, closer, authenticator);
     if (authenticator != null) {
       saslSessions.add(session);
     }
@@ -110,7 +135,7 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
 
   @Override
   public Access getAccess(String principal, String host) {
-    return !enforcesAcls || superUsers.contains(principal)
+    return !enforcesAcls() || policy.superUsers.contains(principal)
         ? Access.UNRESTRICTED
         : new LoggingAccess(
             new AclAccess(image.getAcls(principal), image.getAcls(Acl.WILDCARD_PRINCIPAL), host),
@@ -122,8 +147,25 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
     return image;
   }
 
+  SslPrincipalMapper getPrincipalMapper(String listenerName) {
+    return Objects.requireNonNull(policy.mappersByListenerName.get(listenerName));
+  }
+
   void removeSession(SecuredSession session) {
     saslSessions.remove(session);
+  }
+
+  private Policy readPolicy(Settings settings, boolean enforcesAcls) {
+    Map<String, SslPrincipalMapper> mappersByListenerName = new HashMap<>();
+    for (ClientListener listener : listeners) {
+      mappersByListenerName.put(
+          listener.name(),
+          settings.applyListenerOverrides(listener.name()).get(SecuritySettings.PRINCIPAL_RULES));
+    }
+    return new Policy(
+        enforcesAcls,
+        Set.copyOf(settings.get(SecuritySettings.SUPER_USERS)),
+        mappersByListenerName);
   }
 
   private void applyImage(SecurityImage newImage) {

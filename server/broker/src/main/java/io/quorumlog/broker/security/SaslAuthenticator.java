@@ -156,7 +156,9 @@ final class SaslAuthenticator {
           "expected a user name, a password and no other authorization id");
     }
     if (!shared.verifier.verifyPassword(
-        fields[1], fields[2], proven -> finishExchange(proven, "", context))) {
+        fields[1],
+        fields[2],
+        proven -> context.runContained(() -> finishExchange(proven, "", context)))) {
       // Clients retry after a disconnect, but not after an authentication error.
       shared.runtime.countEvent("security.password_queue_overflow");
       context.closeConnection("too many passwords are waiting to be checked");

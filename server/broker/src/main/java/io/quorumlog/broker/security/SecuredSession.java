@@ -8,9 +8,8 @@ import io.quorumlog.protocol.ClientSession;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.runtime.Connection;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Objects;
-import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +28,13 @@ final class SecuredSession implements ClientSession {
   private final ClientSecurity security;
   private final String listenerName;
   private final Connection transport;
-  private final SslPrincipalMapper principalMapper;
+  private final Consumer<String> closer;
+
+  /** Set once: at the first frame or, with SASL, at the first use after the authentication. */
   private @Nullable String principal;
 
   private @Nullable SecurityImage accessImage;
+  private boolean accessEnforcesAcls;
   private Access access = NO_ACCESS;
 
   private @Nullable SecurityImage quotaImage;
@@ -45,12 +47,12 @@ final class SecuredSession implements ClientSession {
       ClientSecurity security,
       String listenerName,
       Connection transport,
-      SslPrincipalMapper principalMapper,
+      Consumer<String> closer,
       @Nullable SaslAuthenticator authenticator) {
+    this.closer = closer;
     this.security = security;
     this.listenerName = listenerName;
     this.transport = transport;
-    this.principalMapper = principalMapper;
     this.authenticator = authenticator;
   }
 
@@ -65,19 +67,35 @@ final class SecuredSession implements ClientSession {
   }
 
   @Override
+  public void handleFirstFrame() {
+    if (authenticator != null) {
+      return;
+    }
+    String subject = transport.getPeerSubject();
+    try {
+      principal =
+          subject == null
+              ? ANONYMOUS_PRINCIPAL
+              : USER_PREFIX + security.getPrincipalMapper(listenerName).getName(subject);
+    } catch (IOException _) {
+      closer.accept("ssl.principal.mapping.rules has no rule for the subject " + subject);
+    }
+  }
+
+  @Override
   public String getPrincipal() {
     if (principal == null) {
-      principal =
-          authenticator != null
-              ? USER_PREFIX + authenticator.getUserName()
-              : mapCertificateSubject();
+      principal = USER_PREFIX + Objects.requireNonNull(authenticator).getUserName();
     }
     return principal;
   }
 
   @Override
   public Access getAccess() {
-    if (!security.getImage().equals(accessImage) && isAuthenticated()) {
+    boolean enforcesAcls = security.enforcesAcls();
+    if ((!security.getImage().equals(accessImage) || enforcesAcls != accessEnforcesAcls)
+        && isAuthenticated()) {
+      accessEnforcesAcls = enforcesAcls;
       access = security.getAccess(getPrincipal(), transport.getRemoteHost());
       accessImage = security.getImage();
     }
@@ -132,17 +150,6 @@ final class SecuredSession implements ClientSession {
       quotaImage = image;
       quotaClientId = clientId;
       quotaGeneration = security.quotas.getGeneration();
-    }
-  }
-
-  /** A subject that no rule matches fails the request, which closes the connection. */
-  private String mapCertificateSubject() {
-    String subject = transport.getPeerSubject();
-    try {
-      return subject == null ? ANONYMOUS_PRINCIPAL : USER_PREFIX + principalMapper.getName(subject);
-    } catch (IOException e) {
-      throw new UncheckedIOException(
-          "ssl.principal.mapping.rules has no rule for the subject " + subject, e);
     }
   }
 }

@@ -78,17 +78,20 @@ public final class SecuritySettings {
     return switch (settings.get(AUTHORIZER)) {
       case ENABLED -> true;
       case DISABLED -> false;
-      case AUTOMATIC ->
-          ClientListener.listAll(settings).stream()
-              .anyMatch(
-                  listener ->
-                      listener.protocol().usesSasl()
-                          || (listener.protocol().usesTls()
-                              && settings
-                                      .applyListenerOverrides(listener.name())
-                                      .get(TlsSettings.CLIENT_AUTH)
-                                  != TlsSettings.ClientAuthentication.NONE));
+      case AUTOMATIC -> authenticatesClients(settings, ClientListener.listAll(settings));
     };
+  }
+
+  static boolean authenticatesClients(Settings settings, List<ClientListener> listeners) {
+    return listeners.stream()
+        .anyMatch(
+            listener ->
+                listener.protocol().usesSasl()
+                    || (listener.protocol().usesTls()
+                        && settings
+                                .applyListenerOverrides(listener.name())
+                                .get(TlsSettings.CLIENT_AUTH)
+                            != TlsSettings.ClientAuthentication.NONE));
   }
 
   /** Returns the SASL mechanisms of {@code listener}, or throws if they would expose passwords. */

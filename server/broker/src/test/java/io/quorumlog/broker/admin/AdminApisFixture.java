@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.quorumlog.broker.security.SecuritySettings;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -98,6 +99,7 @@ final class AdminApisFixture {
                 loader,
                 createSession(),
                 replicas,
+                () -> SecuritySettings.enforcesAcls(settings),
                 List.of(NodeSettings.NODE_ID, AdminSettings.AUTO_CREATE_TOPICS))
             .getApiBindings();
     for (int brokerId = 1; brokerId <= 3; brokerId++) {

@@ -90,6 +90,7 @@ public final class OffsetCommitApi {
   private void submitCommit(Commit commit) {
     OffsetCommitRequestData request = commit.request();
     RequestContext context = commit.context();
+    context.allowPipelining();
     List<Runnable> predecessors = delayedCommits.get(context.getConnectionOpenNanos());
     if (predecessors == null) {
       writeCommit(commit, false);

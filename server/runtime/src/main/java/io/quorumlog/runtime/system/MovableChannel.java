@@ -31,6 +31,11 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
   private SystemEventLoop socketLoop;
   private boolean moving;
 
+  // Set before the first input reaches the owner. Netty removes the TLS state of a closed channel,
+  // whose last frames may still wait for their delivery.
+  private boolean hasReceivedInput;
+  private @Nullable String peerSubject;
+
   MovableChannel(SystemEventLoop owner, SystemConnection connection, Channel channel) {
     this.owner = owner;
     this.connection = connection;
@@ -60,7 +65,7 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
   }
 
   @Nullable String getPeerSubject() {
-    return TlsContext.getPeerSubject(channel);
+    return peerSubject;
   }
 
   /** Takes ownership of {@code output}. */
@@ -124,6 +129,10 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
+    if (!hasReceivedInput) {
+      hasReceivedInput = true;
+      peerSubject = TlsContext.getPeerSubject(channel);
+    }
     if (isOnOwner()) {
       connection.receiveInput(input);
       return;

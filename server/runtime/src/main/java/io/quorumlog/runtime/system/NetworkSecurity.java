@@ -75,10 +75,22 @@ public final class NetworkSecurity {
   /**
    * Reads the secrets and certificates again, for the connections that are opened from now on.
    *
-   * @throws StartupException as {@link #load} does, in which case nothing has changed
+   * @throws StartupException as {@link #load} does, or if an expired certificate would replace a
+   *     valid one, in which case nothing has changed
    */
   public void reloadFiles(Settings settings) {
-    credentials = readCredentials(settings, credentials.tlsByListenerName.keySet());
+    Credentials reloaded = readCredentials(settings, credentials.tlsByListenerName.keySet());
+    Instant now = Instant.now();
+    reloaded.tlsByListenerName.forEach(
+        (name, tls) -> {
+          if (tls.getOwnNotAfter().isBefore(now)
+              && getListenerTls(name).get().getOwnNotAfter().isAfter(now)) {
+            throw new StartupException(
+                "the new certificate of listener %s expired at %s"
+                    .formatted(name, tls.getOwnNotAfter()));
+          }
+        });
+    credentials = reloaded;
   }
 
   public List<CertificateExpiry> listCertificateExpiries() {

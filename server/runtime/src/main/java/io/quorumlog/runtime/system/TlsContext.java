@@ -23,6 +23,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
@@ -54,6 +55,7 @@ final class TlsContext {
 
   private final SslContext serverContext;
   private final @Nullable SslContext connectorContext;
+  private final Instant ownNotAfter;
 
   private final List<CertificateExpiry> expiries = new ArrayList<>();
 
@@ -87,9 +89,10 @@ final class TlsContext {
               : null;
       recordExpiry(listenerName, "key", readOwnCertificates(settings));
       recordExpiry(listenerName, "trust", readTrustedCertificates(settings));
-      // Unknown protocols and cipher suites are reported only when an engine is created.
-      io.netty.util.ReferenceCountUtil.release(
-          serverContext.newEngine(io.netty.buffer.UnpooledByteBufAllocator.DEFAULT));
+      ownNotAfter =
+          KeyStoreCheck.runHandshake(serverContext, settings.get(TlsSettings.ENABLED_PROTOCOLS))
+              .getNotAfter()
+              .toInstant();
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       throw new StartupException(
           "cannot load the ssl.* configuration of listener %s: %s"
@@ -100,6 +103,11 @@ final class TlsContext {
 
   List<CertificateExpiry> getExpiries() {
     return expiries;
+  }
+
+  /** Returns the end of validity of the certificate that this listener presents. */
+  Instant getOwnNotAfter() {
+    return ownNotAfter;
   }
 
   void secureAcceptedChannel(Channel channel, Executor handshakeExecutor) {

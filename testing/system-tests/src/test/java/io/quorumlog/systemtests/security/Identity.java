@@ -13,6 +13,11 @@ record Identity(Path keyStoreFile, String keyPem, String certificatePem) {
   static final String STORE_PASSWORD = "store-password-4417";
 
   static Identity generate(Path directory, String name) throws Exception {
+    return generate(directory, name, "+0d");
+  }
+
+  /** The certificate is valid for 90 days from {@code startDate}, in keytool's format. */
+  static Identity generate(Path directory, String name, String startDate) throws Exception {
     Path file = directory.resolve(name + ".p12");
     Commands.runProgram(
             "",
@@ -20,6 +25,8 @@ record Identity(Path keyStoreFile, String keyPem, String certificatePem) {
             "-genkeypair",
             "-alias",
             name,
+            "-startdate",
+            startDate,
             "-keyalg",
             "EC",
             "-dname",

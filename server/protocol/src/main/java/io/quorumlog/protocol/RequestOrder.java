@@ -1,0 +1,90 @@
+package io.quorumlog.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the requests of one connection take effect in their order. A request starts once all
+ * earlier ones are complete, or have its API and {@linkplain RequestContext#allowPipelining allow
+ * pipelining}. Until then, a copy of its frame waits here.
+ */
+final class RequestOrder {
+  /** Reading continues up to this size, so that the broker sees when the client disconnects. */
+  private static final int MAX_WAITING_BYTES = 64 << 10;
+
+  private static final int FRAME_OVERHEAD_BYTES = 64;
+  private static final short NO_API_KEY = -1;
+
+  private final ArrayDeque<ByteBuf> waitingFrames = new ArrayDeque<>(0);
+  private long waitingBytes;
+  private short runningApiKeyId = NO_API_KEY;
+  private int runningCount;
+
+  /** How many of the running requests allow pipelining. */
+  private int pipelinedCount;
+
+  static short getApiKeyId(ByteBuf frame) {
+    return frame.readableBytes() < Short.BYTES ? NO_API_KEY : frame.getShort(frame.readerIndex());
+  }
+
+  /** Keeps a copy of {@code frame} and returns true, unless its request may start now. */
+  boolean deferFrame(ByteBuf frame) {
+    if (waitingFrames.isEmpty() && permitsStart(frame)) {
+      return false;
+    }
+    waitingBytes += frame.readableBytes() + FRAME_OVERHEAD_BYTES;
+    waitingFrames.addLast(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(frame)));
+    return true;
+  }
+
+  boolean hasStartableFrame() {
+    return !waitingFrames.isEmpty() && permitsStart(waitingFrames.getFirst());
+  }
+
+  @Nullable ByteBuf pollStartableFrame() {
+    if (!hasStartableFrame()) {
+      return null;
+    }
+    waitingBytes -= waitingFrames.getFirst().readableBytes() + FRAME_OVERHEAD_BYTES;
+    return waitingFrames.removeFirst();
+  }
+
+  int getWaitingCount() {
+    return waitingFrames.size();
+  }
+
+  long getWaitingBytes() {
+    return waitingBytes;
+  }
+
+  boolean isFull() {
+    return waitingBytes >= MAX_WAITING_BYTES;
+  }
+
+  void discardFrames() {
+    waitingFrames.clear();
+    waitingBytes = 0;
+  }
+
+  void recordStart(short apiKeyId) {
+    runningApiKeyId = apiKeyId;
+    runningCount++;
+  }
+
+  void recordPipelining() {
+    pipelinedCount++;
+  }
+
+  void recordCompletion(boolean wasPipelined) {
+    runningCount--;
+    pipelinedCount -= wasPipelined ? 1 : 0;
+  }
+
+  private boolean permitsStart(ByteBuf frame) {
+    return runningCount == 0
+        || (pipelinedCount == runningCount && getApiKeyId(frame) == runningApiKeyId);
+  }
+}
