@@ -66,6 +66,14 @@ public interface Replica {
   void confirmLeadership(Consumer<Boolean> callback);
 
   /**
+   * Like {@link #confirmLeadership}, but may also succeed below the min ISR, where a new leader's
+   * high watermark cannot become current.
+   */
+  default void confirmLeaderEpoch(Consumer<Boolean> callback) {
+    confirmLeadership(callback);
+  }
+
+  /**
    * Raises the start offset to at most the high watermark, and reports once the whole ISR has
    * synced that.
    */

@@ -99,7 +99,7 @@ class MalformedInputTest {
     Varints.writeLong(frame, 2);
     ControlMessage.CODEC.encode(new ControlMessage.Open(++sessionId, partition, 0, 0, null), frame);
     ControlMessage.CODEC.encode(
-        new ControlMessage.Start(sessionId, 0, ControlMessage.Prefix.MATCHING, 0), frame);
+        new ControlMessage.Start(sessionId, 0, ControlMessage.Prefix.MATCHING, 0, 0, 0), frame);
     for (long field : new long[] {sessionId, 0, 0, 0, 0, batch.readableBytes()}) {
       Varints.writeLong(frame, field);
     }

@@ -91,7 +91,7 @@ public final class ListOffsetsHandler {
   private void findOffset(Replica leader, long timestamp, Answer answer) {
     ReadableLog log = leader.getLog();
     if (timestamp == EARLIEST_TIMESTAMP || timestamp == EARLIEST_LOCAL_TIMESTAMP) {
-      PartitionTasks.runIfConfirmed(
+      PartitionTasks.runIfLeading(
           leader,
           answer::reportError,
           () ->

@@ -143,9 +143,23 @@ final class PartitionTasks extends Deadlines.Entry {
    * watermark, and reports a retriable error otherwise.
    */
   static void runIfConfirmed(Replica leader, Consumer<Errors> onComplete, Runnable action) {
-    leader.confirmLeadership(
+    runIfLeading(
+        leader,
+        onComplete,
+        () -> {
+          if (leader.isHighWatermarkCurrent()) {
+            action.run();
+          } else {
+            onComplete.accept(Errors.NOT_LEADER_OR_FOLLOWER);
+          }
+        });
+  }
+
+  /** Like {@link #runIfConfirmed}, for an action that does not depend on the high watermark. */
+  static void runIfLeading(Replica leader, Consumer<Errors> onComplete, Runnable action) {
+    leader.confirmLeaderEpoch(
         confirmed -> {
-          if (confirmed && leader.isLeader() && leader.isHighWatermarkCurrent()) {
+          if (confirmed && leader.isLeader()) {
             action.run();
           } else {
             onComplete.accept(Errors.NOT_LEADER_OR_FOLLOWER);

@@ -198,7 +198,11 @@ final class CatchUpSender implements ConnectionHandler {
 
   private void sendChunk(CatchUpSession session, @Nullable LogSlice slice, long endOffset) {
     BrokerRegistration registration = peer.getRegistration();
-    if (slice == null || slice.getSizeBytes() == 0 || registration == null) {
+    if (slice == null || slice.getSizeBytes() == 0) {
+      session.handleReadFailure();
+      return;
+    }
+    if (registration == null) {
       session.abort();
       return;
     }

@@ -32,6 +32,9 @@ public interface CatchUpSession {
   /** Continues on the live link, whose next acknowledgement covers what the catch-up sent. */
   void finishCatchUp();
 
+  /** Ends the session because the batch at the sent offset cannot be read. */
+  void handleReadFailure();
+
   /** Ends the session because of a failure on the leader's side. */
   void abort();
 }

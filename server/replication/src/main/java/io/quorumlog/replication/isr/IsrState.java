@@ -198,7 +198,10 @@ public final class IsrState {
       }
     }
     return (intactElrMask & ~state.unverifiedMask()) != 0
-        || (intactElrMask != 0 && (missingMask & getSuccessorMask()) == 0);
+        // An unverified member ranks behind this log for as long as it can still catch up with it.
+        || (intactElrMask != 0
+            && leader.hasUnreadableTail()
+            && (missingMask & getSuccessorMask()) == 0);
   }
 
   /** Returns whether the partition has not changed since {@code proposal} was made. */

@@ -126,7 +126,9 @@ public final class LeadershipConfirmations {
   }
 
   private boolean isConfirmed(Request request) {
-    if (!request.leader.isHighWatermarkCurrent()) {
+    // Below the min ISR the high watermark cannot catch up, so the request does not wait for it.
+    if (!request.leader.isHighWatermarkCurrent()
+        && !(request.leader.isServing() && request.leader.getIsr().isBelowMinimum())) {
       return false;
     }
     for (Follower follower : request.leader.getFollowers()) {

@@ -21,6 +21,9 @@ public interface PartitionLeader {
 
   boolean isDamaged();
 
+  /** Returns whether a follower could not copy the log's records above the high watermark. */
+  boolean hasUnreadableTail();
+
   /** Returns whether it serves, and its high watermark covers all acknowledged records. */
   boolean isHighWatermarkCurrent();
 

@@ -36,8 +36,8 @@ public sealed interface ControlMessage {
     }
   }
 
-  /** The end of a log, and the leader epoch of its last batch. */
-  record LogEnd(int lastEpoch, long endOffset) {}
+  /** The end of a log, the leader epoch of its last batch, and its start offset. */
+  record LogEnd(int lastEpoch, long endOffset, long startOffset) {}
 
   /**
    * From a follower: its log contains the direct start of an {@link Open}, so it takes all the
@@ -55,7 +55,13 @@ public sealed interface ControlMessage {
    */
   @WireTag(2)
   record Position(
-      long sessionId, int leaderEpoch, long endOffset, boolean unreadable, boolean damaged)
+      long sessionId,
+      int leaderEpoch,
+      long endOffset,
+      long startOffset,
+      long highWatermark,
+      boolean unreadable,
+      boolean damaged)
       implements ControlMessage {}
 
   /**
@@ -69,9 +75,17 @@ public sealed interface ControlMessage {
    *
    * @param caughtUpOffset the leader's end offset, at which the follower records the caught-up
    *     epoch
+   * @param startOffset the leader's start offset
+   * @param matchOffset up to where a common leader epoch proves that the logs are equal, or 0
    */
   @WireTag(4)
-  record Start(long sessionId, long offset, Prefix prefix, long caughtUpOffset)
+  record Start(
+      long sessionId,
+      long offset,
+      Prefix prefix,
+      long caughtUpOffset,
+      long startOffset,
+      long matchOffset)
       implements ControlMessage {}
 
   /**
@@ -105,11 +119,20 @@ public sealed interface ControlMessage {
   @WireTag(12)
   record ReadRange(PartitionId partitionId, long offset) implements ControlMessage {}
 
-  /** The answer to a {@link ReadRange}. {@code batches} is empty if the sender cannot read them. */
+  /**
+   * The answer to a {@link ReadRange}. {@code batches} is empty if the sender cannot read them.
+   *
+   * @param latestEpoch the latest leader epoch whose history the sender's log is known to be of
+   */
   @WireTag(13)
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record RangeData(
-      PartitionId partitionId, long offset, long startOffset, long tombstoneHorizon, byte[] batches)
+      PartitionId partitionId,
+      long offset,
+      long startOffset,
+      int latestEpoch,
+      long tombstoneHorizon,
+      byte[] batches)
       implements ControlMessage {}
 
   /**

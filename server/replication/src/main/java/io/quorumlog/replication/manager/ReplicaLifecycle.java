@@ -78,8 +78,13 @@ final class ReplicaLifecycle {
     peers.disconnectAll();
     if (brokerEpoch != ControllerSession.UNREGISTERED) {
       deleteUnassignedLogs(image);
-      applyPartitions(image.listPartitionsOfBroker(environment.brokerId()), image);
+      List<PartitionId> partitionIds = image.listPartitionsOfBroker(environment.brokerId());
+      if (environment.store().hasLostSyncedData()) {
+        // Marks the absent logs as incomplete, also those whose replicas open in later slices.
+        partitionIds.forEach(environment.store()::openLog);
+      }
       environment.store().acknowledgeLostSyncedData();
+      applyPartitions(partitionIds, image);
       LOG.info(
           "Holding {} replicas with brokerEpoch={}",
           replicas.size() + unopenedPartitions.size(),

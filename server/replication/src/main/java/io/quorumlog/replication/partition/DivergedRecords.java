@@ -54,11 +54,23 @@ public final class DivergedRecords {
     return getUncleanLeaderEpoch(partitionId) != RecoveryState.NO_EPOCH;
   }
 
-  /** Returns whether {@code log} has records, and last caught up before an unclean election. */
+  /** Returns whether {@code leaderEpoch} was started by a leader that may lack records. */
+  boolean isUncleanEpoch(PartitionId partitionId, int leaderEpoch) {
+    return getUncleanLeaderEpoch(partitionId) == leaderEpoch;
+  }
+
+  /**
+   * Returns whether a log with that {@link Reconciliation#getLatestEpoch} may belong to a history
+   * that an unclean election has ended. Then none of its offsets says anything about today's log.
+   */
+  boolean predatesUncleanElection(PartitionId partitionId, int latestEpoch) {
+    return latestEpoch < getUncleanLeaderEpoch(partitionId);
+  }
+
+  /** Returns whether {@code log} has records, and predates an unclean election. */
   public boolean mayHoldLostRecords(PartitionId partitionId, PartitionLog log) {
     return log.getStartOffset() < log.getEndOffset()
-        && log.getCaughtUpEpoch() != PartitionLog.NO_EPOCH
-        && log.getCaughtUpEpoch() < getUncleanLeaderEpoch(partitionId);
+        && predatesUncleanElection(partitionId, Reconciliation.getLatestEpoch(log));
   }
 
   /**
@@ -72,7 +84,7 @@ public final class DivergedRecords {
             Math.max(offset, log.getStartOffset()),
             log.getEndOffset(),
             log.getLastEpoch());
-    if (savedFiles.remove(file)) {
+    if (file.startOffset() >= file.endOffset() || savedFiles.remove(file)) {
       return true;
     }
     if (pendingCopies.putIfAbsent(file, log) == null && pendingCopies.size() == 1) {

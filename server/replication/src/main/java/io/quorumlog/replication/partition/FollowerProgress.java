@@ -167,7 +167,9 @@ final class FollowerProgress implements Follower, PeerReplica {
     if (peer.isWarmingUp() && !leader.getIsr().isBelowMinimum()) {
       return false;
     }
-    return isCandidate() && syncedOffset >= leader.getLog().getHighWatermark();
+    return isCandidate()
+        && syncedOffset >= leader.getLog().getHighWatermark()
+        && syncedStartOffset >= leader.getCommittedStartOffset();
   }
 
   /**
@@ -407,7 +409,7 @@ final class FollowerProgress implements Follower, PeerReplica {
     ReadableLog log = leader.getLog();
     return hasHadSession || !isInMaximalIsr() || log.getLastEpoch() == leader.getLeaderEpoch()
         ? null
-        : new ControlMessage.LogEnd(log.getLastEpoch(), log.getEndOffset());
+        : new ControlMessage.LogEnd(log.getLastEpoch(), log.getEndOffset(), log.getStartOffset());
   }
 
   private boolean isLive() {

@@ -47,7 +47,13 @@ final class FollowerState implements ReceiveSession {
       link.sendControl(new ControlMessage.Accept(sessionId));
       long offset = directStart.endOffset();
       handleStart(
-          new ControlMessage.Start(sessionId, offset, ControlMessage.Prefix.MATCHING, offset));
+          new ControlMessage.Start(
+              sessionId,
+              offset,
+              ControlMessage.Prefix.MATCHING,
+              offset,
+              directStart.startOffset(),
+              offset));
     } else {
       link.sendControl(position);
     }
@@ -75,18 +81,17 @@ final class FollowerState implements ReceiveSession {
       replica.stopFollowing(true);
       return;
     }
-    long replaceableOffset = repair ? start.caughtUpOffset() : offset;
-    if (replaceableOffset < log.getEndOffset()
-        && services.divergedRecords().mayHoldLostRecords(replica.getPartitionId(), log)) {
-      if (!services
-          .divergedRecords()
-          .saveRecords(replica.getPartitionId(), log, replaceableOffset)) {
+    long replaceableOffset =
+        repair && start.matchOffset() == 0
+            ? start.caughtUpOffset()
+            : Math.max(offset, start.matchOffset());
+    DivergedRecords divergedRecords = services.divergedRecords();
+    boolean mayHaveDiverged =
+        divergedRecords.predatesUncleanElection(
+            replica.getPartitionId(), Reconciliation.getLatestEpoch(log));
+    if (mayHaveDiverged) {
+      if (!divergedRecords.saveRecords(replica.getPartitionId(), log, start.matchOffset())) {
         replica.stopFollowing(true);
-        return;
-      }
-      if (replaceableOffset < log.getHighWatermark()) {
-        // A log cannot be truncated below its high watermark, so it is copied again.
-        discardLog(0);
         return;
       }
     } else if (replaceableOffset < log.getHighWatermark()) {
@@ -96,7 +101,16 @@ final class FollowerState implements ReceiveSession {
               .formatted(replaceableOffset, log.getHighWatermark()));
       return;
     }
-    if (repair || (!matching && log.getHighWatermark() < offset)) {
+    if (!repair && (offset < log.getHighWatermark() || start.startOffset() < log.getStartOffset())) {
+      // Neither the high watermark nor the start offset can be lowered, so the log is copied again.
+      environment.runtime().countEvent("replication.log_discarded");
+      discardLog(0);
+      return;
+    }
+    if (repair
+        || (!matching && log.getHighWatermark() < offset)
+        // Its epochs and producers below the offset may be those of another history.
+        || (mayHaveDiverged && start.matchOffset() < offset)) {
       replica.resetLog(offset);
     } else if (offset < log.getEndOffset()) {
       replica.truncateLog(offset);

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.metadata.RecoveryState.CommitBound;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
@@ -51,8 +52,11 @@ public final class LeaderState implements PartitionLeader {
   /** Whether an electable replica has yet to acknowledge anything in this epoch. */
   private boolean isReconciling;
 
-  /** The end offset when serving began or resumed. No earlier acknowledgement lies above it. */
+  /** No acknowledgement of an earlier leader lies above it. */
   private long takeoverOffset;
+
+  /** No deletion that this leader has acknowledged lies above it. */
+  private long committedStartOffset;
 
   private long localSyncedOffset = NOT_SYNCED;
   private long localSyncedStartOffset = NOT_SYNCED;
@@ -67,8 +71,13 @@ public final class LeaderState implements PartitionLeader {
     this.isr = new IsrState(environment, services.proposer(), this, state, minIsr);
   }
 
-  void startEpoch() {
-    if (Math.max(log.getCaughtUpEpoch(), log.getLastEpoch()) >= leaderEpoch) {
+  /**
+   * Starts to serve, unless the log has lost its tail and the controller may not have known that.
+   *
+   * @param followsLeaderlessEpoch whether the controller has elected by the replicas' answers
+   */
+  void startEpoch(boolean followsLeaderlessEpoch) {
+    if (Reconciliation.getLatestEpoch(log) >= leaderEpoch) {
       throw new InvariantViolationException(
           "partition %s would resume leaderEpoch=%d: caughtUpEpoch=%d, lastEpoch=%d"
               .formatted(
@@ -77,8 +86,9 @@ public final class LeaderState implements PartitionLeader {
                   log.getCaughtUpEpoch(),
                   log.getLastEpoch()));
     }
-    // Without any other candidate no better copy exists, which is what an unclean election states.
-    if (log.getDamage() == PartitionLog.Damage.LOST_TAIL && isr.getSuccessorMask() != 0) {
+    if (log.hasLostTail()
+        && !followsLeaderlessEpoch
+        && !services.divergedRecords().isUncleanEpoch(getPartitionId(), leaderEpoch)) {
       LOG.warn(
           "Partition {} does not serve leaderEpoch={}: its log may lack committed records",
           replica.getPartitionId(),
@@ -87,12 +97,42 @@ public final class LeaderState implements PartitionLeader {
     } else {
       mode = Mode.SERVING;
       takeoverOffset = log.getEndOffset();
+      adoptCommitBound();
       isReconciling = true;
       services.takeovers().recordStart();
       log.setCaughtUpEpoch(leaderEpoch);
       services.localSyncs().trackMutation(this);
     }
     updateFollowers();
+  }
+
+  /** The bound is the last high watermark, which this leader cannot reach below the min ISR. */
+  private void adoptCommitBound() {
+    CommitBound bound =
+        environment.metadata().getImage().getRecoveryStates().getState(getPartitionId()).commitBound();
+    if (bound != null && bound.endOffset() <= log.getEndOffset()) {
+      takeoverOffset = bound.endOffset();
+      replica.advanceHighWatermark(takeoverOffset);
+    }
+  }
+
+  /**
+   * Raises the offsets to those of an ISR or ELR member, which could have been elected instead. This
+   * log has the same records below {@code highWatermark}.
+   */
+  void adoptOffsets(long startOffset, long highWatermark) {
+    if (replica.advanceHighWatermark(highWatermark)) {
+      followers.forEach(FollowerProgress::sendHighWatermark);
+    }
+    if (startOffset > log.getStartOffset()) {
+      log.advanceStartOffset(startOffset);
+      environment.runtime().countEvent("replication.start_offset_adopted");
+      replicateMutation();
+    }
+  }
+
+  long getCommittedStartOffset() {
+    return committedStartOffset;
   }
 
   public PartitionReplica getReplica() {
@@ -149,6 +189,11 @@ public final class LeaderState implements PartitionLeader {
   @Override
   public boolean isDamaged() {
     return log.getDamage() != PartitionLog.Damage.NONE;
+  }
+
+  @Override
+  public boolean hasUnreadableTail() {
+    return replica.hasUnreadableTail();
   }
 
   @Override
@@ -246,7 +291,7 @@ public final class LeaderState implements PartitionLeader {
       if (startOffset > log.getStartOffset()) {
         log.advanceStartOffset(startOffset);
       }
-      waiting.addDeletion(log.getStartOffset(), callback);
+      waiting.addDeletion(log.getStartOffset(), log.getEndOffset(), callback);
       replicateMutation();
       // If nothing is unsynced, no sync notification follows.
       services.localSyncs().handleSync();
@@ -302,6 +347,7 @@ public final class LeaderState implements PartitionLeader {
         followers.get(index).sendHighWatermark();
       }
     }
+    committedStartOffset = Math.max(committedStartOffset, startOffset);
     waiting.completeRequests(startOffset, endOffset);
     services.confirmations().completeRequests(this);
     finishDrainIfBlocked();
@@ -316,7 +362,6 @@ public final class LeaderState implements PartitionLeader {
       waiting.failRequests(Errors.NOT_LEADER_OR_FOLLOWER);
     } else if (confirmed && mode == Mode.UNCONFIRMED) {
       mode = Mode.SERVING;
-      takeoverOffset = log.getEndOffset();
       replica.publishRole();
     }
   }

@@ -44,6 +44,7 @@ public final class PartitionReplica implements Replica {
 
   private long stepDownNanos = PauseAwareClock.NEVER;
   private @Nullable RangeRepair repair;
+  private boolean hasFailedTailRead;
   private int lastRefusedEpoch = ReadableLog.NO_EPOCH;
   private int publishedEpoch;
   private boolean publishedLeader;
@@ -112,6 +113,11 @@ public final class PartitionReplica implements Replica {
 
   @Override
   public void confirmLeadership(Consumer<Boolean> callback) {
+    confirmLeaderEpoch(confirmed -> callback.accept(confirmed && isHighWatermarkCurrent()));
+  }
+
+  @Override
+  public void confirmLeaderEpoch(Consumer<Boolean> callback) {
     if (leader != null && leader.isServing()) {
       services.confirmations().addRequest(leader, callback);
     } else {
@@ -157,6 +163,9 @@ public final class PartitionReplica implements Replica {
       services.peers().addSharedReplica(newState.replicas());
       services.peers().removeSharedReplica(state.replicas());
     }
+    boolean followsLeaderlessEpoch =
+        state.leaderId() == PartitionState.NO_LEADER
+            && newState.leaderEpoch() == state.leaderEpoch() + 1;
     state = newState;
     advanceKnownEpoch(state.leaderEpoch());
     if (leader != null) {
@@ -164,7 +173,7 @@ public final class PartitionReplica implements Replica {
     } else if (state.leaderId() == environment.brokerId() && state.leaderEpoch() == knownEpoch) {
       closeDeposedLeader();
       leader = new LeaderState(services, this, state, minIsr);
-      leader.startEpoch();
+      leader.startEpoch(followsLeaderlessEpoch);
     }
     publishRole();
     if (deposedLeader != null) {
@@ -227,6 +236,7 @@ public final class PartitionReplica implements Replica {
     stopRepair();
     closeDeposedLeader();
     log.truncateTo(endOffset);
+    hasFailedTailRead = false;
     environment.runtime().countEvent("replication.log_truncated");
   }
 
@@ -236,6 +246,7 @@ public final class PartitionReplica implements Replica {
 
     int caughtUpEpoch = log.getCaughtUpEpoch();
     log.resetTo(startOffset);
+    hasFailedTailRead = false;
     if (log.getDamage() == PartitionLog.Damage.NONE) {
       // Only records that the leader has deleted are gone, so the log must not rank lower in an
       // election.
@@ -267,6 +278,30 @@ public final class PartitionReplica implements Replica {
     updateRepair();
   }
 
+  /** Called when this leader cannot read the batch at {@code offset} for a follower. */
+  void handleReadFailure(long offset) {
+    if (leader != null && log.hasUnreadableRange() && offset >= log.getHighWatermark()) {
+      hasFailedTailRead = true;
+      services.proposer().requestReview(leader);
+    }
+  }
+
+  /** Returns whether a follower could not copy this log's records above the high watermark. */
+  public boolean hasUnreadableTail() {
+    return hasFailedTailRead;
+  }
+
+  /**
+   * Returns whether no unclean election separates this log from that of a peer, whose {@link
+   * Reconciliation#getLatestEpoch} is {@code peerEpoch}.
+   */
+  boolean sharesHistory(int peerEpoch) {
+    int earlierEpoch = Math.min(peerEpoch, Reconciliation.getLatestEpoch(log));
+    // The metadata may not have the election that started a later epoch yet.
+    return peerEpoch <= state.leaderEpoch()
+        && !services.divergedRecords().predatesUncleanElection(partitionId, earlierEpoch);
+  }
+
   public void handleRangeData(int peerId, ControlMessage.RangeData data) {
     if (repair != null) {
       repair.handleData(peerId, data);
@@ -277,6 +312,7 @@ public final class PartitionReplica implements Replica {
   void completeRepair() {
     stopRepair();
     log.markReadable();
+    hasFailedTailRead = false;
     services.scheduler().requestSync();
     stopFollowing(false);
     if (leader != null) {

@@ -56,6 +56,9 @@ final class PushSession implements SendSession, CatchUpSession {
   /** The oldest unacknowledged entries, which followed a direct start that the follower refused. */
   private int ignoredEntryCount;
 
+  /** The {@link ControlMessage.Start#matchOffset} of a follower that awaits its repair. */
+  private long repairMatchOffset;
+
   private long caughtUpOffset = Long.MAX_VALUE;
   private long acceptedSequence = Long.MAX_VALUE;
   private long sentOffset;
@@ -206,17 +209,19 @@ final class PushSession implements SendSession, CatchUpSession {
     }
     finishOpening();
     follower.handleDamageReport(position.damaged());
-    if (position.unreadable()) {
-      state = State.AWAITING_REPAIR;
-      follower.markFaulty();
-      return;
+    state = State.PROBING;
+    if (follower.isElectable() && Reconciliation.containsCommittedRecords(log, position)) {
+      leader.adoptOffsets(position.startOffset(), position.highWatermark());
     }
     ControlMessage answer = Reconciliation.answerPosition(log, position);
-    if (answer instanceof ControlMessage.Start start) {
-      startSending(start, position.leaderEpoch() == ReadableLog.NO_EPOCH);
-    } else {
-      state = State.PROBING;
+    if (!(answer instanceof ControlMessage.Start start)) {
       link.sendControl(answer);
+    } else if (position.unreadable()) {
+      state = State.AWAITING_REPAIR;
+      repairMatchOffset = start.matchOffset();
+      follower.markFaulty();
+    } else {
+      startSending(start, position.leaderEpoch() == ReadableLog.NO_EPOCH);
     }
   }
 
@@ -235,7 +240,12 @@ final class PushSession implements SendSession, CatchUpSession {
           if (readable && !leader.isDamaged()) {
             startSending(
                 new ControlMessage.Start(
-                    id, log.getStartOffset(), ControlMessage.Prefix.UNREADABLE, log.getEndOffset()),
+                    id,
+                    log.getStartOffset(),
+                    ControlMessage.Prefix.UNREADABLE,
+                    log.getEndOffset(),
+                    log.getStartOffset(),
+                    repairMatchOffset),
                 true);
           } else {
             abort();
@@ -327,6 +337,12 @@ final class PushSession implements SendSession, CatchUpSession {
       follower.openSession();
     }
     return behind;
+  }
+
+  @Override
+  public void handleReadFailure() {
+    leader.getReplica().handleReadFailure(sentOffset);
+    abort();
   }
 
   /** Ends the session because of a failure on the leader's side. */

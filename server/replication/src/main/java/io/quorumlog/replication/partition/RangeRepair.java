@@ -56,9 +56,10 @@ public final class RangeRepair {
       PeerLink link,
       ControlMessage.ReadRange request,
       int maxBytes) {
-    ReadableLog log = replica == null ? null : replica.getLog();
+    PartitionLog log = replica == null ? null : replica.getLog();
     long offset = request.offset();
     long startOffset = log == null ? 0 : log.getStartOffset();
+    int latestEpoch = log == null ? ReadableLog.NO_EPOCH : Reconciliation.getLatestEpoch(log);
     long horizon = log == null ? 0 : log.getTombstoneHorizon();
     Consumer<@Nullable LogSlice> responder =
         slice -> {
@@ -71,6 +72,7 @@ public final class RangeRepair {
                   request.partitionId(),
                   offset,
                   startOffset,
+                  latestEpoch,
                   horizon,
                   ByteBufUtil.getBytes(batches)));
         };
@@ -113,8 +115,10 @@ public final class RangeRepair {
     }
     responseTimer.cancel();
     responseTimer = null;
-    // Only a leader raises a start offset, so the records below the peer's have been deleted.
-    log.advanceStartOffset(data.startOffset());
+    if (replica.sharesHistory(data.latestEpoch())) {
+      // Only a leader raises a start offset, so the records below the peer's have been deleted.
+      log.advanceStartOffset(data.startOffset());
+    }
     if (offset < log.getStartOffset()) {
       readNextRange();
       return;

@@ -11,6 +11,11 @@ import io.quorumlog.storage.ReadableLog;
 final class Reconciliation {
   private Reconciliation() {}
 
+  /** Returns the latest leader epoch that {@code log} has caught up in or holds a batch of. */
+  static int getLatestEpoch(PartitionLog log) {
+    return Math.max(log.getCaughtUpEpoch(), log.getLastEpoch());
+  }
+
   /**
    * Describes the last epoch of a follower's {@code log} that is at or below {@code leaderEpoch}.
    */
@@ -21,6 +26,8 @@ final class Reconciliation {
         sessionId,
         epochEnd.leaderEpoch(),
         epochEnd.endOffset(),
+        log.getStartOffset(),
+        log.getHighWatermark(),
         log.getDamage() == PartitionLog.Damage.UNREADABLE_RANGE,
         log.getDamage() != PartitionLog.Damage.NONE);
   }
@@ -29,8 +36,7 @@ final class Reconciliation {
    * Returns the leader's answer: a {@code Start}, or a {@code Probe} for a strictly earlier epoch.
    */
   static ControlMessage answerPosition(ReadableLog log, ControlMessage.Position position) {
-    // A follower without such an epoch reports its start offset, below which everything is
-    // committed.
+    // A follower without such an epoch reports its start offset, and has nothing to compare.
     long matchOffset = Math.min(position.endOffset(), log.getEndOffset());
     boolean comparable = true;
     if (position.leaderEpoch() != ReadableLog.NO_EPOCH) {
@@ -41,14 +47,20 @@ final class Reconciliation {
       }
       matchOffset = Math.min(matchOffset, epochEnd.endOffset());
     }
-    return comparable && matchOffset >= log.getStartOffset()
-        ? new ControlMessage.Start(
-            position.sessionId(), matchOffset, ControlMessage.Prefix.MATCHING, log.getEndOffset())
-        : new ControlMessage.Start(
-            position.sessionId(),
-            log.getStartOffset(),
-            ControlMessage.Prefix.UNKNOWN,
-            log.getEndOffset());
+    boolean isMatching = comparable && matchOffset >= log.getStartOffset();
+    return new ControlMessage.Start(
+        position.sessionId(),
+        isMatching ? matchOffset : log.getStartOffset(),
+        isMatching ? ControlMessage.Prefix.MATCHING : ControlMessage.Prefix.UNKNOWN,
+        log.getEndOffset(),
+        log.getStartOffset(),
+        comparable && position.leaderEpoch() != ReadableLog.NO_EPOCH ? matchOffset : 0);
+  }
+
+  /** Returns whether {@code log} has everything that the follower knows to be committed. */
+  static boolean containsCommittedRecords(ReadableLog log, ControlMessage.Position position) {
+    return answerPosition(log, position) instanceof ControlMessage.Start start
+        && start.offset() >= position.highWatermark();
   }
 
   /**
@@ -59,6 +71,7 @@ final class Reconciliation {
     return !position.damaged()
         && position.leaderEpoch() == leaderEnd.lastEpoch()
         && position.endOffset() >= leaderEnd.endOffset()
+        && position.startOffset() <= leaderEnd.startOffset()
         // An empty log that starts later needs the state of the earlier producers.
         && (position.leaderEpoch() != ReadableLog.NO_EPOCH || position.endOffset() == 0);
   }

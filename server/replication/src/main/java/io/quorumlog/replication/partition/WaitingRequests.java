@@ -12,7 +12,7 @@ public final class WaitingRequests {
   private record Append(
       long baseOffset, long endOffset, long maxTimestampMillis, Replica.AppendCallback callback) {}
 
-  private record Deletion(long startOffset, Consumer<Errors> callback) {}
+  private record Deletion(long startOffset, long endOffset, Consumer<Errors> callback) {}
 
   private final ArrayDeque<Append> appends = new ArrayDeque<>(2);
   private final ArrayDeque<Deletion> deletions = new ArrayDeque<>(0);
@@ -48,8 +48,12 @@ public final class WaitingRequests {
     appends.addAll(laterAppends);
   }
 
-  void addDeletion(long startOffset, Consumer<Errors> callback) {
-    deletions.add(new Deletion(startOffset, callback));
+  /**
+   * The deletion also waits for the log's {@code endOffset}, so that no log which has missed it is
+   * longer than an ISR member's, and wins an election.
+   */
+  void addDeletion(long startOffset, long endOffset, Consumer<Errors> callback) {
+    deletions.add(new Deletion(startOffset, endOffset, callback));
   }
 
   /** Completes the requests that are covered by offsets that the whole ISR has synced. */
@@ -58,7 +62,7 @@ public final class WaitingRequests {
       Append append = appends.remove();
       append.callback.completeAppend(Errors.NONE, append.baseOffset, append.maxTimestampMillis);
     }
-    while (!deletions.isEmpty() && deletions.element().startOffset <= startOffset) {
+    while (!deletions.isEmpty() && deletions.element().startOffset <= startOffset && deletions.element().endOffset <= endOffset) {
       deletions.remove().callback.accept(Errors.NONE);
     }
   }

@@ -210,7 +210,7 @@ class PartitionRecoveryTest {
     startAllNodesExcept(3);
     scenario.assertStaysLeaderless();
     if (unregisters) {
-      unregisterBroker(3);
+      new RecoveryScenario(scenario).unregisterBroker(3);
     } else {
       scenario.electUncleanLeaders();
     }
@@ -261,45 +261,12 @@ class PartitionRecoveryTest {
   private void loseFollowersAndThenLeader() {
     scenario.getMachine(2).losePower();
     scenario.getMachine(3).losePower();
-    scenario.cluster.waitUntil(
-        "the commit bound is recorded",
-        () ->
-            scenario
-                    .cluster
-                    .getImage()
-                    .getRecoveryStates()
-                    .getState(scenario.partitionId)
-                    .commitBound()
-                != null);
+    new RecoveryScenario(scenario).waitForCommitBound();
     scenario.getMachine(1).losePower();
   }
 
-  private void unregisterBroker(int brokerId) {
-    Outcome<UnregisterBrokerResponseData> outcome =
-        scenario.callClient(
-            callback ->
-                scenario.client.sendRequest(
-                    4,
-                    new UnregisterBrokerRequestData().setBrokerId(brokerId),
-                    0,
-                    UnregisterBrokerResponseData.class,
-                    callback));
-    assertThat(outcome.getResult().errorCode()).isZero();
-  }
-
   private List<String> readDivergedValues(int brokerId) {
-    List<String> divergedValues = new ArrayList<>();
-    SimulatedDisk disk = scenario.getDisk(brokerId);
-    for (String path : disk.listPaths()) {
-      if (path.startsWith(DivergedFile.DIRECTORY + "/")) {
-        ByteBuffer bytes = ByteBuffer.wrap(disk.readDurableBytes(path));
-        assertThat(bytes.getInt()).isEqualTo(DivergedFile.FORMAT_VERSION);
-        MemoryRecords.readableRecords(bytes.slice())
-            .records()
-            .forEach(stored -> divergedValues.add(Utils.utf8(stored.key())));
-      }
-    }
-    return divergedValues;
+    return new RecoveryScenario(scenario).readDivergedValues(brokerId);
   }
 
   private void rollBackTwoReplicasInPowerLoss() {

@@ -1,0 +1,108 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Broker 3 alone has acknowledged offsets 10 to 29. An operator goes on without it, the offsets are
+ * used again, and then it returns.
+ */
+class ReturningReplicaTest {
+  private static final List<String> SHARED_VALUES = Scenario.createValues("shared", 10);
+  private static final List<String> LOST_VALUES = Scenario.createValues("lost", 20);
+
+  private final Scenario scenario = new Scenario(RecoveryScenario.createBuilder());
+  private final RecoveryScenario recovery = new RecoveryScenario(scenario);
+
+  @BeforeEach
+  void produceOnBroker3Alone() {
+    scenario.cluster.stopCheckingHistory();
+    recovery.configureTopic("min.insync.replicas", "1");
+    scenario.produceValues(SHARED_VALUES);
+    recovery.crashAndForget(1);
+    recovery.crashAndForget(2);
+    scenario.produceValues(LOST_VALUES);
+    scenario.runForMillis(2000);
+  }
+
+  /** The new log ends below, at or above the start offset of broker 3. */
+  @ParameterizedTest
+  @CsvSource({"30, 5", "30, 20", "30, 40", "25, 40", "5, 40"})
+  void rejoinsWithoutItsOldStartOffset(int oldStartOffset, int newCount) {
+    recovery.deleteRecordsBefore(oldStartOffset);
+    List<String> newValues = replaceHistory(newCount);
+
+    scenario.startBrokers(3);
+    scenario.waitForIsr(1, 2, 3);
+    scenario.crashAndFence(1);
+    scenario.crashAndFence(2);
+    scenario.runForMillis(1000);
+
+    assertThat(recovery.readStartOffset().getResult()).isZero();
+    assertThat(recovery.fetchValues(10)).isEqualTo(newValues);
+    assertThat(recovery.readDivergedValues(3))
+        .isEqualTo(LOST_VALUES.subList(Math.max(0, oldStartOffset - 10), LOST_VALUES.size()));
+  }
+
+  @Test
+  void rangeRepairIgnoresItsStartOffset() {
+    recovery.deleteRecordsBefore(30);
+    List<String> newValues = replaceHistory(15);
+    scenario.runForMillis(2000);
+    scenario.crashAndFence(2);
+    scenario.crashAndFence(1);
+    recovery.truncateSegment(1, newValues.getFirst());
+
+    scenario.startBrokers(1, 3);
+    scenario.runForMillis(5000);
+    scenario.startBrokers(2);
+    scenario.waitForIsr(1, 2, 3);
+
+    assertThat(recovery.fetchValues(10)).isEqualTo(newValues);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15", "30", "45"})
+  void savesItsRecordsAfterLeaderHasDeletedTheirOffsets(int newStartOffset) {
+    List<String> newValues = replaceHistory(40);
+    recovery.deleteRecordsBefore(newStartOffset);
+
+    scenario.startBrokers(3);
+    scenario.waitForIsr(1, 2, 3);
+
+    assertThat(recovery.readDivergedValues(3)).endsWith(LOST_VALUES.toArray(String[]::new));
+    assertThat(scenario.getLog(3).getStartOffset()).isEqualTo(newStartOffset);
+    assertThat(recovery.fetchValues(newStartOffset))
+        .isEqualTo(newValues.subList(newStartOffset - 10, newValues.size()));
+  }
+
+  @Test
+  void savesItsRecordsBeforeItsUnreadableLogIsCopiedAgain() {
+    replaceHistory(40);
+    recovery.truncateSegment(3, SHARED_VALUES.getFirst());
+
+    scenario.startBrokers(3);
+    scenario.waitForIsr(1, 2, 3);
+
+    assertThat(recovery.readDivergedValues(3)).isEqualTo(LOST_VALUES);
+  }
+
+  /** Returns the values that brokers 1 and 2 have acknowledged from offset 10 on. */
+  private List<String> replaceHistory(int newCount) {
+    scenario.crashAndFence(3);
+    scenario.startBrokers(1, 2);
+    scenario.runForMillis(3000);
+    recovery.unregisterBroker(3);
+    scenario.runForMillis(500);
+    scenario.electUncleanLeaders();
+    scenario.waitForIsr(1, 2);
+    List<String> newValues = Scenario.createValues("new", newCount);
+    scenario.produceValues(newValues);
+    return newValues;
+  }
+}
