@@ -38,26 +38,39 @@ public interface LocalReplicas {
 
   /**
    * How complete a replica's log is. Logs are ordered by {@code caughtUpEpoch}, then {@code
-   * endOffset}.
+   * endOffset}, then {@code startOffset}.
    *
    * @param caughtUpEpoch the last leader epoch whose start the log has durably reached, or -1
+   * @param lastEpoch the leader epoch of the last batch, or -1
    * @param damaged whether records that this replica synced may be missing or unreadable
-   * @param leaderHighWatermark the high watermark if this replica leads and every committed record
-   *     is below it, and otherwise {@link #NO_HIGH_WATERMARK}
+   * @param hasUnreadableTail whether a follower could not copy the records above {@code
+   *     highWatermark} while this replica led
+   * @param isHighWatermarkCurrent whether this replica leads and every committed record is below
+   *     {@code highWatermark}
    */
   record ReplicaPosition(
-      int caughtUpEpoch, long endOffset, boolean damaged, long leaderHighWatermark) {
-    public static final long NO_HIGH_WATERMARK = -1;
-
-    /** The position of a replica that does not lead. */
+      int caughtUpEpoch,
+      int lastEpoch,
+      long startOffset,
+      long highWatermark,
+      long endOffset,
+      boolean damaged,
+      boolean hasUnreadableTail,
+      boolean isHighWatermarkCurrent) {
+    /** The position of a replica that does not lead, and knows of no commit and no deletion. */
     public ReplicaPosition(int caughtUpEpoch, long endOffset, boolean damaged) {
-      this(caughtUpEpoch, endOffset, damaged, NO_HIGH_WATERMARK);
+      this(caughtUpEpoch, caughtUpEpoch, 0, 0, endOffset, damaged, false, false);
+    }
+
+    /** Returns the latest leader epoch that the log has caught up in or holds a batch of. */
+    public int getLatestEpoch() {
+      return Math.max(caughtUpEpoch, lastEpoch);
     }
 
     @Override
     public String toString() {
-      return "(caughtUpEpoch=%d, endOffset=%d, damaged=%b)"
-          .formatted(caughtUpEpoch, endOffset, damaged);
+      return "(caughtUpEpoch=%d, lastEpoch=%d, startOffset=%d, highWatermark=%d, endOffset=%d, damaged=%b)"
+          .formatted(caughtUpEpoch, lastEpoch, startOffset, highWatermark, endOffset, damaged);
     }
   }
 }

@@ -1,10 +1,7 @@
 package io.quorumlog.controller;
 
 import io.quorumlog.common.PartitionId;
-import io.quorumlog.common.Timing;
-import io.quorumlog.controller.liveness.BrokerProbe;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
-import io.quorumlog.controllerclient.message.ProbeRequest;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
@@ -14,10 +11,13 @@ import io.quorumlog.metadata.RecoveryState;
 import io.quorumlog.metadata.RecoveryState.CommitBound;
 import io.quorumlog.metadata.TopicImage;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +38,7 @@ final class CommitBoundRecorder {
   void handleDelta(MetadataDelta delta) {
     ClusterImage image = delta.image();
     Map<Integer, List<PartitionId>> partitionsByLeaderId = new TreeMap<>();
-    for (PartitionId partitionId : delta.changedPartitions()) {
+    for (PartitionId partitionId : listAffectedPartitions(delta)) {
       TopicImage topic = Objects.requireNonNull(image.getTopic(partitionId.topicId()));
       PartitionState state = topic.getPartition(partitionId.partitionIndex());
       // The high watermark of a new leader is not current, so it bounds nothing.
@@ -56,25 +56,32 @@ final class CommitBoundRecorder {
         (leaderId, partitionIds) -> probeLeader(image, leaderId, partitionIds));
   }
 
+  /** A change of a topic's settings can drop a bound, or invalidate the answer that is awaited. */
+  private Set<PartitionId> listAffectedPartitions(MetadataDelta delta) {
+    Set<PartitionId> partitionIds = new LinkedHashSet<>(delta.changedPartitions());
+    if (!delta.reconfiguredTopicIds().isEmpty()) {
+      Set<UUID> topicIds = Set.copyOf(delta.reconfiguredTopicIds());
+      for (PartitionId partitionId : context.tracker().getLedPartitionsWithElr()) {
+        if (topicIds.contains(partitionId.topicId())) {
+          partitionIds.add(partitionId);
+        }
+      }
+    }
+    return partitionIds;
+  }
+
   private static boolean hadLeaderEpoch(@Nullable PartitionState previous, int leaderEpoch) {
     return previous != null && previous.leaderEpoch() == leaderEpoch;
   }
 
   private void probeLeader(ClusterImage image, int leaderId, List<PartitionId> partitionIds) {
     BrokerRegistration leader = Objects.requireNonNull(image.getBroker(leaderId));
-    context
-        .liveness()
-        .sendProbe(
-            leader,
-            new ProbeRequest(image.getEndOffset(), partitionIds),
-            Timing.QUERY_TIMEOUT_NANOS,
-            result -> {
-              if (!pipeline.isClosed()
-                  && result instanceof BrokerProbe.Result.Answered(List<ReplicaPosition> positions)
-                  && positions.size() == partitionIds.size()) {
-                recordBounds(image, partitionIds, positions);
-              }
-            });
+    PositionProbe.requestPositions(
+        context,
+        pipeline,
+        leader,
+        partitionIds,
+        positions -> recordBounds(image, partitionIds, positions));
   }
 
   private void recordBounds(
@@ -84,14 +91,13 @@ final class CommitBoundRecorder {
     for (int index = 0; index < partitionIds.size(); index++) {
       PartitionId partitionId = partitionIds.get(index);
       PartitionState probed = Objects.requireNonNull(probedImage.getPartition(partitionId));
-      long highWatermark = positions.get(index).leaderHighWatermark();
-      if (highWatermark != ReplicaPosition.NO_HIGH_WATERMARK
-          && isUnchanged(probedImage, image, partitionId)) {
+      ReplicaPosition position = positions.get(index);
+      if (position.isHighWatermarkCurrent() && isUnchanged(probedImage, image, partitionId)) {
         states.add(
             image
                 .getRecoveryStates()
                 .getState(partitionId)
-                .withCommitBound(new CommitBound(probed.leaderEpoch(), highWatermark)));
+                .withCommitBound(new CommitBound(probed.leaderEpoch(), position.highWatermark())));
       }
     }
     if (!states.isEmpty()) {

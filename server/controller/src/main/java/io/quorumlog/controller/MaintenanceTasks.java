@@ -3,7 +3,6 @@ package io.quorumlog.controller;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.Timing;
-import io.quorumlog.controller.leadership.DisconnectedLeaderMoves;
 import io.quorumlog.controller.leadership.Failback;
 import io.quorumlog.controller.leadership.PositionCheckpoint;
 import io.quorumlog.controller.leadership.ReassignmentCompletion;
@@ -32,6 +31,7 @@ final class MaintenanceTasks {
   private final WitnessMaintenance witnesses;
   private final LossSpreadMeter spreadMeter;
   private final Failback failback;
+  private final DisconnectedLeaderReplacement disconnectedLeaders;
   private final long checkpointIntervalNanos;
   private long nextCheckpointNanos;
   private long nextFailbackNanos = Long.MIN_VALUE;
@@ -47,6 +47,7 @@ final class MaintenanceTasks {
     this.loop = context.loop();
     this.pipeline = pipeline;
     this.failback = context.config().failback();
+    this.disconnectedLeaders = new DisconnectedLeaderReplacement(context, pipeline);
     this.checkpointIntervalNanos = context.config().checkpointIntervalNanos();
     this.nextCheckpointNanos = loop.getNanos();
   }
@@ -95,7 +96,7 @@ final class MaintenanceTasks {
     }
     if (nowNanos >= nextCheckpointNanos) {
       nextCheckpointNanos = nowNanos + checkpointIntervalNanos;
-      replaceDisconnectedLeaders(healthyHeartbeats);
+      disconnectedLeaders.probeSuccessors(healthyHeartbeats);
       pipeline.appendRecords(
           PositionCheckpoint.planBatch(
               pipeline.getImage(),
@@ -130,19 +131,6 @@ final class MaintenanceTasks {
       pipeline.appendRecords(ChangeCause.FAILBACK, records);
       // Every batch makes the affected clients refresh their metadata.
       nextFailbackNanos = nowNanos + Timing.CLIENT_REROUTING_NANOS;
-    }
-  }
-
-  private void replaceDisconnectedLeaders(Map<Integer, Heartbeat> healthyHeartbeats) {
-    List<MetadataRecord> records =
-        DisconnectedLeaderMoves.planBatch(
-            pipeline.getImage(), context.tracker(), healthyHeartbeats);
-    if (!records.isEmpty()) {
-      LOG.info(
-          "Replacing leaders that reach too few replicas for the min ISR: {}",
-          BatchSummary.summarizeRecords(records));
-      context.runtime().countEvent("controller.disconnected_leader_replaced");
-      pipeline.appendRecords(ChangeCause.DISCONNECTED_LEADER, records);
     }
   }
 

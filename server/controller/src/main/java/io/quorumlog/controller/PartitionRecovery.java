@@ -37,7 +37,8 @@ import org.slf4j.LoggerFactory;
  * RecoveryRule}. A partition is examined only when it, one of its brokers or its answers change.
  *
  * <p>A broker answers after applying the committed leader epoch that has no leader, so an answer
- * stays true for as long as that leader epoch and the broker's incarnation last.
+ * stays true for as long as that leader epoch and the broker's incarnation last. Only damage can
+ * end meanwhile, by a range repair, so a broker that reports some is polled.
  */
 final class PartitionRecovery implements ReplicaAnswers {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionRecovery.class);
@@ -46,7 +47,7 @@ final class PartitionRecovery implements ReplicaAnswers {
   /** With fewer answers from ELR members, a single rollback would lose records. */
   private static final int MIN_ELR_COUNT_AFTER_TIMEOUT = 2;
 
-  private record Answer(long brokerEpoch, ReplicaPosition position) {}
+  private record Answer(long brokerEpoch, ReplicaPosition position, long receivedNanos) {}
 
   /** The results of one task. {@code waitingPartitions} have just started their timeout. */
   private record Round(
@@ -201,7 +202,7 @@ final class PartitionRecovery implements ReplicaAnswers {
       round.elections().add(election);
       return;
     }
-    requestMissingPositions(image, partitionId, state);
+    requestMissingPositions(image, partitionId, state, recovery);
     if (waitNanos >= 0
         && outcome instanceof Outcome.AwaitsBrokers(Election election, int intactElrCount)
         && intactElrCount >= MIN_ELR_COUNT_AFTER_TIMEOUT) {
@@ -216,15 +217,23 @@ final class PartitionRecovery implements ReplicaAnswers {
 
   /** Only an active broker's answer counts, because the best replica must be able to lead. */
   private void requestMissingPositions(
-      ClusterImage image, PartitionId partitionId, PartitionState state) {
+      ClusterImage image, PartitionId partitionId, PartitionState state, Recovery recovery) {
     for (int brokerId : state.replicas()) {
       BrokerRegistration broker = image.getBroker(brokerId);
       if (broker != null
           && broker.state() == BrokerRegistration.State.ACTIVE
-          && findPosition(partitionId, brokerId) == null) {
+          && needsAnswer(partitionId, recovery, brokerId)) {
         unaskedPartitions.computeIfAbsent(brokerId, _ -> new LinkedHashSet<>()).add(partitionId);
       }
     }
+  }
+
+  private boolean needsAnswer(PartitionId partitionId, Recovery recovery, int brokerId) {
+    Answer answer = recovery.answersByBrokerId.get(brokerId);
+    return answer == null
+        || findPosition(partitionId, brokerId) == null
+        || (answer.position().damaged()
+            && loop.getNanos() - answer.receivedNanos() >= Timing.POLL_INTERVAL_NANOS);
   }
 
   private void probeBroker(int brokerId) {
@@ -239,7 +248,7 @@ final class PartitionRecovery implements ReplicaAnswers {
     Map<PartitionId, Recovery> askedRecoveries = new LinkedHashMap<>();
     for (PartitionId partitionId : partitionIds) {
       Recovery recovery = recoveries.get(partitionId);
-      if (recovery != null && findPosition(partitionId, brokerId) == null) {
+      if (recovery != null && needsAnswer(partitionId, recovery, brokerId)) {
         askedRecoveries.put(partitionId, recovery);
       }
     }
@@ -271,7 +280,11 @@ final class PartitionRecovery implements ReplicaAnswers {
       int index = 0;
       for (Recovery recovery : askedRecoveries.values()) {
         recovery.answersByBrokerId.put(
-            broker.brokerId(), new Answer(broker.brokerEpoch(), positions.get(index++)));
+            broker.brokerId(),
+            new Answer(broker.brokerEpoch(), positions.get(index++), loop.getNanos()));
+      }
+      if (positions.stream().anyMatch(ReplicaPosition::damaged)) {
+        loop.schedule(Timing.POLL_INTERVAL_NANOS, () -> markChanged(askedRecoveries.keySet()));
       }
       reexamine.run();
     } else {

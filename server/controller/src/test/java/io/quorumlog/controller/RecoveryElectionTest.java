@@ -166,12 +166,23 @@ class RecoveryElectionTest {
   }
 
   @Test
-  void skipsDamagedReplica() {
+  void skipsDamagedReplicaThatIsNotAhead() {
     crashBrokers(3, 2, 1);
-    cluster.getBroker(1).position = new ReplicaPosition(0, 101, true);
+    cluster.getBroker(1).position = new ReplicaPosition(0, 100, true);
     startBrokers(1, 2, 3);
 
     assertThat(waitForElection(300)).isEqualTo(2);
+    assertThat(cluster.getPartition(partitionId).isrMask()).isEqualTo(0b110);
+  }
+
+  /** The other two may have been rolled back, so its last record may have been acknowledged. */
+  @Test
+  void electsDamagedReplicaThatIsAhead() {
+    crashBrokers(3, 2, 1);
+    cluster.getBroker(3).position = new ReplicaPosition(0, 101, true);
+    startBrokers(1, 2, 3);
+
+    assertThat(waitForElection(300)).isEqualTo(3);
   }
 
   @Test

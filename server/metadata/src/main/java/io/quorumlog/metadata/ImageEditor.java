@@ -141,7 +141,9 @@ final class ImageEditor {
     TopicEdit edit = editTopic(record.topicId());
     for (PartitionChange change : record.changes()) {
       edit.editor.changePartition(change, minLeaderEpoch);
-      recoveryStates = recoveryStates.applyChange(record.topicId(), change);
+      if (recoveryStates.hasCommitBounds() && edit.editor.reachesMinIsr(change)) {
+        recoveryStates = recoveryStates.dropCommitBound(record.topicId(), change.partitionIndex());
+      }
       edit.changedPartitionIndexes.set(change.partitionIndex());
     }
   }
@@ -165,7 +167,9 @@ final class ImageEditor {
       }
       if (previousTopic != null && !Objects.equals(previousTopic.getConfig(), topic.getConfig())) {
         reconfiguredTopicIds.add(topic.getId());
-        recoveryStates = recoveryStates.dropCommitBounds(topic);
+        if (topic.getConfig().minInSyncReplicas() < previousTopic.getConfig().minInSyncReplicas()) {
+          recoveryStates = recoveryStates.dropCommitBounds(topic);
+        }
       }
       int slot = topics.putTopic(topic, edit.previousSlot, previousPartitionCount);
       if (previousTopic != null && !edit.reassignedChunkIndexes.isEmpty()) {

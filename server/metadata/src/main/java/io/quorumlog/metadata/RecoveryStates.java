@@ -1,7 +1,6 @@
 package io.quorumlog.metadata;
 
 import io.quorumlog.common.PartitionId;
-import io.quorumlog.metadata.MetadataRecord.PartitionChange;
 import java.util.List;
 import java.util.UUID;
 
@@ -41,17 +40,7 @@ public final class RecoveryStates {
     return result;
   }
 
-  /**
-   * Drops the partition's commit bound if {@code change} may let its leader commit again. A bound
-   * is recorded only below a min ISR of at least two, so a single ISR member commits nothing.
-   */
-  RecoveryStates applyChange(UUID topicId, PartitionChange change) {
-    return Integer.bitCount(change.isrMask()) > 1
-        ? dropCommitBound(topicId, change.partitionIndex())
-        : this;
-  }
-
-  /** Drops the commit bounds of a topic whose min ISR may have changed. */
+  /** Drops the commit bounds of a topic whose min ISR has been lowered. */
   RecoveryStates dropCommitBounds(TopicImage topic) {
     RecoveryStates result = this;
     for (int index = 0; index < topic.getPartitionCount() && result.hasCommitBounds(); index++) {

@@ -84,6 +84,11 @@ final class TopicEditor {
     }
   }
 
+  /** Returns whether the ISR of {@code change} is large enough to commit. */
+  boolean reachesMinIsr(PartitionChange change) {
+    return Integer.bitCount(change.isrMask()) >= config.getEffectiveMinIsr(getPartition(change));
+  }
+
   void changeReplicas(ChangeReplicas record, int minLeaderEpoch) {
     PartitionChange change = record.change();
     PartitionState next =

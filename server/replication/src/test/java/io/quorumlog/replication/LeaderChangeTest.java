@@ -171,7 +171,12 @@ class LeaderChangeTest {
     slowCluster.getMachine(3).losePower();
     slowCluster.startUnregistered(3);
     assertThat(slowCluster.getBroker(3).replicas().describeReplica(partitionId))
-        .isEqualTo(new ReplicaPosition(1, 5, false));
+        .extracting(
+            ReplicaPosition::caughtUpEpoch,
+            ReplicaPosition::endOffset,
+            ReplicaPosition::damaged,
+            ReplicaPosition::isHighWatermarkCurrent)
+        .containsExactly(1, 5L, false, false);
   }
 
   @Test

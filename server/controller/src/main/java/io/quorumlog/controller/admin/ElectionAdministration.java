@@ -125,7 +125,9 @@ final class ElectionAdministration {
           "No replica is registered: start a broker with one of the ids %s."
               .formatted(Arrays.toString(state.replicas())));
     }
-    int leaderId = RecoveryRule.selectBestReplica(positionsByBrokerId);
+    int leaderId =
+        RecoveryRule.selectBestReplica(
+            image.getRecoveryStates().getState(partitionId), positionsByBrokerId);
     LOG.warn(
         "Electing broker {} for partition {} at the operator's request, although its log may lack acknowledged records. Logs by broker id: {}",
         leaderId,

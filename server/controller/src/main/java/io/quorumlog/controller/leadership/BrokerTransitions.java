@@ -109,7 +109,10 @@ public final class BrokerTransitions {
     PartitionChange change =
         PartitionTransitions.restrictToActive(
             partitionIndex, state, computeMask(state, activeBrokerIds), selector);
-    if (change.elrMask() != 0
+    // A broker that returns proves nothing about the leader, which may have failed since it
+    // proposed.
+    if (change.isrMask() != state.isrMask()
+        && change.elrMask() != 0
         && removals.permitsRelease(image, state, change, batch.getMinIsr(partitionId, state))) {
       change = PartitionTransitions.releaseElr(change);
     }

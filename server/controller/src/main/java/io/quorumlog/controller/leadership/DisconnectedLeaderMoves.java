@@ -12,8 +12,11 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * Replaces a leader that is below the min ISR and reaches too few replicas to restore it, if a
@@ -40,22 +43,52 @@ public final class DisconnectedLeaderMoves {
     }
   }
 
-  /** A leader without an entry in {@code healthyHeartbeats} is left to the failure detector. */
-  public static List<MetadataRecord> planBatch(
+  /**
+   * Returns, by broker id, the partitions that a broker may take over if its log is undamaged. A
+   * leader without an entry in {@code healthyHeartbeats} is left to the failure detector.
+   */
+  public static Map<Integer, List<PartitionId>> findMoves(
       ClusterImage image, PartitionTracker tracker, Map<Integer, Heartbeat> healthyHeartbeats) {
     if (tracker.getLedPartitionsWithElr().isEmpty()) {
-      return List.of();
+      return Map.of();
     }
     var moves = new DisconnectedLeaderMoves(image, healthyHeartbeats);
     var batch = new ChangeBatch(image);
-    var selector = new LeaderSelector(tracker::getLeaderCount);
+    Map<Integer, List<PartitionId>> partitionsBySuccessorId = new TreeMap<>();
     for (PartitionId partitionId : tracker.getLedPartitionsWithElr()) {
       PartitionState state = image.getPartition(partitionId);
-      int successorMask =
-          state == null ? 0 : moves.findSuccessors(state, batch.getMinIsr(partitionId, state));
-      if (state != null && successorMask != 0) {
-        int leaderId = selector.selectLeader(state, successorMask);
-        batch.addIsrChange(partitionId, state, leaderId, state.getReplicaBit(leaderId));
+      if (state != null) {
+        int successorMask = moves.findSuccessors(state, batch.getMinIsr(partitionId, state));
+        for (int brokerId : state.selectReplicas(successorMask)) {
+          partitionsBySuccessorId
+              .computeIfAbsent(brokerId, _ -> new ArrayList<>())
+              .add(partitionId);
+        }
+      }
+    }
+    return partitionsBySuccessorId;
+  }
+
+  /** Plans the moves that were found in {@code earlierImage}, and that no change has overtaken. */
+  public static List<MetadataRecord> planBatch(
+      ClusterImage earlierImage,
+      ClusterImage image,
+      int successorId,
+      List<PartitionId> partitionIds) {
+    BrokerRegistration earlierSuccessor =
+        Objects.requireNonNull(earlierImage.getBroker(successorId));
+    BrokerRegistration successor = image.getBroker(successorId);
+    if (successor == null
+        || successor.state() != BrokerRegistration.State.ACTIVE
+        || successor.brokerEpoch() != earlierSuccessor.brokerEpoch()) {
+      return List.of();
+    }
+    var batch = new ChangeBatch(image);
+    for (PartitionId partitionId : partitionIds) {
+      PartitionState earlierState = Objects.requireNonNull(earlierImage.getPartition(partitionId));
+      PartitionState state = image.getPartition(partitionId);
+      if (state != null && state.partitionEpoch() == earlierState.partitionEpoch()) {
+        batch.addIsrChange(partitionId, state, successorId, state.getReplicaBit(successorId));
       }
     }
     return batch.buildRecords();

@@ -74,7 +74,7 @@ public final class PartitionTracker {
     return Collections.unmodifiableSet(leaderlessPartitions);
   }
 
-  Set<PartitionId> getLedPartitionsWithElr() {
+  public Set<PartitionId> getLedPartitionsWithElr() {
     return Collections.unmodifiableSet(ledPartitionsWithElr);
   }
 

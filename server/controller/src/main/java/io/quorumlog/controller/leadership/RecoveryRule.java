@@ -7,7 +7,10 @@ import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.RecoveryState;
 import io.quorumlog.metadata.RecoveryState.CommitBound;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -24,11 +27,22 @@ import org.jspecify.annotations.Nullable;
  * Without a proof, any number of disks may have been rolled back, so every candidate must answer,
  * and the best log leads. Every log that is not behind the leader's starts in the ISR, so most
  * partitions are writable without a further commit.
+ *
+ * <p>Without a proof, damaged logs count too. One that reaches further may hold the last copy of
+ * acknowledged records, so it leads until a follower has copied them. And no log leads that ends
+ * below an offset which is known to be committed.
  */
 public final class RecoveryRule {
   private static final Comparator<ReplicaPosition> COMPLETENESS =
       Comparator.comparingInt(ReplicaPosition::caughtUpEpoch)
           .thenComparingLong(ReplicaPosition::endOffset);
+
+  /** A log with the same records may have missed an acknowledged deletion. */
+  private static final Comparator<ReplicaPosition> TIE_BREAK =
+      Comparator.comparing((ReplicaPosition position) -> !position.damaged())
+          .thenComparingLong(ReplicaPosition::startOffset);
+
+  private static final Comparator<ReplicaPosition> RANK = COMPLETENESS.thenComparing(TIE_BREAK);
 
   /** What the answers so far permit. */
   public sealed interface Outcome {
@@ -46,7 +60,9 @@ public final class RecoveryRule {
      */
     record AwaitsBrokers(Election election, int intactElrCount) implements Outcome {}
 
-    /** No ELR member has answered with an undamaged log, so any leader may lack records. */
+    /**
+     * No ELR member has answered with an undamaged log, or the best log lacks committed records.
+     */
     record NoCompleteReplica() implements Outcome {}
   }
 
@@ -58,7 +74,9 @@ public final class RecoveryRule {
   /** Evaluates the answers for one leaderless partition. Unregistered brokers are not awaited. */
   public static Outcome evaluateAnswers(
       ClusterImage image, PartitionId partitionId, PartitionState state, ReplicaAnswers answers) {
-    CommitBound bound = image.getRecoveryStates().getState(partitionId).commitBound();
+    RecoveryState recovery = image.getRecoveryStates().getState(partitionId);
+    CommitBound bound = recovery.commitBound();
+    List<ReplicaPosition> positions = new ArrayList<>(state.replicas().length);
     boolean missesActiveBroker = false;
     boolean missesInactiveBroker = false;
     int intactElrCount = 0;
@@ -75,13 +93,16 @@ public final class RecoveryRule {
           missesActiveBroker |= broker.state() == BrokerRegistration.State.ACTIVE;
           missesInactiveBroker |= broker.state() != BrokerRegistration.State.ACTIVE;
         }
-      } else if (!position.damaged()) {
-        if (isInElr && (!isUnverified || reachesBound(position, bound))) {
-          return new Outcome.Electable(createElection(partitionId, state, brokerId, answers));
+      } else {
+        positions.add(position);
+        if (isInElr && !position.damaged()) {
+          if (!isUnverified || reachesBound(position, bound)) {
+            return new Outcome.Electable(createElection(partitionId, state, brokerId, answers));
+          }
+          intactElrCount++;
         }
-        intactElrCount += isInElr ? 1 : 0;
         // A tie goes to the earlier replica, which is the preferred one.
-        if (best == null || COMPLETENESS.compare(position, best) > 0) {
+        if (!position.hasUnreadableTail() && (best == null || RANK.compare(position, best) > 0)) {
           best = position;
           bestId = brokerId;
         }
@@ -90,7 +111,9 @@ public final class RecoveryRule {
     if (missesActiveBroker) {
       return new Outcome.AwaitsAnswers();
     }
-    if (intactElrCount == 0) {
+    if (intactElrCount == 0
+        || best == null
+        || best.endOffset() < findCommittedOffset(recovery, positions)) {
       return new Outcome.NoCompleteReplica();
     }
     Election election = createElection(partitionId, state, bestId, answers);
@@ -110,23 +133,45 @@ public final class RecoveryRule {
   }
 
   /**
-   * Returns the broker with the most complete log, damaged or not. A tie goes to an undamaged log,
-   * and then to the first in {@code positionsByBrokerId}, which must not be empty.
+   * Returns the broker whose log has the most committed records, if none is known to have all. A
+   * log that was being copied has an old caught-up epoch or none, so its batches' epochs count too.
+   * A tie goes to the first in {@code positionsByBrokerId}, which must not be empty.
    */
-  public static int selectBestReplica(Map<Integer, ReplicaPosition> positionsByBrokerId) {
-    return Collections.max(
-            positionsByBrokerId.entrySet(),
-            Map.Entry.comparingByValue(COMPLETENESS.thenComparing(position -> !position.damaged())))
+  public static int selectBestReplica(
+      RecoveryState recovery, Map<Integer, ReplicaPosition> positionsByBrokerId) {
+    long committedOffset = findHighWatermark(recovery, positionsByBrokerId.values());
+    Comparator<ReplicaPosition> order =
+        Comparator.comparing((ReplicaPosition position) -> position.endOffset() >= committedOffset)
+            .thenComparingInt(ReplicaPosition::getLatestEpoch)
+            .thenComparingLong(ReplicaPosition::endOffset)
+            .thenComparing(TIE_BREAK);
+    return Collections.max(positionsByBrokerId.entrySet(), Map.Entry.comparingByValue(order))
         .getKey();
+  }
+
+  /** Returns an offset that every complete log reaches. */
+  private static long findCommittedOffset(RecoveryState recovery, List<ReplicaPosition> positions) {
+    CommitBound bound = recovery.commitBound();
+    return Math.max(bound == null ? 0 : bound.endOffset(), findHighWatermark(recovery, positions));
+  }
+
+  /** Leaves out the logs of a history that an unclean election has ended. */
+  private static long findHighWatermark(
+      RecoveryState recovery, Collection<ReplicaPosition> positions) {
+    return positions.stream()
+        .filter(position -> position.getLatestEpoch() >= recovery.uncleanLeaderEpoch())
+        .mapToLong(ReplicaPosition::highWatermark)
+        .max()
+        .orElse(0);
   }
 
   private static Election createElection(
       PartitionId partitionId, PartitionState state, int leaderId, ReplicaAnswers answers) {
     ReplicaPosition leader = Objects.requireNonNull(answers.findPosition(partitionId, leaderId));
-    int isrMask = 0;
+    int isrMask = state.getReplicaBit(leaderId);
     for (int brokerId : state.replicas()) {
       ReplicaPosition position = answers.findPosition(partitionId, brokerId);
-      if (position != null && !position.damaged() && COMPLETENESS.compare(position, leader) >= 0) {
+      if (position != null && !position.damaged() && RANK.compare(position, leader) >= 0) {
         isrMask |= state.getReplicaBit(brokerId);
       }
     }

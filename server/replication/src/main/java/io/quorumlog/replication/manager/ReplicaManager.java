@@ -196,15 +196,16 @@ public final class ReplicaManager implements Replicas {
   @Override
   public ReplicaPosition describeReplica(PartitionId partitionId) {
     PartitionLog log = environment.store().openLog(partitionId);
-    boolean damaged = log.getDamage() != PartitionLog.Damage.NONE;
     PartitionReplica replica = replicas.get(partitionId);
     return new ReplicaPosition(
         log.getCaughtUpEpoch(),
+        log.getLastEpoch(),
+        log.getStartOffset(),
+        log.getHighWatermark(),
         log.getEndOffset(),
-        damaged,
-        replica != null && replica.isHighWatermarkCurrent()
-            ? log.getHighWatermark()
-            : ReplicaPosition.NO_HIGH_WATERMARK);
+        log.hasLostTail() || log.hasUnreadableRange(),
+        replica != null && replica.hasUnreadableTail(),
+        replica != null && replica.isHighWatermarkCurrent());
   }
 
   @Override

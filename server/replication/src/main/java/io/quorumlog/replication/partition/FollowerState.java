@@ -101,7 +101,8 @@ final class FollowerState implements ReceiveSession {
               .formatted(replaceableOffset, log.getHighWatermark()));
       return;
     }
-    if (!repair && (offset < log.getHighWatermark() || start.startOffset() < log.getStartOffset())) {
+    if (!repair
+        && (offset < log.getHighWatermark() || start.startOffset() < log.getStartOffset())) {
       // Neither the high watermark nor the start offset can be lowered, so the log is copied again.
       environment.runtime().countEvent("replication.log_discarded");
       discardLog(0);

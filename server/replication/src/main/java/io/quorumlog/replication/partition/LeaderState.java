@@ -1,10 +1,10 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.metadata.RecoveryState.CommitBound;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.RecoveryState.CommitBound;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.isr.IsrState;
@@ -109,7 +109,12 @@ public final class LeaderState implements PartitionLeader {
   /** The bound is the last high watermark, which this leader cannot reach below the min ISR. */
   private void adoptCommitBound() {
     CommitBound bound =
-        environment.metadata().getImage().getRecoveryStates().getState(getPartitionId()).commitBound();
+        environment
+            .metadata()
+            .getImage()
+            .getRecoveryStates()
+            .getState(getPartitionId())
+            .commitBound();
     if (bound != null && bound.endOffset() <= log.getEndOffset()) {
       takeoverOffset = bound.endOffset();
       replica.advanceHighWatermark(takeoverOffset);
@@ -117,8 +122,8 @@ public final class LeaderState implements PartitionLeader {
   }
 
   /**
-   * Raises the offsets to those of an ISR or ELR member, which could have been elected instead. This
-   * log has the same records below {@code highWatermark}.
+   * Raises the offsets to those of an ISR or ELR member, which could have been elected instead.
+   * This log has the same records below {@code highWatermark}.
    */
   void adoptOffsets(long startOffset, long highWatermark) {
     if (replica.advanceHighWatermark(highWatermark)) {

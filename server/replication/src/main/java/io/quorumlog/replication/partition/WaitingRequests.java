@@ -62,7 +62,9 @@ public final class WaitingRequests {
       Append append = appends.remove();
       append.callback.completeAppend(Errors.NONE, append.baseOffset, append.maxTimestampMillis);
     }
-    while (!deletions.isEmpty() && deletions.element().startOffset <= startOffset && deletions.element().endOffset <= endOffset) {
+    while (!deletions.isEmpty()
+        && deletions.element().startOffset <= startOffset
+        && deletions.element().endOffset <= endOffset) {
       deletions.remove().callback.accept(Errors.NONE);
     }
   }

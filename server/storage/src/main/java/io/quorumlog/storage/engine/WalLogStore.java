@@ -8,6 +8,7 @@ import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.SliceScheduler;
+import io.quorumlog.runtime.Timer;
 import io.quorumlog.runtime.Worker;
 import io.quorumlog.storage.LogStore;
 import io.quorumlog.storage.PartitionLog;
@@ -35,6 +36,9 @@ import org.slf4j.LoggerFactory;
  * segments.
  */
 public final class WalLogStore implements LogStore {
+  /** How long a raised high watermark waits for a batch of its log to carry it to the WAL. */
+  private static final long HIGH_WATERMARK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private static final Logger LOG = LoggerFactory.getLogger(WalLogStore.class);
 
   /** A compaction that frees less than this share of its log is not worth its copy. */
@@ -59,6 +63,7 @@ public final class WalLogStore implements LogStore {
   private final List<Runnable> syncListeners = new ArrayList<>();
   private final List<Consumer<PartitionId>> damageListeners = new ArrayList<>();
 
+  private @Nullable Timer highWatermarkTimer;
   private boolean hasUnacknowledgedLoss;
   private boolean wasAcceptingCatchUp;
   private long totalSegmentBytes;
@@ -295,6 +300,9 @@ public final class WalLogStore implements LogStore {
     scrubber.close();
     checkpointer.close(
         () -> {
+          if (highWatermarkTimer != null) {
+            highWatermarkTimer.cancel();
+          }
           pendingHighWatermarks.forEach(WalPartitionLog::appendHighWatermark);
           wal.close(() -> producerLookup.closeFiles(() -> coldReader.close(onClosed)));
         });
@@ -345,6 +353,21 @@ public final class WalLogStore implements LogStore {
   void addPendingHighWatermark(WalPartitionLog log) {
     pendingHighWatermarks.add(log);
     checkpointer.scheduleCheckpoint();
+    if (highWatermarkTimer == null) {
+      highWatermarkTimer = loop.schedule(HIGH_WATERMARK_DELAY_NANOS, this::syncHighWatermarks);
+    }
+  }
+
+  /** A replica that leads alone after a crash serves only what its stored high watermark covers. */
+  private void syncHighWatermarks() {
+    highWatermarkTimer = null;
+    long previousPosition = wal.getAppendedPosition();
+    while (!pendingHighWatermarks.isEmpty()) {
+      pendingHighWatermarks.remove().appendHighWatermark();
+    }
+    if (wal.getAppendedPosition() > previousPosition) {
+      wal.requestSync();
+    }
   }
 
   /**
@@ -401,7 +424,9 @@ public final class WalLogStore implements LogStore {
       slices.processItems(
           Collections.nCopies(pendingHighWatermarks.size(), pendingHighWatermarks),
           queue -> {
-            queue.remove().appendHighWatermark();
+            if (!queue.isEmpty()) {
+              queue.remove().appendHighWatermark();
+            }
             return 0;
           },
           onComplete);

@@ -1,0 +1,65 @@
+package io.quorumlog.controller;
+
+import io.quorumlog.common.ChangeCause;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.controller.leadership.DisconnectedLeaderMoves;
+import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
+import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out the {@link DisconnectedLeaderMoves}. The metadata does not show whether an ELR
+ * member's log is damaged or being copied again, so each successor is asked first.
+ */
+final class DisconnectedLeaderReplacement {
+  private static final Logger LOG = LoggerFactory.getLogger(DisconnectedLeaderReplacement.class);
+
+  private final ControllerContext context;
+  private final DecisionPipeline pipeline;
+
+  DisconnectedLeaderReplacement(ControllerContext context, DecisionPipeline pipeline) {
+    this.context = context;
+    this.pipeline = pipeline;
+  }
+
+  void probeSuccessors(Map<Integer, Heartbeat> healthyHeartbeats) {
+    ClusterImage image = pipeline.getImage();
+    DisconnectedLeaderMoves.findMoves(image, context.tracker(), healthyHeartbeats)
+        .forEach(
+            (successorId, partitionIds) ->
+                PositionProbe.requestPositions(
+                    context,
+                    pipeline,
+                    Objects.requireNonNull(image.getBroker(successorId)),
+                    partitionIds,
+                    positions -> replaceLeaders(image, successorId, partitionIds, positions)));
+  }
+
+  private void replaceLeaders(
+      ClusterImage probedImage,
+      int successorId,
+      List<PartitionId> partitionIds,
+      List<ReplicaPosition> positions) {
+    List<PartitionId> intactIds =
+        IntStream.range(0, partitionIds.size())
+            .filter(index -> !positions.get(index).damaged())
+            .mapToObj(partitionIds::get)
+            .toList();
+    List<MetadataRecord> records =
+        DisconnectedLeaderMoves.planBatch(probedImage, pipeline.getImage(), successorId, intactIds);
+    if (!records.isEmpty()) {
+      LOG.info(
+          "Replacing leaders that reach too few replicas for the min ISR: {}",
+          BatchSummary.summarizeRecords(records));
+      context.runtime().countEvent("controller.disconnected_leader_replaced");
+      pipeline.appendRecords(ChangeCause.DISCONNECTED_LEADER, records);
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.simulated.SimulatedDisk;
+import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulation.ClusterBuilder;
+import io.quorumlog.simulation.client.Acks;
+import io.quorumlog.simulation.client.ProducerBatch;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No log leads while there is evidence that it lacks acknowledged records. */
+class ElectionEvidenceTest {
+  private static final List<String> VALUES = Scenario.createValues("value", 200);
+
+  private Scenario scenario;
+  private RecoveryScenario recovery;
+
+  ElectionEvidenceTest() {
+    scenario = new Scenario(RecoveryScenario.createBuilder());
+    recovery = new RecoveryScenario(scenario);
+  }
+
+  /** Broker 2 stays a verified ELR member while the leader empties its log and copies it again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotReplaceDisconnectedLeaderWithHalfCopiedReplica(boolean isDamagedAgain) {
+    produceWithoutBroker3();
+    scenario.crashAndFence(2);
+    recovery.truncateSegment(2, VALUES.getFirst());
+    scenario.startBrokers(2);
+    scenario.waitForEvent("replication.log_reset");
+    cutLeaderOffDuringCopy(2);
+    scenario.crashAndFence(2);
+    if (isDamagedAgain) {
+      recovery.truncateSegment(2, VALUES.getFirst());
+    }
+    int leaderEpoch = scenario.getState().leaderEpoch();
+
+    scenario.startBrokers(2, 3);
+    scenario.runForMillis(20_000);
+
+    assertThat(scenario.getState().leaderEpoch()).isEqualTo(leaderEpoch);
+    scenario.network.heal();
+    scenario.assertReplicasHold(VALUES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void prefersDamagedLogToShorterOneThatWasRolledBack(boolean hasLostTail) {
+    TopicPartition other = scenario.cluster.createPartition("other", List.of(2));
+    produceWithoutBroker3();
+    scenario.getControllerMachines().forEach(SimulatedMachine::losePower);
+    SimulatedDisk.Snapshot image = scenario.getDisk(1).takeSnapshot();
+    scenario.produceValues("last");
+    if (hasLostTail) {
+      produceToPartition(2, other, "damaged");
+      produceToPartition(2, other, "after-damage");
+    }
+    recovery.losePower(1, 2);
+    scenario.getDisk(1).restoreSnapshot(image);
+    if (hasLostTail) {
+      recovery.corruptValue(2, "wal-", "damaged");
+    } else {
+      recovery.truncateSegment(2, VALUES.getFirst());
+    }
+
+    scenario.startStoppedNodes();
+    scenario.runForMillis(20_000);
+
+    assertThat(scenario.getState().isrMask()).isEqualTo(0b111);
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      assertThat(scenario.readLog(brokerId))
+          .isEqualTo(Stream.concat(VALUES.stream(), Stream.of("last")).toList());
+    }
+  }
+
+  /** The records for which the damaged log ranks first are the unreadable ones. */
+  @Test
+  void electsIntactLogIfLongerOneCannotReadItsUncommittedRecords() {
+    scenario.produceValues(VALUES);
+    recovery.losePower(2, 3);
+    scenario.startProduce(1, "uncommitted");
+    scenario.getControllerMachines().forEach(SimulatedMachine::losePower);
+    scenario.runForMillis(5000);
+    recovery.losePower(1);
+    scenario.getDisk(1).listPaths().stream()
+        .filter(path -> path.startsWith("records/tail-"))
+        .forEach(path -> scenario.getDisk(1).truncateFile(path, 0));
+
+    scenario.startStoppedNodes();
+
+    scenario.assertReplicasHold(VALUES);
+  }
+
+  /** Broker 3 is half copied and so ranks last, but it has seen commits that the others lack. */
+  @Test
+  void electsNoLogThatEndsBelowHighWatermarkOfAnotherReplica() {
+    restartScenario(
+        RecoveryScenario.createBuilder()
+            .setting("broker.position.checkpoint.interval.ms", 3_600_000));
+    scenario.produceValues(VALUES.subList(0, 10));
+    scenario.crashAndFence(3);
+    scenario.getDisk(3).wipe();
+    SimulatedDisk.Snapshot firstImage = scenario.getDisk(1).takeSnapshot();
+    SimulatedDisk.Snapshot secondImage = scenario.getDisk(2).takeSnapshot();
+    scenario.produceValues(VALUES.subList(10, VALUES.size()));
+    scenario.startBrokers(3);
+    scenario.waitForReplica(3);
+    cutLeaderOffDuringCopy(3);
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+    scenario.getDisk(1).restoreSnapshot(firstImage);
+    scenario.getDisk(2).restoreSnapshot(secondImage);
+    scenario.network.heal();
+
+    // Broker 3 is no candidate, so the election would not wait for its answer.
+    scenario.cluster.getControllers().forEach(scenario::startNode);
+    scenario.startBrokers(3, 4, 5);
+    scenario.runForMillis(5000);
+    scenario.startBrokers(1, 2);
+
+    scenario.assertStaysLeaderless();
+  }
+
+  @Test
+  void marksLogsBeyondFirstSliceAsIncompleteAfterWalDamage() {
+    restartScenario(
+        Scenario.createBuilder()
+            .setting("replica.slice.partitions", 2)
+            .setting("log.wal.file.bytes", 1 << 20)
+            .setting("log.checkpoint.bytes", 1 << 20)
+            .setting("broker.position.checkpoint.interval.ms", 3_600_000));
+    scenario.produceValues("damaged");
+    List<TopicPartition> partitions =
+        IntStream.range(0, 5)
+            .mapToObj(index -> scenario.cluster.createPartition("single-" + index, List.of(1)))
+            .toList();
+    partitions.forEach(partition -> produceToPartition(1, partition, partition.topic()));
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+    recovery.corruptValue(1, "wal-", "damaged");
+
+    scenario.startStoppedNodes();
+    scenario.runForMillis(10_000);
+
+    assertThat(scenario.cluster.getImage().getBroker(1))
+        .matches(broker -> !broker.rolledBack(), "only the marks of the logs show the loss");
+    assertThat(partitions)
+        .allMatch(partition -> scenario.cluster.getLeaderId(partition) == PartitionState.NO_LEADER);
+  }
+
+  @Test
+  void operatorElectsHalfCopiedLogThatHasMoreRecordsThanOutdatedOne() {
+    scenario.produceValues(VALUES.subList(0, 10));
+    recovery.crashAndForget(2);
+    scenario.produceValues(VALUES.subList(10, VALUES.size()));
+    scenario.crashAndFence(3);
+    scenario.getDisk(3).wipe();
+    scenario.startBrokers(3);
+    scenario.waitForReplica(3);
+    cutLeaderOffDuringCopy(3);
+    List<String> copiedValues = scenario.readLog(3);
+    scenario.crashAndFence(1);
+    scenario.getDisk(1).wipe();
+    scenario.network.heal();
+    scenario.startBrokers(1, 2);
+    scenario.assertStaysLeaderless();
+
+    scenario.electUncleanLeaders();
+
+    scenario.waitForIsr(1, 2, 3);
+    assertThat(List.of(1, 2, 3)).allMatch(id -> scenario.readLog(id).equals(copiedValues));
+  }
+
+  private void restartScenario(ClusterBuilder builder) {
+    scenario = new Scenario(builder);
+    recovery = new RecoveryScenario(scenario);
+  }
+
+  private void produceWithoutBroker3() {
+    scenario.produceValues(VALUES.subList(0, 10));
+    recovery.crashAndForget(3);
+    scenario.produceValues(VALUES.subList(10, VALUES.size()));
+    scenario.runForMillis(5000);
+  }
+
+  private void cutLeaderOffDuringCopy(int brokerId) {
+    scenario.cluster.waitUntil(
+        "a part of the log is copied", () -> scenario.getLog(brokerId).getEndOffset() > 50);
+    scenario.cutLink(1, brokerId);
+    scenario.cutLink(1, 3);
+    scenario.runForMillis(2000);
+    assertThat(scenario.getLog(brokerId).getEndOffset()).isLessThan(VALUES.size());
+  }
+
+  private void produceToPartition(int brokerId, TopicPartition partition, String value) {
+    var batch = new ProducerBatch(partition, List.of(value), 500, Acks.ALL, null);
+    assertThat(scenario.startProduce(brokerId, batch, false).waitForResult().isSuccess()).isTrue();
+  }
+}

@@ -1,0 +1,83 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Partitions that must get a leader without an operator, and without a broker that stays down. */
+class RecoveryProgressTest {
+  private static final List<String> VALUES = Scenario.createValues("value", 300);
+
+  private final Scenario scenario = new Scenario(RecoveryScenario.createBuilder());
+  private final RecoveryScenario recovery = new RecoveryScenario(scenario);
+
+  @BeforeEach
+  void produceValues() {
+    scenario.produceValues(VALUES);
+    scenario.runForMillis(5000);
+  }
+
+  /** Each replica has answered the controller before any peer can serve its missing range. */
+  @Test
+  void electsReplicaOnceItsRangesAreRepaired() {
+    List.of(1, 2, 3).forEach(scenario::crashAndFence);
+    recovery.truncateSegment(1, VALUES.getFirst());
+    recovery.truncateSegment(2, VALUES.getLast());
+    recovery.truncateSegment(3, VALUES.getLast());
+    scenario.cutLink(1, 2);
+    scenario.cutLink(1, 3);
+    scenario.startBrokers(1, 2, 3);
+    scenario.assertStaysLeaderless();
+
+    scenario.network.heal();
+
+    scenario.assertReplicasHold(VALUES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"retention.ms, 86400000", "min.insync.replicas, 3"})
+  void keepsCommitBoundAcrossChangeOfTopicSettings(String key, String value) {
+    recovery.crashAndForget(3);
+    recovery.losePower(2);
+    recovery.waitForCommitBound();
+    recovery.losePower(1);
+    recovery.configureTopic(key, value);
+
+    scenario.startBrokers(2, 3);
+
+    assertThat(scenario.waitForLeaderOtherThan(1)).isEqualTo(2);
+  }
+
+  @Test
+  void recordsCommitBoundAgainAfterMinIsrIsLowered() {
+    recovery.configureTopic("min.insync.replicas", "3");
+    recovery.losePower(2, 3);
+    scenario.waitForIsr(1);
+    recovery.waitForCommitBound();
+    recovery.configureTopic("min.insync.replicas", "2");
+    recovery.losePower(1);
+
+    scenario.startBrokers(2);
+
+    assertThat(scenario.waitForLeaderOtherThan(1)).isEqualTo(2);
+  }
+
+  /** The ISR has two members, and commits nothing, when broker 3 registers again. */
+  @Test
+  void keepsCommitBoundWhileIsrStaysBelowMinimumOfThree() {
+    recovery.configureTopic("min.insync.replicas", "3");
+    recovery.losePower(3);
+    recovery.waitForCommitBound();
+    scenario.cutLink(1, 3);
+    scenario.startBrokers(3);
+    scenario.cluster.waitUntil(
+        "broker 3 is unverified", () -> scenario.getState().unverifiedMask() != 0);
+    recovery.losePower(1, 2);
+
+    scenario.waitForIsr(3);
+  }
+}
