@@ -52,7 +52,7 @@ final class ControllerEndpoints {
     controllerReader = new LoopReader(controller.getLoop());
     monitoringReader = new LoopReader(loop);
     balancerReader = new LoopReader(controller.getLoadReports().getLoop());
-    lagPoller = new LagPoller(loop, settings.get(LoadReport.INTERVAL));
+    lagPoller = new LagPoller(loop, settings.get(LoadReport.INTERVAL), runtime.getMemoryBudget());
     exchange = new ControllerExchange(controller, settings.get(NodeSettings.NODE_ID), loop);
   }
 

@@ -2,15 +2,16 @@ package io.quorumlog.dump;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.storage.BatchHeader;
-import java.util.Arrays;
-import java.util.List;
+import io.quorumlog.storage.RecordReader;
+import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
 import java.util.function.LongPredicate;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Prints either the header of a record batch, or its records that pass {@code offsetFilter}. */
 record BatchPrinter(RowPrinter printer, boolean printsBatches, LongPredicate offsetFilter) {
@@ -22,15 +23,18 @@ record BatchPrinter(RowPrinter printer, boolean printsBatches, LongPredicate off
         printer.printRow(describeBatch(batch));
         return;
       }
-      try (var records = batch.streamingIterator(BufferSupplier.NO_CACHING)) {
-        while (records.hasNext()) {
-          Record record = records.next();
-          if (offsetFilter.test(record.offset())) {
-            printer.printRow(describeRecord(record));
+      try (var records = new RecordReader(bytes.slice(bytes.readerIndex(), batch.sizeInBytes()))) {
+        while (records.readNextRecord()) {
+          if (offsetFilter.test(records.getOffset())) {
+            printer.printRow(describeRecord(records));
           }
         }
       }
-    } catch (KafkaException | IllegalArgumentException e) {
+    } catch (IOException
+        | KafkaException
+        | IllegalArgumentException
+        | IndexOutOfBoundsException
+        | BufferUnderflowException e) {
       printer.reportDamage(
           "cannot decode the batch with baseOffset=%d: %s"
               .formatted(bytes.getLong(BatchHeader.BASE_OFFSET), e.getMessage()));
@@ -52,20 +56,50 @@ record BatchPrinter(RowPrinter printer, boolean printsBatches, LongPredicate off
         .addField("checksum", batch.checksum());
   }
 
-  private static Row describeRecord(Record record) {
-    List<Row> headers =
-        Arrays.stream(record.headers())
-            .map(
-                header ->
-                    new Row()
-                        .addField("key", header.key())
-                        .addBytes("value", Utils.wrapNullable(header.value())))
-            .toList();
-    return Row.ofType("Record")
-        .addField("offset", record.offset())
-        .addField("timestamp", record.timestamp())
-        .addBytes("key", record.key())
-        .addBytes("value", record.value())
-        .addField("headers", headers);
+  /** The row holds one copy of the record's bytes, and no object for a header. */
+  private static Row describeRecord(RecordReader record) throws IOException {
+    ByteBuffer fields = ByteBuffer.allocate(record.getFields().available());
+    record.getFields().readNBytes(fields.array(), 0, fields.capacity());
+    Row row =
+        Row.ofType("Record")
+            .addField("offset", record.getOffset())
+            .addField("timestamp", record.getTimestampMillis())
+            .addBytes("key", readBytes(fields, record.getKeyBytes()))
+            .addBytes("value", readField(fields));
+    int headerCount = ByteUtils.readVarint(fields);
+    ByteBuffer headers = fields.slice();
+    // Damage must show before the row's line has begun.
+    for (int index = 0; index < headerCount; index++) {
+      describeHeader(fields);
+    }
+    StreamedValue headerList =
+        (output, serializers) -> {
+          output.writeStartArray();
+          for (int index = 0; index < headerCount; index++) {
+            describeHeader(headers).getFields().serialize(output, serializers);
+          }
+          output.writeEndArray();
+        };
+    return row.addField("headers", headerList);
+  }
+
+  private static Row describeHeader(ByteBuffer fields) {
+    ByteBuffer key = readField(fields);
+    return new Row()
+        .addField("key", key == null ? null : StreamedValue.ofText(key))
+        .addBytes("value", readField(fields));
+  }
+
+  private static @Nullable ByteBuffer readField(ByteBuffer fields) {
+    return readBytes(fields, ByteUtils.readVarint(fields));
+  }
+
+  private static @Nullable ByteBuffer readBytes(ByteBuffer fields, int sizeBytes) {
+    if (sizeBytes < 0) {
+      return null;
+    }
+    ByteBuffer bytes = fields.slice(fields.position(), sizeBytes);
+    fields.position(fields.position() + sizeBytes);
+    return bytes;
   }
 }

@@ -4,16 +4,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.WireTag;
 import java.lang.reflect.RecordComponent;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.Collection;
 import java.util.Map;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** Named values in order: one line of output, or an object inside one. */
@@ -58,11 +57,13 @@ final class Row {
     if (bytes == null) {
       return addField(name, null);
     }
-    try {
-      return addField(name, StandardCharsets.UTF_8.newDecoder().decode(bytes.duplicate()));
-    } catch (CharacterCodingException _) {
-      return addField(name + "Base64", Base64.getEncoder().encodeToString(Utils.toArray(bytes)));
-    }
+    return isUtf8(bytes)
+        ? addField(name, StreamedValue.ofText(bytes))
+        : addField(name + "Base64", StreamedValue.ofBase64(bytes));
+  }
+
+  private static boolean isUtf8(ByteBuffer bytes) {
+    return ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), StandardCharsets.UTF_8);
   }
 
   private static JsonNode convertValue(@Nullable Object value) {
@@ -74,6 +75,7 @@ final class Row {
       case Double number -> NODES.numberNode(number);
       case Number number -> NODES.numberNode(number.longValue());
       case int[] numbers -> convertValue(Arrays.stream(numbers).boxed().toList());
+      case StreamedValue streamed -> NODES.pojoNode(streamed);
       case Row row -> row.fields;
       case Record variant when variant.getClass().isAnnotationPresent(WireTag.class) ->
           ofVariant(variant).fields;

@@ -29,10 +29,16 @@ public final class BrokerReporter implements ConnectionHandler {
   /** What a partition, or a group's topic, costs in rows of one offset. */
   private static final int ENTRY_ROW_COUNT = 10;
 
+  /** The encoded size of one offset. Each of a group's topics repeats the group's id. */
+  private static final int ROW_BYTES = 12;
+
   private final BrokerNode broker;
   private final Connection connection;
   private final Iterator<PartitionId> remainingPartitions;
   private final ArrayDeque<StoredGroup> remainingGroups = new ArrayDeque<>();
+
+  /** The topics of the last removed group that no page has reported yet. */
+  private final ArrayDeque<GroupOffsets> remainingTopics = new ArrayDeque<>();
 
   /** The offsets partition of {@link #remainingGroups}. */
   private int offsetsPartitionIndex;
@@ -74,9 +80,15 @@ public final class BrokerReporter implements ConnectionHandler {
     int rowCount = 0;
     while (rowCount < MAX_PAGE_ROW_COUNT && hasRemainingEntries()) {
       rowCount += ENTRY_ROW_COUNT;
-      if (!remainingGroups.isEmpty()) {
-        rowCount += collectOffsets(remainingGroups.remove(), groups);
-        if (remainingGroups.isEmpty()) {
+      if (hasRemainingOffsets()) {
+        if (remainingTopics.isEmpty()) {
+          collectOffsets(remainingGroups.remove());
+        } else {
+          GroupOffsets topic = remainingTopics.remove();
+          groups.add(topic);
+          rowCount += topic.offsets().length + topic.groupId().length() / ROW_BYTES;
+        }
+        if (!hasRemainingOffsets()) {
           completedIndexes.add(offsetsPartitionIndex);
         }
         continue;
@@ -95,7 +107,11 @@ public final class BrokerReporter implements ConnectionHandler {
   }
 
   private boolean hasRemainingEntries() {
-    return !remainingGroups.isEmpty() || remainingPartitions.hasNext();
+    return hasRemainingOffsets() || remainingPartitions.hasNext();
+  }
+
+  private boolean hasRemainingOffsets() {
+    return !remainingTopics.isEmpty() || !remainingGroups.isEmpty();
   }
 
   private void startOffsetsPartition(int partitionIndex, List<Integer> completedIndexes) {
@@ -109,15 +125,11 @@ public final class BrokerReporter implements ConnectionHandler {
     }
   }
 
-  /** Returns the number of rows that it added to {@code output}. */
-  private static int collectOffsets(StoredGroup group, List<GroupOffsets> output) {
-    int rowCount = 0;
+  private void collectOffsets(StoredGroup group) {
     for (TopicOffsets topic : group.takeSnapshots()) {
-      output.add(
+      remainingTopics.add(
           new GroupOffsets(
               group.getGroupId(), topic.topicId(), topic.partitionIndexes(), topic.offsets()));
-      rowCount += ENTRY_ROW_COUNT + topic.offsets().length;
     }
-    return rowCount;
   }
 }

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param incompleteBrokerCount the unfenced brokers that gave no complete report
  * @param unavailableOffsetsPartitionCount the offsets partitions that no leader reported. Their
  *     groups are listed with an unknown lag if an earlier poll saw them, and are missing otherwise.
+ * @param omittedRowCount the rows that {@code groups} lacks because they did not fit the heap
  */
 public record ClusterLag(
     List<GroupLag> groups,
     Map<String, Long> endOffsetSumsByTopic,
     int incompleteBrokerCount,
-    int unavailableOffsetsPartitionCount) {
+    int unavailableOffsetsPartitionCount,
+    int omittedRowCount) {
 
   /**
    * One group in one topic. A partition's lag runs from its committed offset, or its log start if

@@ -27,12 +27,17 @@ final class LagCalculator {
           .thenComparing(GroupLag::groupId)
           .thenComparing(GroupLag::topic);
 
+  /** An estimate for the objects of one group and topic, without the group's id and offsets. */
+  private static final int ROW_HEAP_BYTES = 256;
+
   private final ClusterImage image;
   private final @Nullable TopicImage offsetsTopic;
   private final Map<UUID, TopicRanges> rangesByTopic = new HashMap<>();
   private final List<GroupOffsets> groups = new ArrayList<>();
   private final BitSet completedOffsetsPartitions = new BitSet();
   private int completeReportCount;
+  private long remainingHeapBytes;
+  private int omittedRowCount;
 
   /** The reported offset ranges of one topic. */
   private static final class TopicRanges {
@@ -54,7 +59,9 @@ final class LagCalculator {
     }
   }
 
-  LagCalculator(ClusterImage image) {
+  /** The rows that do not fit {@code maxHeapBytes} are only counted. */
+  LagCalculator(ClusterImage image, long maxHeapBytes) {
+    remainingHeapBytes = maxHeapBytes;
     this.image = image;
     offsetsTopic = image.getTopic(TopicImage.OFFSETS_TOPIC_NAME);
   }
@@ -68,7 +75,8 @@ final class LagCalculator {
     }
     if (offsetsTopic != null) {
       for (GroupOffsets group : page.groups()) {
-        if (isLeader(brokerId, offsetsTopic, findOffsetsPartition(group.groupId()))) {
+        if (isLeader(brokerId, offsetsTopic, findOffsetsPartition(group.groupId()))
+            && admitRow(group.groupId(), group.offsets().length)) {
           groups.add(group);
         }
       }
@@ -88,7 +96,8 @@ final class LagCalculator {
     Map<List<String>, GroupLag> rowsByKey = new HashMap<>();
     for (GroupLag row : previousRows) {
       if (!completedOffsetsPartitions.get(findOffsetsPartition(row.groupId()))
-          && image.getTopic(row.topic()) != null) {
+          && image.getTopic(row.topic()) != null
+          && admitRow(row.groupId(), 0)) {
         rowsByKey.put(
             List.of(row.groupId(), row.topic()),
             new GroupLag(row.groupId(), row.topic(), 0, null, 0));
@@ -113,7 +122,21 @@ final class LagCalculator {
         polledBrokerCount - completeReportCount,
         offsetsTopic == null
             ? 0
-            : offsetsTopic.getPartitionCount() - completedOffsetsPartitions.cardinality());
+            : offsetsTopic.getPartitionCount() - completedOffsetsPartitions.cardinality(),
+        omittedRowCount);
+  }
+
+  private boolean admitRow(String groupId, int offsetCount) {
+    long heapBytes =
+        ROW_HEAP_BYTES
+            + (long) Character.BYTES * groupId.length()
+            + (long) (Integer.BYTES + Long.BYTES) * offsetCount;
+    if (heapBytes > remainingHeapBytes) {
+      omittedRowCount++;
+      return false;
+    }
+    remainingHeapBytes -= heapBytes;
+    return true;
   }
 
   private GroupLag computeRow(GroupOffsets group, TopicImage topic) {

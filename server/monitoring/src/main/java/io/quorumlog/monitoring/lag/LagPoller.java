@@ -8,6 +8,7 @@ import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.ConnectionHandler.CloseReason;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.Service;
 import io.quorumlog.runtime.Timer;
 import java.time.Duration;
@@ -24,11 +25,13 @@ public final class LagPoller {
 
   private final EventLoop loop;
   private final long maxResultAgeNanos;
+  private final long maxHeapBytes;
   private final List<Consumer<ClusterLag>> callbacks = new ArrayList<>();
   private @Nullable ClusterLag result;
   private long resultNanos;
 
-  public LagPoller(EventLoop loop, Duration maxResultAge) {
+  public LagPoller(EventLoop loop, Duration maxResultAge, MemoryBudget budget) {
+    maxHeapBytes = budget.heapBytes() / 3;
     maxResultAgeNanos = maxResultAge.toNanos();
     this.loop = loop;
   }
@@ -51,7 +54,7 @@ public final class LagPoller {
     private int finishedCount;
 
     Poll(ClusterImage image) {
-      calculator = new LagCalculator(image);
+      calculator = new LagCalculator(image, maxHeapBytes);
       image.getBrokers().stream()
           .filter(broker -> broker.state() != BrokerRegistration.State.FENCED)
           .forEach(this::requestReport);

@@ -56,8 +56,12 @@ public final class LagMetrics {
         endOffsets);
     metrics.addGauge(
         "lag_omitted_series",
-        "Series left out because of the limit on series.",
-        lag.groups().size() - lags.size() + lag.endOffsetSumsByTopic().size() - endOffsets.size());
+        "Series left out because of the limits on series and memory.",
+        lag.omittedRowCount()
+            + lag.groups().size()
+            - lags.size()
+            + lag.endOffsetSumsByTopic().size()
+            - endOffsets.size());
     metrics.addGauge(
         "lag_incomplete_brokers",
         "Unfenced brokers that gave no complete report.",

@@ -38,14 +38,15 @@ class LagCalculatorTest {
   private static final List<LedPartition> PARTITIONS =
       List.of(createPartition(0, 0, 10), createPartition(1, 90, 100), createPartition(2, 5, 5));
 
-  private final LagCalculator calculator = new LagCalculator(IMAGE);
+  private final LagCalculator calculator = new LagCalculator(IMAGE, 10_000);
 
   @Test
   void countsNeitherDeletedRecordsNorCommitsBeyondTheEnd() {
     calculator.addPage(LEADER_ID, createReport(PARTITIONS, 7, 20, 9));
 
     assertThat(calculator.computeLag(1, List.of()))
-        .isEqualTo(new ClusterLag(List.of(createRow(13, 13L, 10)), Map.of("orders", 115L), 0, 0));
+        .isEqualTo(
+            new ClusterLag(List.of(createRow(13, 13L, 10)), Map.of("orders", 115L), 0, 0, 0));
   }
 
   @Test
@@ -70,7 +71,7 @@ class LagCalculatorTest {
     calculator.addPage(LEADER_ID, createReport(List.of(createPartition(0, 0, 12)), 8));
 
     assertThat(calculator.computeLag(3, List.of()))
-        .isEqualTo(new ClusterLag(List.of(createRow(4, null, 4)), Map.of(), 1, 0));
+        .isEqualTo(new ClusterLag(List.of(createRow(4, null, 4)), Map.of(), 1, 0, 0));
   }
 
   @Test
@@ -78,10 +79,21 @@ class LagCalculatorTest {
     List<GroupLag> previousRows = List.of(createRow(13, 13L, 10));
     calculator.addPage(LEADER_ID, new BrokerReport(PARTITIONS, List.of(), List.of(), false));
     assertThat(calculator.computeLag(1, previousRows))
-        .isEqualTo(new ClusterLag(List.of(createRow(0, null, 0)), Map.of("orders", 115L), 1, 1));
+        .isEqualTo(new ClusterLag(List.of(createRow(0, null, 0)), Map.of("orders", 115L), 1, 1, 0));
 
     calculator.addPage(LEADER_ID, new BrokerReport(List.of(), List.of(), List.of(0), true));
     assertThat(calculator.computeLag(1, previousRows).groups()).isEmpty();
+  }
+
+  @Test
+  void countsRowThatExceedsMemoryLimitAndKeepsOthers() {
+    var large = new GroupOffsets("x".repeat(32_000), TOPIC_ID, new int[1], new long[1]);
+    calculator.addPage(LEADER_ID, new BrokerReport(List.of(), List.of(large), List.of(), false));
+    calculator.addPage(LEADER_ID, createReport(PARTITIONS, 7, 20, 9));
+
+    assertThat(calculator.computeLag(1, List.of()))
+        .isEqualTo(
+            new ClusterLag(List.of(createRow(13, 13L, 10)), Map.of("orders", 115L), 0, 0, 1));
   }
 
   private static LedPartition createPartition(int index, long startOffset, long highWatermark) {
