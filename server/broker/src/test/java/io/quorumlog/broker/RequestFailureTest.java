@@ -9,6 +9,8 @@ import static io.quorumlog.broker.TestRequests.sendProduce;
 import static io.quorumlog.broker.TestRequests.waitForFirstResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.junit.jupiter.api.Test;
 
 /** An exception in a callback of a request closes that request's connection, and nothing else. */
@@ -36,6 +38,20 @@ class RequestFailureTest extends FetchFixture {
     broker.getReplica(0).failsLogAccess = true;
 
     broker.setAcceptingAppends(true);
+
+    assertOnlyConnectionFailed();
+  }
+
+  @Test
+  void containsFailureAfterLeadershipConfirmation() {
+    broker.getReplica(0).failsLogAccess = true;
+    var partition = new DeleteRecordsRequestData.DeleteRecordsPartition();
+    var topic =
+        new DeleteRecordsRequestData.DeleteRecordsTopic()
+            .setName(TOPIC)
+            .setPartitions(List.of(partition));
+
+    broker.client.sendFrame(new DeleteRecordsRequestData().setTopics(List.of(topic)), 2, 0);
 
     assertOnlyConnectionFailed();
   }

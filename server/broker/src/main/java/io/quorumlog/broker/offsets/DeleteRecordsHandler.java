@@ -3,6 +3,7 @@ package io.quorumlog.broker.offsets;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.Timing;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.ApiBinding;
@@ -75,7 +76,7 @@ public final class DeleteRecordsHandler {
             LeaderLookup.NO_EPOCH,
             result::setErrorCode,
             (leader, onComplete) ->
-                PartitionTasks.runIfConfirmed(
+                tasks.runIfConfirmed(
                     leader,
                     onComplete,
                     () -> deleteRecords(leader, partition.offset(), result, onComplete)));
@@ -113,14 +114,21 @@ public final class DeleteRecordsHandler {
           Math.max(
               offset == HIGH_WATERMARK_OFFSET ? highWatermark : offset,
               leader.getLog().getStartOffset());
-      leader.deleteRecordsBefore(
-          startOffset,
-          error -> {
-            if (error == Errors.NONE) {
-              result.setLowWatermark(startOffset);
-            }
-            onComplete.accept(error);
-          });
+      try {
+        leader.deleteRecordsBefore(
+            startOffset,
+            error -> {
+              if (error == Errors.NONE) {
+                result.setLowWatermark(startOffset);
+              }
+              onComplete.accept(error);
+            });
+      } catch (RuntimeException | StackOverflowError e) {
+        throw new InvariantViolationException(
+            "a failed deletion may have left partition %s half changed: %s"
+                .formatted(leader.getPartitionId(), e),
+            e);
+      }
     }
   }
 }

@@ -75,7 +75,7 @@ public final class EpochEndHandler {
             partition.currentLeaderEpoch(),
             result::setErrorCode,
             (leader, onComplete) ->
-                findEpochEnd(leader, partition.leaderEpoch(), result, onComplete));
+                findEpochEnd(tasks, leader, partition.leaderEpoch(), result, onComplete));
       }
     }
     ResponseTables.fillByName(
@@ -86,7 +86,11 @@ public final class EpochEndHandler {
   }
 
   private static void findEpochEnd(
-      Replica leader, int leaderEpoch, EpochEndOffset result, Consumer<Errors> onComplete) {
+      PartitionTasks tasks,
+      Replica leader,
+      int leaderEpoch,
+      EpochEndOffset result,
+      Consumer<Errors> onComplete) {
     Runnable answer =
         () -> {
           if (leaderEpoch >= 0 && leaderEpoch <= leader.getLeaderEpoch()) {
@@ -98,7 +102,7 @@ public final class EpochEndHandler {
     if (leaderEpoch > leader.getLeaderEpoch()) {
       // An undefined answer makes the consumer reset its position, so a deposed leader must not
       // give it.
-      PartitionTasks.runIfConfirmed(leader, onComplete, answer);
+      tasks.runIfConfirmed(leader, onComplete, answer);
     } else {
       answer.run();
     }

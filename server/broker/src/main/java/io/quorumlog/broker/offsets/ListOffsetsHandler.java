@@ -83,15 +83,16 @@ public final class ListOffsetsHandler {
             partition.currentLeaderEpoch(),
             result::setErrorCode,
             (leader, onComplete) ->
-                findOffset(leader, partition.timestamp(), new Answer(result, version, onComplete)));
+                findOffset(
+                    tasks, leader, partition.timestamp(), new Answer(result, version, onComplete)));
       }
     }
   }
 
-  private void findOffset(Replica leader, long timestamp, Answer answer) {
+  private void findOffset(PartitionTasks tasks, Replica leader, long timestamp, Answer answer) {
     ReadableLog log = leader.getLog();
     if (timestamp == EARLIEST_TIMESTAMP || timestamp == EARLIEST_LOCAL_TIMESTAMP) {
-      PartitionTasks.runIfLeading(
+      tasks.runIfLeading(
           leader,
           answer::reportError,
           () ->
@@ -100,7 +101,7 @@ public final class ListOffsetsHandler {
     } else if (timestamp < MAX_TIMESTAMP) {
       answer.reportError(Errors.UNSUPPORTED_VERSION);
     } else {
-      PartitionTasks.runIfConfirmed(
+      tasks.runIfConfirmed(
           leader,
           // KIP-207: a new leader's high watermark may be below an offset that its predecessor
           // reported.

@@ -142,7 +142,7 @@ final class PartitionTasks extends Deadlines.Entry {
    * Runs {@code action} if the followers confirm that {@code leader} leads with a current high
    * watermark, and reports a retriable error otherwise.
    */
-  static void runIfConfirmed(Replica leader, Consumer<Errors> onComplete, Runnable action) {
+  void runIfConfirmed(Replica leader, Consumer<Errors> onComplete, Runnable action) {
     runIfLeading(
         leader,
         onComplete,
@@ -156,15 +156,16 @@ final class PartitionTasks extends Deadlines.Entry {
   }
 
   /** Like {@link #runIfConfirmed}, for an action that does not depend on the high watermark. */
-  static void runIfLeading(Replica leader, Consumer<Errors> onComplete, Runnable action) {
+  void runIfLeading(Replica leader, Consumer<Errors> onComplete, Runnable action) {
     leader.confirmLeaderEpoch(
-        confirmed -> {
-          if (confirmed && leader.isLeader()) {
-            action.run();
-          } else {
-            onComplete.accept(Errors.NOT_LEADER_OR_FOLLOWER);
-          }
-        });
+        context.containFailures(
+            confirmed -> {
+              if (confirmed && leader.isLeader()) {
+                action.run();
+              } else {
+                onComplete.accept(Errors.NOT_LEADER_OR_FOLLOWER);
+              }
+            }));
   }
 
   @Override
@@ -174,9 +175,17 @@ final class PartitionTasks extends Deadlines.Entry {
 
   private void startTasks() {
     startScheduled = false;
+    context.runContained(this::runNextTasks);
+  }
+
+  private void runNextTasks() {
     int endIndex = Math.min(items.size(), completedCount + MAX_RUNNING_TASK_COUNT);
     while (startedCount < endIndex) {
       runTask(items.get(startedCount++));
+    }
+    if (startedCount == items.size()) {
+      // A leader confirms in the order of the requests.
+      context.allowPipelining();
     }
     if (items.isEmpty()) {
       sendResponse();
@@ -219,8 +228,10 @@ final class PartitionTasks extends Deadlines.Entry {
       finished = true;
       cancelTimeout();
       // After a timeout, tasks still write to the response, so no other thread may read it.
-      worker.sendSizedResponse(
-          context, completedCount == items.size() ? entryCount : 0, () -> response);
+      context.runContained(
+          () ->
+              worker.sendSizedResponse(
+                  context, completedCount == items.size() ? entryCount : 0, () -> response));
     }
   }
 }
