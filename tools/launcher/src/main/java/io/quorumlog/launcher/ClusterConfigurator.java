@@ -37,6 +37,9 @@ public record ClusterConfigurator(ClusterDirectory directory) {
         .filter(isLocal)
         .forEach(node -> valuesByNode.put(node.id(), node.createSettings(cluster)));
     writeConfigFiles(manifest, valuesByNode, overrides, !cluster.stream().allMatch(isLocal));
+    for (NodeEntry node : manifest.nodes()) {
+      DurableFiles.createDirectories(directory.getDataDirectory(node.id()));
+    }
     directory.writeManifest(manifest);
   }
 
@@ -75,9 +78,15 @@ public record ClusterConfigurator(ClusterDirectory directory) {
                   !plan.role().acceptsKey(key)
                       || key.equals(NodeSettings.ADVERTISED_LISTENERS.key()));
       values.putAll(plan.createOwnSettings(voters));
+      if (plan.role() == NodeRole.BROKER && template.role() == NodeRole.BROKER) {
+        values.put(
+            NodeSettings.LISTENERS.key(),
+            plan.copyListeners(template, directory.readSettings(template.id())));
+      }
       ConfigReport.checkValues(plan.role(), values).getSettings();
-      DurableFiles.createDirectories(directory.getDataDirectory(plan.id()));
+      DurableFiles.createDirectories(directory.getNodeDirectory(plan.id()));
       PropertiesFiles.writeValues(directory.getConfigFile(plan.id()), values);
+      DurableFiles.createDirectories(directory.getDataDirectory(plan.id()));
       NodeEntry entry = directory.createEntry(plan);
       directory.writeManifest(manifest.withAddedNode(entry));
       return entry;
@@ -87,8 +96,11 @@ public record ClusterConfigurator(ClusterDirectory directory) {
   /** Removes a stopped node and deletes its data. Its log stays. */
   void deleteNode(int nodeId) throws IOException {
     try (Closeable _ = directory.lockDirectory()) {
+      // The manifest lists the node until its data is gone, so that the command can be repeated.
+      if (Files.exists(directory.getDataDirectory(nodeId))) {
+        Directories.deleteRecursively(directory.getDataDirectory(nodeId));
+      }
       directory.writeManifest(directory.readManifest().withoutNode(nodeId));
-      Directories.deleteRecursively(directory.getDataDirectory(nodeId));
       Files.delete(directory.getConfigFile(nodeId));
     }
   }
@@ -129,11 +141,6 @@ public record ClusterConfigurator(ClusterDirectory directory) {
           // A key that no role accepts goes to the node, whose report says what to do about it.
           .filter(entry -> node.role().acceptsKey(entry.getKey()) || !isNodeKey(entry.getKey()))
           .forEach(entry -> values.put(entry.getKey(), entry.getValue()));
-      // Relative to the node's directory, which is the working directory of its process, so that
-      // the cluster can be moved.
-      values.put(
-          NodeSettings.LOG_DIRS.key(),
-          directory.getDataDirectory(node.id()).getFileName().toString());
       values.putIfAbsent(NodeSettings.SECRET_FILE.key(), ClusterSecrets.RELATIVE_PATH);
       ConfigReport.checkValues(node.role(), values).getSettings();
     }
@@ -142,7 +149,7 @@ public record ClusterConfigurator(ClusterDirectory directory) {
       ClusterSecrets.ensureSecretFile(directory, spansMachines);
     }
     for (Map.Entry<Integer, Map<String, String>> entry : valuesByNode.entrySet()) {
-      DurableFiles.createDirectories(directory.getDataDirectory(entry.getKey()));
+      DurableFiles.createDirectories(directory.getNodeDirectory(entry.getKey()));
       PropertiesFiles.writeValues(directory.getConfigFile(entry.getKey()), entry.getValue());
     }
   }

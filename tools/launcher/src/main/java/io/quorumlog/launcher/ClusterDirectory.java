@@ -1,6 +1,7 @@
 package io.quorumlog.launcher;
 
 import io.quorumlog.common.StartupException;
+import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.monitoring.NodeMonitor;
@@ -57,8 +58,13 @@ public record ClusterDirectory(Path path) {
     return getNodeDirectory(nodeId).resolve("node.log");
   }
 
+  /** Returns the node's {@code log.dirs}, which an operator may have edited. */
   public Path getDataDirectory(int nodeId) {
-    return getNodeDirectory(nodeId).resolve("data");
+    Path configFile = getConfigFile(nodeId);
+    return configFile.resolveSibling(
+        Files.exists(configFile)
+            ? readSettings(nodeId).get(NodeSettings.LOG_DIRS)
+            : NodePlan.DATA_DIRECTORY);
   }
 
   /**

@@ -128,6 +128,10 @@ public final class ClusterMembership {
   private NodeEntry createNode(NewNode request) throws IOException, InterruptedException {
     ClusterManifest manifest = directory.readManifest();
     boolean isBroker = request.role() == NodeRole.BROKER;
+    if (isBroker && manifest.listNodes(NodeRole.BROKER).isEmpty() && client.enforcesAcls()) {
+      throw new StartupException(
+          "the cluster enforces ACLs, and this machine has no broker whose security settings a new one could copy: start it with a configuration file of its own");
+    }
     List<Integer> usedIds =
         Stream.concat(client.fetchNodeIds().stream(), manifest.nodes().stream().map(NodeEntry::id))
             .toList();

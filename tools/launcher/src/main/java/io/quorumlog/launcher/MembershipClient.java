@@ -18,6 +18,7 @@ import org.apache.kafka.clients.admin.QuorumInfo;
 import org.apache.kafka.clients.admin.RaftVoterEndpoint;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -75,6 +76,18 @@ final class MembershipClient {
         .flatMap(directories -> directories.values().stream())
         .mapToLong(directory -> directory.replicaInfos().size())
         .sum();
+  }
+
+  boolean enforcesAcls() throws InterruptedException {
+    try {
+      repeatRequest(() -> admin.describeAcls(AclBindingFilter.ANY).values());
+      return true;
+    } catch (StartupException e) {
+      if (Errors.forException(e.getCause()) == Errors.SECURITY_DISABLED) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   void addVoter(int voterId, Endpoint endpoint) throws InterruptedException {
