@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.operations.ClusterState;
+import io.quorumlog.operations.MoveExecutor;
+import io.quorumlog.operations.MovePlan;
+import io.quorumlog.operations.Progress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -138,6 +142,20 @@ class OperationCommandsTest {
     runCommand("decommission", 4).getSuccessfulOutput();
     assertThat(countReplicas(4)).isZero();
     assertThat(ClusterState.readState(admin).brokersById()).containsOnlyKeys(1, 2, 3);
+  }
+
+  @Test
+  void skipsMoveWhosePartitionHasChangedSinceThePlan() throws Exception {
+    var outdatedMove = new MovePlan.Move(TOPIC, 0, List.of(4), List.of(1));
+    var reorderedMove = new MovePlan.Move(TOPIC, 0, List.of(4, 3, 2), List.of(1, 3, 2));
+    var executor = new MoveExecutor(admin, 1, new Progress(_ -> {}, Duration.ofMinutes(1)));
+
+    for (MovePlan.Move move : List.of(outdatedMove, reorderedMove)) {
+      executor.executePlan(new MovePlan(1, 1, List.of(), List.of(move)));
+
+      assertThat(ClusterState.readState(admin).partitions().getLast().replicaIds())
+          .containsExactly(4, 2, 3);
+    }
   }
 
   @Test

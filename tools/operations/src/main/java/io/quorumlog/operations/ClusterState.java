@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
-import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.clients.admin.ListConfigResourcesOptions;
 import org.apache.kafka.clients.admin.PartitionReassignment;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
@@ -44,12 +44,28 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
   private static final int MAX_RETRY_COUNT = 60;
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
+  /** Fails if an ACL hides a topic, because a decision on the others could lose it. */
   public static ClusterState readState(Admin admin) throws InterruptedException {
     NavigableMap<Integer, Node> brokersById = readBrokers(admin).brokersById();
-    Set<String> topicNames =
+    // Unlike a Metadata response, this list has every topic.
+    List<String> topicNames =
         AdminCalls.getResult(
-            "list the topics",
-            admin.listTopics(new ListTopicsOptions().listInternal(true)).names());
+                "list the topics",
+                admin
+                    .listConfigResources(
+                        Set.of(ConfigResource.Type.TOPIC), new ListConfigResourcesOptions())
+                    .all())
+            .stream()
+            .map(ConfigResource::name)
+            .toList();
+    return new ClusterState(brokersById, readPartitions(admin, topicNames));
+  }
+
+  /**
+   * Returns the partitions of those of {@code topicNames} that exist, sorted by topic and index.
+   */
+  static List<Partition> readPartitions(Admin admin, Collection<String> topicNames)
+      throws InterruptedException {
     // Listed first, so that a reassignment which completes in between is still known by its target.
     Map<TopicPartition, PartitionReassignment> reassignments = listReassignments(admin);
     List<Partition> partitions = new ArrayList<>();
@@ -59,7 +75,7 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
         partitions.add(createPartition(id, info, reassignments.get(id)));
       }
     }
-    return new ClusterState(brokersById, partitions);
+    return partitions;
   }
 
   /** Returns a state without partitions, which is cheap to read in a large cluster. */

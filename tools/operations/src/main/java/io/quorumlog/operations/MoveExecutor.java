@@ -6,8 +6,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterPartitionReassignmentsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.PartitionReassignment;
 import org.apache.kafka.common.TopicPartition;
@@ -19,13 +22,19 @@ import org.apache.kafka.common.TopicPartition;
 public record MoveExecutor(Admin admin, int maxMovesPerBroker, Progress progress) {
   private static final int MAX_MOVES_PER_REQUEST = 5000;
 
-  /** Returns once the moves of {@code plan}, and all others in the cluster, have ended. */
-  public void executePlan(MovePlan plan) throws InterruptedException {
-    List<Move> queuedMoves = plan.partitions();
+  /**
+   * Returns once the moves of {@code plan}, and all others in the cluster, have ended. A move is
+   * skipped if its partition's replicas have changed since the plan was made.
+   *
+   * @return whether no move was skipped
+   */
+  public boolean executePlan(MovePlan plan) throws InterruptedException {
+    List<Move> queuedMoves = new ArrayList<>(plan.partitions());
+    boolean isComplete = true;
     while (true) {
       Map<TopicPartition, PartitionReassignment> running = ClusterState.listReassignments(admin);
       if (queuedMoves.isEmpty() && running.isEmpty()) {
-        return;
+        return isComplete;
       }
       Map<Integer, Integer> countsByReceiverId = new TreeMap<>();
       running
@@ -41,32 +50,55 @@ public record MoveExecutor(Admin admin, int maxMovesPerBroker, Progress progress
                   Math.max(plan.partitions().size(), running.size()),
                   running.size(),
                   Lists.abbreviateList(countsByReceiverId.keySet()));
-      queuedMoves = startMoves(queuedMoves, countsByReceiverId);
+      isComplete &= startMoves(removeNextMoves(queuedMoves, countsByReceiverId));
       progress.waitForNextPoll(status);
     }
   }
 
-  /** Returns the moves that must still wait. */
-  private List<Move> startMoves(List<Move> moves, Map<Integer, Integer> countsByReceiverId)
-      throws InterruptedException {
-    List<Move> queuedMoves = new ArrayList<>();
-    Map<TopicPartition, Optional<NewPartitionReassignment>> request = new HashMap<>();
-    for (Move move : moves) {
-      if (request.size() < MAX_MOVES_PER_REQUEST
+  /** Takes the moves whose receivers have capacity out of {@code queuedMoves}. */
+  private List<Move> removeNextMoves(
+      List<Move> queuedMoves, Map<Integer, Integer> countsByReceiverId) {
+    List<Move> nextMoves = new ArrayList<>();
+    for (Move move : queuedMoves) {
+      if (nextMoves.size() < MAX_MOVES_PER_REQUEST
           && move.listReceiverIds().stream()
               .allMatch(
                   brokerId -> countsByReceiverId.getOrDefault(brokerId, 0) < maxMovesPerBroker)) {
         move.listReceiverIds()
             .forEach(brokerId -> countsByReceiverId.merge(brokerId, 1, Integer::sum));
-        request.put(
-            move.createPartitionId(), Optional.of(new NewPartitionReassignment(move.replicas())));
-      } else {
-        queuedMoves.add(move);
+        nextMoves.add(move);
       }
     }
-    for (var result : admin.alterPartitionReassignments(request).values().entrySet()) {
+    queuedMoves.removeAll(Set.copyOf(nextMoves));
+    return nextMoves;
+  }
+
+  /** Returns whether all {@code moves} were still current. */
+  private boolean startMoves(List<Move> moves) throws InterruptedException {
+    if (moves.isEmpty()) {
+      return true;
+    }
+    Map<TopicPartition, List<Integer>> currentTargets =
+        ClusterState.readPartitions(admin, moves.stream().map(Move::topic).distinct().toList())
+            .stream()
+            .collect(Collectors.toMap(Partition::id, Partition::targetIds));
+    Map<TopicPartition, Optional<NewPartitionReassignment>> request = new HashMap<>();
+    for (Move move : moves) {
+      if (move.previousReplicas().equals(currentTargets.get(move.createPartitionId()))) {
+        request.put(
+            move.createPartitionId(), Optional.of(new NewPartitionReassignment(move.replicas())));
+      }
+    }
+    // The option covers a change between that check and this request.
+    var options = new AlterPartitionReassignmentsOptions().allowReplicationFactorChange(false);
+    for (var result : admin.alterPartitionReassignments(request, options).values().entrySet()) {
       AdminCalls.findTopicResult("move partition " + result.getKey(), result.getValue());
     }
-    return queuedMoves;
+    if (request.size() < moves.size()) {
+      progress.reportStep(
+          "Skipping %d moves, whose partitions have changed since the plan."
+              .formatted(moves.size() - request.size()));
+    }
+    return request.size() == moves.size();
   }
 }

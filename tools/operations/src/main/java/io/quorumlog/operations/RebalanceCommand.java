@@ -50,7 +50,9 @@ public final class RebalanceCommand implements Callable<Integer> {
       MovePlan plan = planMoves(admin, options.getTolerance());
       options.printPlan(plan);
       if (!options.isDryRun()) {
-        executor.executePlan(plan);
+        while (!executor.executePlan(plan)) {
+          plan = planMoves(admin, options.getTolerance());
+        }
         executor.progress().reportStep("The rebalance is complete.");
       }
     }

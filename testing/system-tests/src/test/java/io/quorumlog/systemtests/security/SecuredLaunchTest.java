@@ -10,9 +10,21 @@ import io.quorumlog.systemtests.Commands;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.ScramCredentialInfo;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -90,9 +102,54 @@ class SecuredLaunchTest {
       Commands.runQuorumlog("cluster", "remove-node", directoryOption, configOption, 2)
           .getSuccessfulOutput();
       assertThat(admin.describeMetadataQuorum().quorumInfo().get().voters()).hasSize(2);
+      checkCommandsRefuseHiddenTopic(admin, clientConfig, clientFile, directoryOption);
     } finally {
       Commands.runQuorumlog("cluster", "stop", "--dir", clusterDirectory).getSuccessfulOutput();
     }
+  }
+
+  /** The operator's user may do everything, except that it cannot see one topic. */
+  private static void checkCommandsRefuseHiddenTopic(
+      Admin admin, Map<String, String> adminConfig, Path clientFile, String directoryOption)
+      throws Exception {
+    admin.createTopics(List.of(new NewTopic("payroll", 1, (short) 1))).all().get();
+    admin
+        .alterUserScramCredentials(
+            List.of(
+                new UserScramCredentialUpsertion(
+                    "operator",
+                    new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_256, 4096),
+                    "second-password")))
+        .all()
+        .get();
+    admin
+        .createAcls(
+            List.of(
+                createOperatorAcl(ResourceType.CLUSTER, "kafka-cluster", AclPermissionType.ALLOW),
+                createOperatorAcl(ResourceType.TOPIC, "*", AclPermissionType.ALLOW),
+                createOperatorAcl(ResourceType.TOPIC, "payroll", AclPermissionType.DENY)))
+        .all()
+        .get();
+    Map<String, String> operatorConfig = new TreeMap<>(adminConfig);
+    operatorConfig.put(
+        "sasl.jaas.config",
+        SecuredCluster.formatJaasConfig("PLAIN", "operator", "second-password"));
+    PropertiesFiles.writeValues(clientFile, operatorConfig);
+    String configOption = "--command-config=" + clientFile;
+
+    Commands.runQuorumlog("safe-to-stop", directoryOption, configOption, "--ignore-unreplicated", 1)
+        .assertFailsWith("payroll", "lacks an ACL");
+    Commands.runQuorumlog("decommission", directoryOption, configOption, 1)
+        .assertFailsWith("payroll", "lacks an ACL");
+    Commands.runQuorumlog("recover", directoryOption, configOption, "--dry-run")
+        .assertFailsWith("payroll", "lacks an ACL");
+  }
+
+  private static AclBinding createOperatorAcl(
+      ResourceType type, String name, AclPermissionType permission) {
+    return new AclBinding(
+        new ResourcePattern(type, name, PatternType.LITERAL),
+        new AccessControlEntry("User:operator", "*", AclOperation.ALL, permission));
   }
 
   @Test
