@@ -3,6 +3,7 @@ package io.quorumlog.replication.link;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,6 +142,10 @@ public sealed interface ControlMessage {
    */
   @WireTag(14)
   record ShutdownNotice() implements ControlMessage {}
+
+  /** From any peer, outside a session: the brokers that are fenced at {@code metadataOffset}. */
+  @WireTag(20)
+  record FencingNotice(long metadataOffset, List<Integer> brokerIds) implements ControlMessage {}
 
   /** What is known about the follower's log below the offset of a {@link Start}. */
   enum Prefix {

@@ -11,6 +11,9 @@ public interface LinkListener {
 
   void handleRangeData(Peer peer, ControlMessage.RangeData data);
 
+  /** Called when a peer reports a fencing of this broker that is later than the image. */
+  void handleOwnFencing();
+
   /** Called after each frame, which may have raised {@link Peer#getConfirmedRequestNumber}. */
   void handleFrame(Peer peer);
 }

@@ -90,6 +90,10 @@ public final class Peer {
     reviewLeaders();
   }
 
+  void handleFencingNotice(ControlMessage.FencingNotice notice) {
+    peers.getFencingNotices().handleNotice(notice);
+  }
+
   void sendShutdownNotice() {
     if (link != null) {
       link.sendControl(new ControlMessage.ShutdownNotice());
@@ -192,6 +196,7 @@ public final class Peer {
     health.recordFrame();
     updateHealth();
     newLink.sendClock();
+    peers.getFencingNotices().notifyPeer(newLink);
     followers.forEach(PeerReplica::openSession);
     peers.updateRemovalProposal();
     return newLink;

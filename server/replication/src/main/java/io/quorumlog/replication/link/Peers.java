@@ -27,6 +27,7 @@ public final class Peers {
   private final TickClock tickClock;
   private final LinkListener listener;
   private final RemovalProposer removals;
+  private final FencingNotices fencingNotices;
   private final Map<Integer, Peer> peersById = new TreeMap<>();
   private final DelayHistory localSyncDelays = new DelayHistory();
   private long medianDelayNanos;
@@ -43,6 +44,8 @@ public final class Peers {
     this.tickClock = tickClock;
     this.listener = listener;
     this.removals = new RemovalProposer(environment.session());
+    this.fencingNotices = new FencingNotices(environment, this, listener);
+    environment.metadata().addListener(fencingNotices::handleDelta);
   }
 
   /** Returns the handler of a live connection that a peer has opened. */
@@ -58,6 +61,10 @@ public final class Peers {
   PeerLink createLink(Peer peer, Connection connection, long peerBrokerEpoch) {
     return new PeerLink(
         environment, scheduler, tickClock, listener, peer, connection, peerBrokerEpoch);
+  }
+
+  FencingNotices getFencingNotices() {
+    return fencingNotices;
   }
 
   void updateRemovalProposal() {

@@ -1,12 +1,13 @@
 package io.quorumlog.replication.manager;
 
 import io.quorumlog.common.PartitionId;
-import io.quorumlog.replication.ReplicationConfig;
+import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.isr.LeadershipConfirmations;
 import io.quorumlog.replication.link.ControlMessage;
 import io.quorumlog.replication.link.LinkListener;
 import io.quorumlog.replication.link.Peer;
 import io.quorumlog.replication.link.PeerLink;
+import io.quorumlog.replication.partition.FencedLeaders;
 import io.quorumlog.replication.partition.PartitionReplica;
 import io.quorumlog.replication.partition.RangeRepair;
 import io.quorumlog.replication.retention.RetentionClock;
@@ -14,7 +15,7 @@ import java.util.Map;
 
 /** Passes what arrives on a link outside a session to the component that it concerns. */
 record LinkDispatcher(
-    ReplicationConfig config,
+    ReplicationEnvironment environment,
     Map<PartitionId, PartitionReplica> replicas,
     RetentionClock retentionClock,
     LeadershipConfirmations confirmations)
@@ -32,7 +33,8 @@ record LinkDispatcher(
 
   @Override
   public void handleReadRange(PeerLink link, ControlMessage.ReadRange request) {
-    RangeRepair.serveRead(replicas.get(request.partitionId()), link, request, config.chunkBytes());
+    RangeRepair.serveRead(
+        replicas.get(request.partitionId()), link, request, environment.config().chunkBytes());
   }
 
   @Override
@@ -41,6 +43,11 @@ record LinkDispatcher(
     if (replica != null) {
       replica.handleRangeData(peer.getBrokerId(), data);
     }
+  }
+
+  @Override
+  public void handleOwnFencing() {
+    FencedLeaders.deposeLeaders(environment, replicas.values());
   }
 
   @Override

@@ -86,7 +86,7 @@ public final class ReplicaManager implements Replicas {
             environment,
             scheduler,
             tickClock,
-            new LinkDispatcher(config, replicas, retentionClock, confirmations));
+            new LinkDispatcher(environment, replicas, retentionClock, confirmations));
     var catchUp = new CatchUpService(environment, scheduler, peers);
     isolation = new IsolationDetector(environment, peers, replicas.values());
     services =

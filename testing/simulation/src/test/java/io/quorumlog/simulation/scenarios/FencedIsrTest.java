@@ -1,0 +1,147 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulation.client.AdminRequests;
+import io.quorumlog.simulation.client.Outcome;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * All replicas of a partition are fenced while they reach each other. No successor needs any of
+ * them once the topic has been deleted and created again.
+ */
+class FencedIsrTest {
+  private final Scenario scenario =
+      new Scenario(
+          Scenario.createBuilder().brokerCount(7).setting("offsets.topic.replication.factor", 1));
+
+  @Test
+  void refusesWritesOnceAPeerReportsTheFencing() {
+    scenario.cluster.createPartition("shared", List.of(4, 1));
+
+    fenceReplicasAndRecreateTopic(1, 2, 3);
+
+    assertOldLeaderRefusesRequests();
+  }
+
+  @Test
+  void refusesWritesOnceAFencedPeerRelaysTheFencing() {
+    scenario.cluster.createPartition("shared", List.of(4, 3));
+
+    fenceReplicasAndRecreateTopic(1, 2, 3);
+
+    assertOldLeaderRefusesRequests();
+  }
+
+  @Test
+  void refusesWritesOnceALinkToAPeerReturns() {
+    scenario.cluster.createPartition("shared", List.of(4, 1));
+    scenario.cutLink(1, 4);
+    fenceReplicasAndRecreateTopic(1, 2, 3);
+
+    scenario.network.heal();
+    cutFromControllers(1, 2, 3);
+    scenario.runForMillis(5_000);
+
+    assertOldLeaderRefusesRequests();
+  }
+
+  @Test
+  void refusesWritesToUnreplicatedPartitionOnceAPeerReportsTheFencing() {
+    scenario.cluster.createPartition("shared", List.of(4, 1));
+    recreateTopic(List.of(1));
+
+    fenceReplicasAndRecreateTopic(1);
+
+    assertOldLeaderRefusesRequests();
+  }
+
+  @Test
+  void refusesWritesOnceAStandbyWithoutLeaderReportsTheFencing() {
+    SimulatedMachine active = scenario.waitForActiveController().getMachine();
+    SimulatedMachine standby =
+        scenario.getControllerMachines().stream()
+            .filter(machine -> !machine.equals(active))
+            .findFirst()
+            .orElseThrow();
+    fenceReplicasAndRecreateTopic(1, 2, 3);
+
+    scenario.getControllerMachines().stream()
+        .filter(machine -> !machine.equals(standby))
+        .forEach(SimulatedMachine::crash);
+    scenario.runForMillis(2_000);
+    scenario.network.heal();
+    scenario.runForMillis(5_000);
+
+    assertOldLeaderRefusesRequests();
+  }
+
+  @Test
+  void acceptsWritesWhileOnlyAPeerReachesTheControllersAndNobodyIsFenced() {
+    scenario.cluster.createPartition("shared", List.of(4, 1));
+
+    cutFromControllers(1, 2, 3, 5, 6, 7);
+    scenario.runForMillis(10_000);
+
+    assertThat(scenario.cluster.isFenced(1)).isFalse();
+    assertThat(scenario.startProduce(1, "accepted").waitForResult().error()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "the replicas observe the same as in a controller outage, in which they must serve")
+  void refusesWritesWhenNoReachableNodeKnowsTheFencing() {
+    fenceReplicasAndRecreateTopic(1, 2, 3);
+
+    assertOldLeaderRefusesRequests();
+  }
+
+  private void fenceReplicasAndRecreateTopic(int... brokerIds) {
+    scenario.runForMillis(3_000);
+    cutFromControllers(brokerIds);
+    scenario.cluster.waitUntil(
+        "all replicas are fenced",
+        () -> Arrays.stream(brokerIds).allMatch(scenario.cluster::isFenced));
+    deleteTopic();
+    CreatableTopic topic =
+        new CreatableTopic().setName("orders").setNumPartitions(1).setReplicationFactor((short) 3);
+    Outcome<String> outcome =
+        scenario.callClient(
+            callback -> new AdminRequests(scenario.client, 5).createTopic(topic, callback));
+    assertThat(outcome.error()).isEqualTo(Errors.NONE);
+  }
+
+  private void recreateTopic(List<Integer> replicaIds) {
+    deleteTopic();
+    scenario.cluster.createPartition("orders", replicaIds);
+  }
+
+  private void deleteTopic() {
+    // The checkers identify a topic by its name.
+    scenario.cluster.stopCheckingHistory();
+    Outcome<String> outcome =
+        scenario.callClient(
+            callback -> new AdminRequests(scenario.client, 5).deleteTopic("orders", callback));
+    assertThat(outcome.error()).isEqualTo(Errors.NONE);
+  }
+
+  private void cutFromControllers(int... brokerIds) {
+    scenario.network.partition(
+        Arrays.stream(brokerIds).mapToObj(scenario::getMachine).toList(),
+        scenario.getControllerMachines());
+  }
+
+  private void assertOldLeaderRefusesRequests() {
+    assertThat(scenario.startProduce(1, "refused").waitForResult().isSuccess()).isFalse();
+    Outcome<Long> endOffset =
+        scenario.callClient(
+            callback -> scenario.client.readEndOffset(1, scenario.partition, callback));
+    assertThat(endOffset.isSuccess()).isFalse();
+  }
+}
