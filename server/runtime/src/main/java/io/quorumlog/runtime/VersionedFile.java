@@ -31,14 +31,29 @@ public record VersionedFile<T>(String name, int formatVersion, WireCodec<T> code
 
   /** Replaces the file durably with a result of {@link #encodeContents}. Blocks. */
   public void writeContents(Disk disk, ByteBuf contents) throws IOException {
-    String temporaryName = name + ".tmp";
-    try (DiskFile file = disk.openFile(temporaryName)) {
+    writeTemporaryFile(disk, contents);
+    commitTemporaryFile(disk);
+  }
+
+  /**
+   * Does the part of {@link #writeContents} that needs disk space, and leaves the file as it is.
+   */
+  public void writeTemporaryFile(Disk disk, ByteBuf contents) throws IOException {
+    try (DiskFile file = disk.openFile(getTemporaryName())) {
       file.truncate(0);
       file.write(0, contents.nioBuffer());
       file.sync();
     }
-    disk.renameFile(temporaryName, name);
+  }
+
+  /** Completes {@link #writeTemporaryFile}. */
+  public void commitTemporaryFile(Disk disk) throws IOException {
+    disk.renameFile(getTemporaryName(), name);
     disk.syncDirectory();
+  }
+
+  public String getTemporaryName() {
+    return name + ".tmp";
   }
 
   /**

@@ -109,8 +109,17 @@ public interface PartitionLog extends ReadableLog {
    */
   void patchRange(long fromOffset, ByteBuf batches, long sourceHorizon, Consumer<Boolean> callback);
 
-  /** Clears {@link Damage#UNREADABLE_RANGE}, after the caller has read the whole log. */
+  /** Clears {@link #hasUnreadableRange}, after the caller has read the whole log. */
   void markReadable();
+
+  /**
+   * Starts to derive lost producer state from the log's own batches, which clears {@link
+   * #hasLostProducers}. The caller repeats the request until then. Unlike a new copy of the log, it
+   * cannot restore lost producers whose batches were deleted.
+   *
+   * @param skipsUnreadableBatches whether to give up their producers, or to wait for their repair
+   */
+  void requestProducerRebuild(boolean skipsUnreadableBatches);
 
   /**
    * Encodes the headers of the latest producers' recent batches that end at or below {@code

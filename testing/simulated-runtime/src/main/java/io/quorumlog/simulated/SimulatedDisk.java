@@ -1,6 +1,7 @@
 package io.quorumlog.simulated;
 
 import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.DiskFullException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -262,7 +263,7 @@ public final class SimulatedDisk {
     if (growthBytes > 0
         && capacityBytes != DEFAULT_CAPACITY_BYTES
         && growthBytes > getUsableBytes()) {
-      throw new IOException("No space left on device (injected on %s)".formatted(host));
+      throw new DiskFullException("No space left on device (injected on %s)".formatted(host));
     }
   }
 

@@ -48,13 +48,18 @@ final class LogFile {
   static LogFile createFile(Disk disk, LogPosition start, List<LogEntry> entries)
       throws IOException {
     DiskFile file = disk.openFile(TEMPORARY_NAME);
-    file.truncate(0);
     ByteBuffer header = ByteBuffer.allocate(FILE_HEADER_BYTES);
     header.putInt(0).putInt(FORMAT_VERSION).putInt(start.epoch()).putLong(start.endOffset());
     Checksums.storeChecksum(header, 0);
-    file.write(0, header.flip());
     LogFile logFile = new LogFile(file, start.endOffset(), FILE_HEADER_BYTES);
-    logFile.appendEntries(start.endOffset(), entries);
+    try {
+      file.truncate(0);
+      file.write(0, header.flip());
+      logFile.appendEntries(start.endOffset(), entries);
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
     disk.renameFile(TEMPORARY_NAME, NAME);
     disk.syncDirectory();
     return logFile;

@@ -5,6 +5,7 @@ import io.quorumlog.common.StartupException;
 import io.quorumlog.raft.cluster.ActiveClock;
 import io.quorumlog.raft.cluster.VoterSet;
 import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.DiskFullRetry;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Worker;
@@ -53,6 +54,7 @@ public final class MetadataLog {
   private boolean isMarkerOutdated;
   private boolean isMarkerSyncDue;
   private boolean isWriteRequested;
+  private boolean waitsForDiskSpace;
 
   /** When the outstanding write was submitted, or 0. */
   private long writeStartNanos;
@@ -104,6 +106,14 @@ public final class MetadataLog {
   /** Sets the task that runs after each completed write. */
   public void setSyncListener(Runnable listener) {
     syncListener = listener;
+  }
+
+  /**
+   * Makes a write wait while the disk is full. A voter halts instead, so that another takes over at
+   * once, whereas a broker must run to free its disk.
+   */
+  public void waitForDiskSpace() {
+    waitsForDiskSpace = true;
   }
 
   /** Returns the entries for reading. Only this class changes them. */
@@ -323,13 +333,17 @@ public final class MetadataLog {
     syncCallbacks = new ArrayList<>();
     isWriteRequested = false;
     writeStartNanos = clock.getNanos();
-    worker.submit(
+    Worker.Task<QuorumState> write =
         () -> {
           writer.writeBatch(batch);
           return writtenState;
-        },
-        durableState -> completeWrite(durableState, callbacks),
-        runtime::halt);
+        };
+    Consumer<QuorumState> onWritten = durableState -> completeWrite(durableState, callbacks);
+    if (waitsForDiskSpace) {
+      new DiskFullRetry(runtime, loop, worker).submitTask(write, onWritten);
+    } else {
+      submitTask(write, onWritten);
+    }
   }
 
   private LogWriter.Batch collectBatch() {

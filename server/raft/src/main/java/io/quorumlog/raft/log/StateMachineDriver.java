@@ -4,6 +4,7 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.raft.RaftSettings;
 import io.quorumlog.raft.StateMachine;
 import io.quorumlog.raft.cluster.VoterSet;
+import io.quorumlog.runtime.DiskFullRetry;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Worker;
@@ -177,15 +178,15 @@ public final class StateMachineDriver implements CommitListener {
     EpochHistory capturedHistory = history.extendTo(position);
     VoterSet capturedVoters = voters;
     Supplier<byte[]> encoder = stateMachine.captureSnapshot();
-    worker.submit(
-        () -> {
-          Snapshot snapshot =
-              new Snapshot(position, capturedHistory, capturedVoters, encoder.get());
-          snapshotFiles.writeSnapshot(snapshot);
-          return snapshot;
-        },
-        this::completeSnapshot,
-        runtime::halt);
+    new DiskFullRetry(runtime, loop, worker)
+        .submitTask(
+            () -> {
+              Snapshot snapshot =
+                  new Snapshot(position, capturedHistory, capturedVoters, encoder.get());
+              snapshotFiles.writeSnapshot(snapshot);
+              return snapshot;
+            },
+            this::completeSnapshot);
   }
 
   private void completeSnapshot(Snapshot snapshot) {

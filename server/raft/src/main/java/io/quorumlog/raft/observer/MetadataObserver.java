@@ -56,6 +56,7 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
     this.observerId = observerId;
     ActiveClock clock = new ActiveClock(loop, FetchProtocol.TICK_NANOS);
     log = MetadataLog.openLog(runtime, loop, clock, _ -> true);
+    log.waitForDiskSpace();
     UUID pinnedId = ClusterIdPin.recoverClusterId(runtime.getDisk(), log.getState().clusterId());
     directory =
         new ControllerDirectory(

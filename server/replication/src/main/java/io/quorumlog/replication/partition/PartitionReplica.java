@@ -44,6 +44,7 @@ public final class PartitionReplica implements Replica {
 
   private long stepDownNanos = PauseAwareClock.NEVER;
   private @Nullable RangeRepair repair;
+  private @Nullable ProducerRepair producerRepair;
   private boolean hasFailedTailRead;
   private int lastRefusedEpoch = ReadableLog.NO_EPOCH;
   private int publishedEpoch;
@@ -320,8 +321,18 @@ public final class PartitionReplica implements Replica {
     }
   }
 
+  void completeProducerRepair() {
+    producerRepair = null;
+    if (leader != null) {
+      services.proposer().requestReview(leader);
+    }
+  }
+
   /** Ends all roles. The log is left as it is. */
   public void close() {
+    if (producerRepair != null) {
+      producerRepair.stop();
+    }
     stopRepair();
     stopFollowing(false);
     closeDeposedLeader();
@@ -345,13 +356,13 @@ public final class PartitionReplica implements Replica {
     }
   }
 
-  /**
-   * Another leader replaces the whole log instead, and repairs its own first if it must. A repair
-   * restores no producer state, so a log that has lost some waits while a follower can take over.
-   */
+  /** Another leader replaces the whole log instead, and repairs its own first if it must. */
   private void updateRepair() {
-    if (log.getDamage() != PartitionLog.Damage.UNREADABLE_RANGE
-        || (log.hasLostProducers() && Integer.bitCount(state.isrMask()) > 1)
+    if (log.hasLostProducers() && producerRepair == null) {
+      producerRepair = new ProducerRepair(environment, this);
+      environment.loop().execute(producerRepair::checkProgress);
+    }
+    if (!log.hasUnreadableRange()
         || (state.leaderId() != environment.brokerId()
             && state.leaderId() != PartitionState.NO_LEADER)) {
       stopRepair();

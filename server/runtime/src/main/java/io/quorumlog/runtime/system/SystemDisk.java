@@ -3,6 +3,7 @@ package io.quorumlog.runtime.system;
 import io.quorumlog.common.DurationHistogram;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
+import io.quorumlog.runtime.DiskFullException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -51,7 +52,9 @@ final class SystemDisk implements Disk {
       try {
         result.get();
       } catch (ExecutionException e) {
-        throw new IOException(e.getMessage(), e);
+        throw e.getCause() instanceof DiskFullException
+            ? new DiskFullException(e.toString(), e)
+            : new IOException(e.getMessage(), e);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new IOException("interrupted while waiting for I/O in " + directory, e);
@@ -69,11 +72,15 @@ final class SystemDisk implements Disk {
   @Override
   public DiskFile openFile(String name) throws IOException {
     Path path = directory.resolve(name);
-    return new SystemFile(
-        path,
-        FileChannel.open(
-            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
-        syncDurations);
+    try {
+      return new SystemFile(
+          path,
+          FileChannel.open(
+              path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
+          syncDurations);
+    } catch (IOException e) {
+      throw SystemFile.classifyWriteError(path, e);
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.quorumlog.runtime.system;
 
 import io.quorumlog.common.DurationHistogram;
 import io.quorumlog.runtime.DiskFile;
+import io.quorumlog.runtime.DiskFullException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -42,6 +43,8 @@ record SystemFile(Path path, FileChannel channel, DurationHistogram syncDuration
       while (source.position() < limit) {
         position += channel.write(limitTransfer(source, limit), position);
       }
+    } catch (IOException e) {
+      throw classifyWriteError(path, e);
     } finally {
       source.limit(limit);
     }
@@ -68,6 +71,14 @@ record SystemFile(Path path, FileChannel channel, DurationHistogram syncDuration
   @Override
   public void close() throws IOException {
     channel.close();
+  }
+
+  /** The JDK reports ENOSPC and EDQUOT only as the text of strerror. */
+  static IOException classifyWriteError(Path path, IOException error) {
+    String message = String.valueOf(error.getMessage());
+    return message.contains("No space left on device") || message.contains("uota exceeded")
+        ? new DiskFullException("cannot write %s: %s".formatted(path, message), error)
+        : error;
   }
 
   private static ByteBuffer limitTransfer(ByteBuffer buffer, int limit) {

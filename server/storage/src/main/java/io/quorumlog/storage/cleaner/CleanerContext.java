@@ -27,8 +27,11 @@ record CleanerContext(
     SegmentReader reader) {
 
   SegmentWriter createWriter(int fileNumber, ByteBuffer window) throws IOException {
-    return new SegmentWriter(
-        disk, fileNumber, settings.get(StorageSettings.INDEX_INTERVAL_BYTES), window);
+    var writer =
+        new SegmentWriter(
+            disk, fileNumber, settings.get(StorageSettings.INDEX_INTERVAL_BYTES), window);
+    writer.limitDiskUsage(settings.get(StorageSettings.MIN_FREE_BYTES));
+    return writer;
   }
 
   ProducerFileReader createProducerReader() {

@@ -6,18 +6,26 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Worker;
 import io.quorumlog.storage.StorageSettings;
+import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Paces the steps of the {@link SegmentCleaner}. It has no timer while there is no work. */
 public final class CleanerScheduler {
+  private static final Logger LOG = LoggerFactory.getLogger(CleanerScheduler.class);
+  private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final SegmentCleaner.Step EMPTY_STEP = new SegmentCleaner.Step(0, false, 0, false);
+
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final Worker worker;
-  private final Supplier<SegmentCleaner> cleaner;
+  private final Supplier<@Nullable SegmentCleaner> cleaner;
   private final Consumer<SegmentCleaner.Step> onStep;
   private final long bytesPerSecond;
   private Map<PartitionId, CompactionRequest> compactionRequests = new TreeMap<>();
@@ -25,13 +33,15 @@ public final class CleanerScheduler {
   private boolean isRequested;
   private boolean isClosed;
 
-  /** {@code cleaner} is called on {@code worker} only. */
+  /**
+   * {@code cleaner} is called on {@code worker} only, and returns null after a failed checkpoint.
+   */
   public CleanerScheduler(
       NodeRuntime runtime,
       EventLoop loop,
       Settings settings,
       Worker worker,
-      Supplier<SegmentCleaner> cleaner,
+      Supplier<@Nullable SegmentCleaner> cleaner,
       Consumer<SegmentCleaner.Step> onStep) {
     this.runtime = runtime;
     this.loop = loop;
@@ -46,6 +56,21 @@ public final class CleanerScheduler {
     isRequested = true;
     if (!isRunning) {
       startStepIfRequested();
+    }
+  }
+
+  /** Runs {@code request} on the worker, and then the steps that it causes. */
+  public void submitRequest(Consumer<SegmentCleaner> request) {
+    if (!isClosed) {
+      worker.computeResult(
+          () -> {
+            SegmentCleaner current = cleaner.get();
+            if (current != null) {
+              request.accept(current);
+            }
+            return true;
+          },
+          _ -> requestCleaning());
     }
   }
 
@@ -66,10 +91,25 @@ public final class CleanerScheduler {
       Map<PartitionId, CompactionRequest> requests = compactionRequests;
       compactionRequests = new TreeMap<>();
       worker.submit(
-          () -> cleaner.get().runStep(requests),
+          () -> {
+            SegmentCleaner current = cleaner.get();
+            return current == null ? EMPTY_STEP : current.runStep(requests);
+          },
           step -> completeStep(step, startNanos),
-          runtime::halt);
+          this::handleFailure);
     }
+  }
+
+  /** The delay is random, so that brokers on one file system do not compete for it again. */
+  private void handleFailure(IOException error) {
+    LOG.warn("The cleaner has abandoned its jobs and will start them again: {}", error.toString());
+    runtime.countEvent("storage.cleaner_failed");
+    isRequested = true;
+    // The step may have changed segments before it failed.
+    onStep.accept(new SegmentCleaner.Step(0, true, 0, true));
+    loop.schedule(
+        loop.getRandom().nextLong(MIN_RETRY_DELAY_NANOS, 3 * MIN_RETRY_DELAY_NANOS),
+        this::startStepIfRequested);
   }
 
   private void completeStep(SegmentCleaner.Step step, long startNanos) {

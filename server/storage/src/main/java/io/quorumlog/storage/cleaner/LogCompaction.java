@@ -53,6 +53,9 @@ final class LogCompaction {
   private final CompactionPermit permit;
   private final long expiredOffset;
 
+  /** After a loss of producers, even a repaired one, needed headers may have been dropped. */
+  private final int lostSpillNumber;
+
   /** The compacted extents after a patch must be compacted again together with it. */
   private final long minTargetOffset;
 
@@ -78,6 +81,7 @@ final class LogCompaction {
     this.partitionId = partitionId;
     this.log = log;
     this.tail = log.tail;
+    this.lostSpillNumber = log.lostSpillNumber;
     this.policy = request.policy();
     this.permit = request.permit();
     this.minTargetOffset =
@@ -202,6 +206,7 @@ final class LogCompaction {
     LogState current = context.state().logs.get(partitionId);
     return current != null
         && current.tail == tail
+        && log.lostSpillNumber == lostSpillNumber
         && log.startOffset < targetOffset
         && log.getDamage() != PartitionLog.Damage.UNREADABLE_RANGE;
   }

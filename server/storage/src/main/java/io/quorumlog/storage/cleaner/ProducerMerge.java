@@ -41,10 +41,10 @@ final class ProducerMerge implements CleanerJob {
     this.context = context;
     this.inputs = inputs;
     this.fileNumber = context.segmentSet().allocateNumbers(2);
-    this.writer = new ProducerFileWriter(context.disk(), fileNumber, window);
     for (ProducerFile input : inputs) {
       new Cursor(input).advanceEntry();
     }
+    this.writer = new ProducerFileWriter(context.disk(), fileNumber, window);
   }
 
   @Override
@@ -60,11 +60,9 @@ final class ProducerMerge implements CleanerJob {
     }
     if (cursors.isEmpty()) {
       isFinished = true;
-      try (writer) {
-        context
-            .producerFiles()
-            .replaceFiles(inputs, writer.finishFile(inputs.getLast().lastSpillNumber()));
-      }
+      ProducerFile output = writer.finishFile(inputs.getLast().lastSpillNumber());
+      writer.close();
+      context.producerFiles().replaceFiles(inputs, output);
       context.runtime().countEvent("storage.producer_files_merged");
     }
     return readBytes;

@@ -3,6 +3,8 @@ package io.quorumlog.storage.cleaner;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.file.FileNames;
+import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentWriter;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
@@ -83,6 +85,7 @@ public record RangePatch(
     int rangeNumber = Extent.FIRST_PATCH_NUMBER + fileNumber;
     long endOffset = fromOffset;
     long maxTimestampMillis = -1;
+    Segment segment;
     try (SegmentWriter writer = context.createWriter(fileNumber, window)) {
       for (ByteBuf remaining = batches.slice(); remaining.isReadable(); ) {
         ByteBuf batch =
@@ -93,8 +96,12 @@ public record RangePatch(
         writer.indexBatch(partitionId, endOffset, timestampMillis, batch.nioBuffer(), false);
         writer.writeBytes(batch.nioBuffer().slice());
       }
-      context.segmentSet().addSegment(writer.finishSegment().withRange(rangeNumber, rangeNumber));
+      segment = writer.finishSegment().withRange(rangeNumber, rangeNumber);
+    } catch (IOException e) {
+      context.disk().deleteFile(FileNames.getSegmentFileName(fileNumber));
+      throw e;
     }
+    context.segmentSet().addSegment(segment);
     return new Extent(
         fromOffset, endOffset, rangeNumber, rangeNumber, batches.writerIndex(), maxTimestampMillis);
   }

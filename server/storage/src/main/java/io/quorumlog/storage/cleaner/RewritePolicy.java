@@ -14,6 +14,14 @@ import java.util.concurrent.TimeUnit;
  * as far as the limit on write amplification allows.
  */
 final class RewritePolicy {
+  /** How urgently disk space must be freed. */
+  enum Urgency {
+    NORMAL,
+    LOW_SPACE,
+    /** A compaction waits for the space of the batches that it has replaced, however sparse. */
+    BLOCKS_COMPACTION
+  }
+
   private static final int MAX_INPUT_COUNT = 16;
 
   /**
@@ -76,18 +84,14 @@ final class RewritePolicy {
    * @param compactionInputs extents that are about to be replaced, and so are not worth copying
    */
   List<Segment> selectInputs(
-      List<Segment> segments,
-      List<Extent> compactionInputs,
-      long availableBytes,
-      boolean isSpaceLow) {
+      List<Segment> segments, List<Extent> compactionInputs, long availableBytes, Urgency urgency) {
     BitSet excludedIndexes = new BitSet();
     for (Extent extent : compactionInputs) {
       excludedIndexes.set(
           Segment.findFirstIndex(segments, extent.firstCheckpoint()),
           Segment.findEndIndex(segments, extent));
     }
-    List<Segment> inputs =
-        selectSparseSegments(segments, excludedIndexes, availableBytes, isSpaceLow);
+    List<Segment> inputs = selectSparseSegments(segments, excludedIndexes, availableBytes, urgency);
     if (inputs.isEmpty()) {
       inputs = selectMerge(segments, excludedIndexes, availableBytes);
       allowanceBytes -= Math.max(0, sumOutputBytes(inputs) - creditBytes);
@@ -115,9 +119,13 @@ final class RewritePolicy {
   }
 
   private List<Segment> selectSparseSegments(
-      List<Segment> segments, BitSet excludedIndexes, long availableBytes, boolean isSpaceLow) {
-    int deadPercent =
-        isSpaceLow ? Math.min(LOW_SPACE_DEAD_PERCENT, minDeadPercent) : minDeadPercent;
+      List<Segment> segments, BitSet excludedIndexes, long availableBytes, Urgency urgency) {
+    double deadPercent =
+        switch (urgency) {
+          case NORMAL -> minDeadPercent;
+          case LOW_SPACE -> Math.min(LOW_SPACE_DEAD_PERCENT, minDeadPercent);
+          case BLOCKS_COMPACTION -> Double.MIN_VALUE;
+        };
     long storeBytes = 0;
     long reclaimableBytes = 0;
     int bestIndex = -1;
@@ -138,7 +146,7 @@ final class RewritePolicy {
     }
     long liveBytes = usage.getLiveBytes(segments.get(bestIndex));
     if (liveBytes > 0
-        && !isSpaceLow
+        && urgency == Urgency.NORMAL
         && 100 * reclaimableBytes < MIN_STORE_DEAD_PERCENT * storeBytes) {
       return List.of();
     }

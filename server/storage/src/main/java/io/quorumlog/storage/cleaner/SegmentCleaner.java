@@ -12,6 +12,7 @@ import io.quorumlog.storage.producer.ProducerFileSet;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentReader;
 import io.quorumlog.storage.state.Extent;
+import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.StoreState;
 import io.quorumlog.storage.wal.WalSector;
 import java.io.IOException;
@@ -41,7 +42,8 @@ public final class SegmentCleaner {
   private enum JobKind {
     REWRITE,
     COMPACTION,
-    PRODUCER_MERGE
+    PRODUCER_MERGE,
+    PRODUCER_REBUILD
   }
 
   private static final List<JobKind> JOB_KINDS = List.of(JobKind.values());
@@ -75,11 +77,19 @@ public final class SegmentCleaner {
   private final NavigableMap<PartitionId, CompactionRequest> currentRequests = new TreeMap<>();
 
   private final Map<PartitionId, CompactionRequest> nextRequests = new TreeMap<>();
+  private final NavigableMap<PartitionId, ProducerRebuildRequest> rebuildRequests = new TreeMap<>();
   private final Map<JobKind, CleanerJob> jobs = new EnumMap<>(JobKind.class);
   private final Map<JobKind, ByteBuffer> windows = new EnumMap<>(JobKind.class);
   private int lastKindIndex;
   private int turnStepCount;
   private long unthrottledBytes;
+  private boolean isFullProducerMergeDue;
+
+  /**
+   * What compactions have written and the cleaner has not freed since. A log's old batches occupy
+   * their shared segments until those are rewritten.
+   */
+  private long compactionGrowthBytes;
 
   /** Selecting a rewrite visits all segments, so it is repeated only after they have changed. */
   private boolean mayFindRewrite = true;
@@ -117,6 +127,16 @@ public final class SegmentCleaner {
     mayFindRewrite = true;
   }
 
+  public void requestProducerRebuild(PartitionId partitionId, ProducerRebuildRequest request) {
+    rebuildRequests.put(partitionId, request);
+  }
+
+  /** Merges all producer files, which finds their damage and writes two intact copies. */
+  public void requestFullProducerMerge() {
+    isFullProducerMergeDue = true;
+  }
+
+  /** After an error, the running jobs are abandoned, and the results that they committed remain. */
   Step runStep(Map<PartitionId, CompactionRequest> requests) throws IOException {
     requests.forEach(
         (partitionId, request) ->
@@ -126,12 +146,14 @@ public final class SegmentCleaner {
     try (var _ = context.reader()) {
       long usableBytes = context.disk().getUsableBytes();
       long removedBytes = context.segmentSet().getRemovedBytes();
-      mayFindRewrite |= context.usage().hasStaleSegments() || isSpaceLow(usableBytes);
+      long growthBytes = context.segmentSet().getGrowthBytes();
+      mayFindRewrite |=
+          context.usage().hasStaleSegments()
+              || isSpaceLow(usableBytes)
+              || isCompactionPaused(usableBytes);
       long readBytes = context.usage().measureStaleSegments(context.reader(), stepBytes);
       boolean hasChanges = context.segmentSet().getRemovedBytes() > removedBytes;
-      if (usableBytes < minFreeBytes / 16) {
-        close();
-      }
+      growthBytes = recordGrowth(growthBytes);
       JobKind kind = selectJob(usableBytes);
       CleanerJob job = kind == null ? null : jobs.get(kind);
       if (job != null) {
@@ -145,11 +167,20 @@ public final class SegmentCleaner {
           mayFindRewrite = true;
         }
       }
-      return new Step(
-          readBytes,
-          job != null || context.usage().hasStaleSegments(),
-          context.segmentSet().getRemovedBytes(),
-          hasChanges);
+      recordGrowth(growthBytes);
+      boolean hasMoreWork = job != null || context.usage().hasStaleSegments();
+      if (!hasMoreWork
+          && isCompactionPaused(usableBytes)
+          && context.segmentSet().getRemovedBytes() == 0) {
+        // Nothing is left to free, so waiting would not help.
+        compactionGrowthBytes = 0;
+        hasMoreWork = true;
+      }
+      return new Step(readBytes, hasMoreWork, context.segmentSet().getRemovedBytes(), hasChanges);
+    } catch (IOException e) {
+      mayFindRewrite = true;
+      close();
+      throw e;
     }
   }
 
@@ -164,10 +195,27 @@ public final class SegmentCleaner {
 
   /** Abandons the running jobs. */
   public void close() throws IOException {
-    for (CleanerJob job : jobs.values()) {
-      job.abortJob();
+    for (JobKind kind : JOB_KINDS) {
+      CleanerJob job = jobs.remove(kind);
+      if (job != null) {
+        job.abortJob();
+      }
     }
-    jobs.clear();
+  }
+
+  /** Accounts for the change since {@code previousGrowthBytes}, and returns the current value. */
+  private long recordGrowth(long previousGrowthBytes) {
+    long growthBytes = context.segmentSet().getGrowthBytes();
+    compactionGrowthBytes = Math.max(0, compactionGrowthBytes + growthBytes - previousGrowthBytes);
+    return growthBytes;
+  }
+
+  /** Compaction waits for rewrites once it has taken a third of the space above the reserve. */
+  private boolean isCompactionPaused(long usableBytes) {
+    return compactionGrowthBytes > Math.max(minFreeBytes / 8, (usableBytes - minFreeBytes) / 2)
+        && (jobs.containsKey(JobKind.COMPACTION)
+            || !currentRequests.isEmpty()
+            || !nextRequests.isEmpty());
   }
 
   /** Returns the next kind in turn that has a job or can start one, or null. */
@@ -176,6 +224,7 @@ public final class SegmentCleaner {
         && jobs.containsKey(JobKind.COMPACTION)
         && unthrottledBytes > 0
         && !isSpaceLow(usableBytes)
+        && !isCompactionPaused(usableBytes)
         && ++turnStepCount < MAX_COMPACTION_STEPS_PER_TURN) {
       return JobKind.COMPACTION;
     }
@@ -183,6 +232,9 @@ public final class SegmentCleaner {
     for (int count = 0; count < JOB_KINDS.size(); count++) {
       lastKindIndex = (lastKindIndex + 1) % JOB_KINDS.size();
       JobKind kind = JOB_KINDS.get(lastKindIndex);
+      if (kind == JobKind.COMPACTION && isCompactionPaused(usableBytes)) {
+        continue;
+      }
       CleanerJob job = jobs.containsKey(kind) ? jobs.get(kind) : startJob(kind, usableBytes);
       if (job != null) {
         jobs.put(kind, job);
@@ -193,30 +245,41 @@ public final class SegmentCleaner {
   }
 
   private @Nullable CleanerJob startJob(JobKind kind, long usableBytes) throws IOException {
-    long availableBytes = usableBytes - minFreeBytes / 8;
-    if (availableBytes <= 0) {
-      return null;
-    }
+    // However full the disk is, a job whose output is small enough may free space.
+    long availableBytes = Math.max(usableBytes - minFreeBytes / 8, usableBytes / 2);
     return switch (kind) {
-      case REWRITE -> startRewrite(availableBytes, isSpaceLow(usableBytes));
+      case REWRITE -> startRewrite(availableBytes, usableBytes);
       case COMPACTION -> startCompaction();
       case PRODUCER_MERGE -> startProducerMerge(availableBytes);
+      case PRODUCER_REBUILD -> startProducerRebuild();
     };
   }
 
-  private @Nullable CleanerJob startRewrite(long availableBytes, boolean isSpaceLow)
+  private @Nullable CleanerJob startRewrite(long availableBytes, long usableBytes)
       throws IOException {
     if (!mayFindRewrite) {
       return null;
     }
     mayFindRewrite = false;
-    List<Extent> compactionInputs =
-        jobs.get(JobKind.COMPACTION) instanceof CompactionJob compaction
-            ? compaction.listRemainingInputs()
-            : List.of();
+    RewritePolicy.Urgency urgency =
+        isSpaceLow(usableBytes) ? RewritePolicy.Urgency.LOW_SPACE : RewritePolicy.Urgency.NORMAL;
+    List<Extent> compactionInputs = List.of();
+    if (isCompactionPaused(usableBytes)) {
+      urgency = RewritePolicy.Urgency.BLOCKS_COMPACTION;
+    } else if (compactionGrowthBytes <= segmentBytes
+        && jobs.get(JobKind.COMPACTION) instanceof CompactionJob compaction) {
+      compactionInputs = compaction.listRemainingInputs();
+    }
+    List<Segment> segments = context.segmentSet().getSegments();
+    // An output that reaches into the reserve makes the broker refuse writes, so it comes last.
+    long headroomBytes = usableBytes - minFreeBytes;
     List<Segment> inputs =
-        policy.selectInputs(
-            context.segmentSet().getSegments(), compactionInputs, availableBytes, isSpaceLow);
+        headroomBytes > 0
+            ? policy.selectInputs(segments, compactionInputs, headroomBytes / 2, urgency)
+            : List.of();
+    if (inputs.isEmpty() && (headroomBytes <= 0 || context.segmentSet().getRemovedBytes() == 0)) {
+      inputs = policy.selectInputs(segments, compactionInputs, availableBytes, urgency);
+    }
     return inputs.isEmpty()
         ? null
         : new SegmentRewrite(context, inputs, getWindow(JobKind.REWRITE));
@@ -233,7 +296,11 @@ public final class SegmentCleaner {
   }
 
   private @Nullable CleanerJob startProducerMerge(long availableBytes) throws IOException {
-    List<ProducerFile> inputs = context.producerFiles().selectMergeInputs();
+    List<ProducerFile> inputs =
+        isFullProducerMergeDue
+            ? context.producerFiles().toStored().files()
+            : context.producerFiles().selectMergeInputs();
+    isFullProducerMergeDue = false;
     long outputBytes =
         inputs.stream()
             .flatMap(file -> file.listCopies().stream())
@@ -242,6 +309,18 @@ public final class SegmentCleaner {
     return inputs.isEmpty() || outputBytes > availableBytes / 2
         ? null
         : new ProducerMerge(context, inputs, getWindow(JobKind.PRODUCER_MERGE));
+  }
+
+  private @Nullable CleanerJob startProducerRebuild() {
+    while (!rebuildRequests.isEmpty()) {
+      Map.Entry<PartitionId, ProducerRebuildRequest> entry = rebuildRequests.pollFirstEntry();
+      LogState log = context.state().logs.get(entry.getKey());
+      if (log != null && log.spill.firstFileNumber() <= entry.getValue().lostSpillNumber()) {
+        return new ProducerRebuild(
+            context, entry.getKey(), log, entry.getValue(), getWindow(JobKind.PRODUCER_REBUILD));
+      }
+    }
+    return null;
   }
 
   private boolean isSpaceLow(long usableBytes) {

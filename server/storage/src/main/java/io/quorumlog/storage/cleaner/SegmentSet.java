@@ -21,6 +21,8 @@ public final class SegmentSet {
   /** Checkpoints and rewritten files draw from one sequence, so their names never collide. */
   private int lastNumber;
 
+  private long growthBytes;
+
   public SegmentSet(List<Segment> segments, int lastNumber) {
     this.segments = new ArrayList<>(segments);
     this.lastNumber = lastNumber;
@@ -46,7 +48,13 @@ public final class SegmentSet {
     return Collections.unmodifiableList(segments);
   }
 
+  /** Returns the size of all segments that were added, less that of all that were removed. */
+  long getGrowthBytes() {
+    return growthBytes;
+  }
+
   public void addSegment(Segment segment) {
+    growthBytes += segment.getFileBytes();
     segments.add(Segment.findFirstIndex(segments, segment.firstCheckpoint()), segment);
   }
 
@@ -55,6 +63,7 @@ public final class SegmentSet {
       segments.removeAll(new HashSet<>(obsoleteSegments));
     }
     removedSegments.addAll(obsoleteSegments);
+    growthBytes -= obsoleteSegments.stream().mapToLong(Segment::getFileBytes).sum();
   }
 
   /** Removes the segments that no extent of {@code logs} covers. */

@@ -147,17 +147,34 @@ record Checkpoint(
    * checkpoint needs may be deleted afterwards.
    */
   int writeCopies(Disk disk) throws IOException {
+    int sizeBytes = writeTemporaryCopies(disk);
+    commitTemporaryCopies(disk);
+    return sizeBytes;
+  }
+
+  /** Does the part of {@link #writeCopies} that needs disk space, and changes neither copy. */
+  int writeTemporaryCopies(Disk disk) throws IOException {
     // With many partitions it has tens of megabytes, and growing it in the heap starts collections.
     ByteBuf contents = Unpooled.directBuffer();
     try {
       getFile(FILE_NAMES.getFirst()).encodeContents(this, contents);
       for (String name : FILE_NAMES) {
-        getFile(name).writeContents(disk, contents);
+        getFile(name).writeTemporaryFile(disk, contents);
       }
       return contents.readableBytes();
     } finally {
       contents.release();
     }
+  }
+
+  static void commitTemporaryCopies(Disk disk) throws IOException {
+    for (String name : FILE_NAMES) {
+      getFile(name).commitTemporaryFile(disk);
+    }
+  }
+
+  static List<String> listTemporaryNames() {
+    return FILE_NAMES.stream().map(name -> getFile(name).getTemporaryName()).toList();
   }
 
   /** Returns a mutable copy of the state, on which replay continues. */

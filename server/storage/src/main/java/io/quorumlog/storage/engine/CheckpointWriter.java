@@ -72,6 +72,7 @@ final class CheckpointWriter {
   /**
    * What a checkpoint has changed in one log.
    *
+   * @param lostSpillNumber that of {@link LogState} while the loss lasts, otherwise 0
    * @param hasExpiredProducers whether the event loop should expire producers too
    */
   record LogResult(
@@ -80,7 +81,7 @@ final class CheckpointWriter {
       TombstoneState tombstones,
       SpillState spill,
       boolean hasUnreadableRange,
-      boolean hasLostProducers,
+      int lostSpillNumber,
       boolean hasExpiredProducers) {}
 
   private record TailBatch(PartitionId partitionId, LogState log, long position, int sizeBytes) {}
@@ -97,8 +98,12 @@ final class CheckpointWriter {
   private final StoreState state;
   private final long minOverlapBytes;
   private final long spillThresholdBytes;
-  private final SegmentSet segmentSet;
-  private final ProducerFileSet producerFiles;
+  private final long minFreeBytes;
+  private SegmentSet segmentSet;
+  private ProducerFileSet producerFiles;
+
+  /** Whether a copy on disk may be newer than {@link #previous}. */
+  private boolean isCommitting;
 
   /** Allocated only under heavy load, where the worker must not wait for each write. */
   private @Nullable ByteBuffer spareWindow;
@@ -119,10 +124,15 @@ final class CheckpointWriter {
     this.window = UncachedReader.allocateAlignedBuffer(WINDOW_BUFFER_COUNT * readBuffer.capacity());
     this.minOverlapBytes = 3L * settings.get(StorageSettings.CHECKPOINT_BYTES);
     this.spillThresholdBytes = ProducerLimits.derive(settings, budget).spillBytes();
+    this.minFreeBytes = settings.get(StorageSettings.MIN_FREE_BYTES);
     this.producerFiles = new ProducerFileSet(previous.spilledProducers());
     this.previous = previous.withoutLogs();
     this.state = state;
     this.segmentSet = new SegmentSet(previous.segments(), previous.number());
+  }
+
+  StoreState getState() {
+    return state;
   }
 
   SegmentSet getSegmentSet() {
@@ -154,6 +164,41 @@ final class CheckpointWriter {
       scanner.replaySyncedFrames(replay, frames, end.position());
     }
     return writeCheckpoint(frames, end, nowMillis);
+  }
+
+  /**
+   * Returns to the files of the last checkpoint after {@code failure}, and deletes all later ones,
+   * including the cleaner's. The state is then empty until {@link #replaceState}.
+   *
+   * @throws IOException {@code failure}, if it is unknown which checkpoint the disk holds
+   */
+  void discardOutput(IOException failure) throws IOException {
+    if (isCommitting) {
+      throw failure;
+    }
+    state.logs.clear();
+    List<String> names = new ArrayList<>(Checkpoint.listTemporaryNames());
+    segmentSet.getSegments().forEach(segment -> names.add(segment.getFileName()));
+    names.addAll(segmentSet.drainRemovedFileNames());
+    names.addAll(ProducerFileSet.listFileNames(producerFiles.toStored().files()));
+    names.addAll(producerFiles.drainRemovedFileNames());
+    for (int number = segmentSet.allocateNumber(); number > previous.number(); number--) {
+      names.add(FileNames.getSegmentFileName(number));
+      names.add(FileNames.getSegmentFileName(-number));
+      names.add(FileNames.getFrameFileName(-number));
+    }
+    names.removeAll(previous.listDataFileNames());
+    for (String name : names) {
+      disk.deleteFile(name);
+    }
+    segmentSet = new SegmentSet(previous.segments(), previous.number());
+    producerFiles = new ProducerFileSet(previous.spilledProducers());
+  }
+
+  /** Takes over {@code snapshot}, whose extents are those of the last checkpoint. */
+  void replaceState(StoreState snapshot) {
+    state.logs.putAll(snapshot.logs);
+    state.hasUnacknowledgedLoss = snapshot.hasUnacknowledgedLoss;
   }
 
   /**
@@ -202,7 +247,7 @@ final class CheckpointWriter {
                     log.tombstones,
                     log.spill,
                     log.hasUnreadableRange,
-                    log.hasLostProducers(),
+                    log.hasLostProducers() ? log.lostSpillNumber : 0,
                     partitionsWithExpiry.contains(partitionId))));
     segmentSet.removeUncoveredSegments(state.logs.values());
     Checkpoint checkpoint =
@@ -215,7 +260,10 @@ final class CheckpointWriter {
             producerFiles.toStored(),
             tailFrames,
             viewStoredLogs(logs));
-    int checkpointFileBytes = checkpoint.writeCopies(disk);
+    int checkpointFileBytes = checkpoint.writeTemporaryCopies(disk);
+    isCommitting = true;
+    Checkpoint.commitTemporaryCopies(disk);
+    isCommitting = false;
     writtenBytes += (long) Checkpoint.FILE_NAMES.size() * checkpointFileBytes;
 
     Result result =
@@ -284,6 +332,7 @@ final class CheckpointWriter {
       int number, SortedMap<PartitionId, LogState> logs, List<WalFrame> frames, FrameReader reader)
       throws IOException {
     try (SegmentWriter writer = new SegmentWriter(disk, number, indexIntervalBytes, window)) {
+      writer.limitDiskUsage(minFreeBytes);
       if (frames.stream().mapToLong(WalFrame::getDiskBytes).sum() >= minOverlapBytes) {
         if (spareWindow == null) {
           spareWindow = UncachedReader.allocateAlignedBuffer(window.capacity());

@@ -3,6 +3,7 @@ package io.quorumlog.storage.engine;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.DiskFullException;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
@@ -11,13 +12,17 @@ import io.quorumlog.runtime.Worker;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.cleaner.CleanerScheduler;
 import io.quorumlog.storage.cleaner.CompactionRequest;
+import io.quorumlog.storage.cleaner.ProducerRebuildRequest;
 import io.quorumlog.storage.cleaner.RangePatch;
 import io.quorumlog.storage.cleaner.SegmentCleaner;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.state.StoreState;
 import io.quorumlog.storage.wal.SyncedFrame;
 import io.quorumlog.storage.wal.WalCursor;
+import io.quorumlog.storage.wal.WalFrame;
 import io.quorumlog.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +30,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when to write a checkpoint, runs it on a worker and retires the files that it makes
@@ -44,6 +51,12 @@ final class Checkpointer {
 
     /** Calls {@code onClosed} once no read that was planned so far needs the named files. */
     void closeFiles(List<String> names, Runnable onClosed);
+
+    /** Returns a copy of the state of all logs, as replaying the whole WAL would produce it. */
+    StoreState copyState();
+
+    /** Runs when a checkpoint has found no disk space. */
+    void handleFullDisk();
   }
 
   /**
@@ -67,11 +80,20 @@ final class Checkpointer {
   /** A {@code TailIndex} entry with its spare capacity, and its share of the worker's copy. */
   private static final int INDEX_BYTES_PER_BATCH = 64;
 
+  /** A disk that fails this many checkpoints in a row, and is not full, halts the node. */
+  private static final int MAX_FAILURE_COUNT = 4;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
+
   private enum Phase {
     IDLE,
     APPENDING_HIGH_WATERMARKS,
     AWAITING_SYNC,
     WRITING,
+    /** A checkpoint has failed, and the worker has discarded its state. */
+    AWAITING_RETRY,
+    /** The event loop's state replaces the worker's as soon as it is that at the end of a frame. */
+    AWAITING_SNAPSHOT,
     CLOSED
   }
 
@@ -107,6 +129,12 @@ final class Checkpointer {
   private @Nullable Timer timer;
   private boolean isEarlyCheckpointScheduled;
 
+  /** The state at {@link #awaitedPosition}, if the next checkpoint cannot replay the WAL. */
+  private @Nullable StoreState snapshot;
+
+  private int failureCount;
+  private boolean isDiskFullLogged;
+
   /**
    * Confined to the worker: the recovered checkpoint until the first use creates the writer from
    * it.
@@ -114,6 +142,8 @@ final class Checkpointer {
   private @Nullable Checkpoint recoveredCheckpoint;
 
   private @Nullable CheckpointWriter writer;
+
+  /** Null from a failed checkpoint until the next successful one. */
   private @Nullable SegmentCleaner cleaner;
 
   Checkpointer(
@@ -162,13 +192,35 @@ final class Checkpointer {
     requestEarlyCheckpoint();
   }
 
+  /** Also publishes the result of an earlier request, so the caller repeats it until then. */
+  void requestProducerRebuild(
+      PartitionId partitionId, int lostSpillNumber, boolean skipsUnreadableBatches) {
+    var request =
+        new ProducerRebuildRequest(lostSpillNumber, clock.getMillis(), skipsUnreadableBatches);
+    cleanerScheduler.submitRequest(current -> current.requestProducerRebuild(partitionId, request));
+    if (hasCleanerChanges) {
+      requestEarlyCheckpoint();
+    }
+  }
+
+  void requestFullProducerMerge() {
+    cleanerScheduler.submitRequest(SegmentCleaner::requestFullProducerMerge);
+  }
+
+  Worker getWorker() {
+    return worker;
+  }
+
   /** Reports whether {@code patch} was applied, once a checkpoint has published the result. */
   void applyPatch(RangePatch patch, Consumer<Boolean> callback) {
     if (phase == Phase.CLOSED) {
       return;
     }
     worker.submit(
-        () -> getCleaner().applyPatch(patch),
+        () -> {
+          SegmentCleaner current = getCleaner();
+          return current != null && current.applyPatch(patch);
+        },
         isApplied -> {
           if (isApplied) {
             hasCleanerChanges = true;
@@ -178,7 +230,10 @@ final class Checkpointer {
             callback.accept(false);
           }
         },
-        runtime::halt);
+        error -> {
+          LOG.warn("Cannot patch partition {}: {}", patch.partitionId(), error.toString());
+          callback.accept(false);
+        });
   }
 
   void countAppendedBatch() {
@@ -243,6 +298,12 @@ final class Checkpointer {
       batchGrowth.startCheckpoint();
       listener.appendHighWatermarks(this::awaitSync);
     }
+    if (phase == Phase.AWAITING_SNAPSHOT && wal.finishFrame()) {
+      phase = Phase.AWAITING_SYNC;
+      awaitedPosition = wal.getAppendedPosition();
+      snapshot = listener.copyState();
+      hasCleanerChanges = true;
+    }
     WalCursor end = wal.getSyncedCursor();
     if (phase == Phase.AWAITING_SYNC && end.position() >= awaitedPosition) {
       phase = end.equals(lastWalStart) && !hasCleanerChanges ? Phase.IDLE : Phase.WRITING;
@@ -257,15 +318,10 @@ final class Checkpointer {
         long nowMillis = clock.getMillis();
         List<Runnable> callbacks = List.copyOf(nextCheckpointCallbacks);
         nextCheckpointCallbacks.clear();
-        List<SyncedFrame> knownFrames = wal.drainFramesWithHeaders();
         worker.submit(
-            () -> {
-              CheckpointWriter.Result result = getWriter().advanceTo(end, knownFrames, nowMillis);
-              getCleaner().recordCheckpoint(result.cost());
-              return result;
-            },
+            planCheckpoint(end, nowMillis),
             result -> applyCheckpoint(result, callbacks),
-            runtime::halt);
+            error -> handleFailure(error, callbacks));
       }
     }
     if (end.position() > lastWalStart.position()) {
@@ -287,6 +343,82 @@ final class Checkpointer {
         },
         _ -> onClosed.run(),
         runtime::halt);
+  }
+
+  private Worker.Task<CheckpointWriter.Result> planCheckpoint(WalCursor end, long nowMillis) {
+    List<SyncedFrame> knownFrames = wal.drainFramesWithHeaders();
+    StoreState state = snapshot;
+    List<WalFrame> frames = state == null ? List.of() : wal.copyFrames();
+    snapshot = null;
+    return () -> {
+      CheckpointWriter current = getWriter();
+      CheckpointWriter.Result result;
+      try {
+        if (state == null) {
+          result = current.advanceTo(end, knownFrames, nowMillis);
+        } else {
+          current.replaceState(state);
+          result = current.writeCheckpoint(frames, end, nowMillis);
+        }
+      } catch (IOException e) {
+        discardWorkerState(current, e);
+        throw e;
+      }
+      if (cleaner == null) {
+        cleaner = createCleaner(current);
+      }
+      cleaner.recordCheckpoint(result.cost());
+      return result;
+    };
+  }
+
+  /**
+   * Runs on the worker. A failure here leaves the files in an unknown state, and halts the node.
+   */
+  private void discardWorkerState(CheckpointWriter current, IOException failure) {
+    SegmentCleaner abandoned = cleaner;
+    cleaner = null;
+    try {
+      if (abandoned != null) {
+        abandoned.close();
+      }
+      current.discardOutput(failure);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * The WAL still holds everything, and the event loop knows its entries even where its sectors are
+   * damaged. The delay is random, so that brokers on one file system take turns with its space.
+   */
+  private void handleFailure(IOException error, List<Runnable> callbacks) {
+    boolean isDiskFull = error instanceof DiskFullException;
+    if (!isDiskFull && ++failureCount == MAX_FAILURE_COUNT) {
+      runtime.halt(error);
+      return;
+    }
+    if (!isDiskFull || !isDiskFullLogged) {
+      LOG.warn("A checkpoint has failed and will be repeated: {}", error.toString());
+    }
+    isDiskFullLogged |= isDiskFull;
+    runtime.countEvent("storage.checkpoint_failed");
+    nextCheckpointCallbacks.addAll(callbacks);
+    if (phase == Phase.CLOSED) {
+      return;
+    }
+    phase = Phase.AWAITING_RETRY;
+    if (isDiskFull) {
+      listener.handleFullDisk();
+    }
+    loop.schedule(
+        loop.getRandom().nextLong(MIN_INTERVAL_NANOS / 4, MIN_INTERVAL_NANOS),
+        () -> {
+          if (phase == Phase.AWAITING_RETRY) {
+            phase = Phase.AWAITING_SNAPSHOT;
+            startIfDue();
+          }
+        });
   }
 
   private void awaitSync() {
@@ -321,17 +453,25 @@ final class Checkpointer {
       Checkpoint checkpoint = Objects.requireNonNull(recoveredCheckpoint);
       StoreState state = checkpoint.createState();
       writer = new CheckpointWriter(disk, settings, runtime.getMemoryBudget(), checkpoint, state);
-      cleaner =
-          new SegmentCleaner(
-              runtime, disk, settings, state, writer.getSegmentSet(), writer.getProducerFiles());
+      cleaner = createCleaner(writer);
       recoveredCheckpoint = null;
     }
     return writer;
   }
 
-  private SegmentCleaner getCleaner() {
+  private SegmentCleaner createCleaner(CheckpointWriter current) {
+    return new SegmentCleaner(
+        runtime,
+        disk,
+        settings,
+        current.getState(),
+        current.getSegmentSet(),
+        current.getProducerFiles());
+  }
+
+  private @Nullable SegmentCleaner getCleaner() {
     getWriter();
-    return Objects.requireNonNull(cleaner);
+    return cleaner;
   }
 
   private void handleCleanerStep(SegmentCleaner.Step step) {
@@ -355,6 +495,8 @@ final class Checkpointer {
       return;
     }
     runtime.countEvent("storage.checkpoint_written");
+    failureCount = 0;
+    isDiskFullLogged = false;
     lastCheckpointFileBytes = result.checkpointFileBytes();
     wal.applyCheckpoint(result.checkpoint().walStart(), result.checkpoint().tailFrames());
     producerGrowth.finishCheckpoint();
@@ -393,6 +535,9 @@ final class Checkpointer {
           return true;
         },
         _ -> requestCleaning(),
-        runtime::halt);
+        error -> {
+          LOG.warn("Some of {} remain until the next start: {}", names, error.toString());
+          requestCleaning();
+        });
   }
 }

@@ -82,6 +82,13 @@ final class DiskSpaceMonitor {
     }
   }
 
+  /** Measures again, because a write has found no space. */
+  void handleFailedWrite() {
+    if (!isPolling && !isNearlyFull) {
+      pollUsableBytes();
+    }
+  }
+
   void close() {
     isClosed = true;
   }

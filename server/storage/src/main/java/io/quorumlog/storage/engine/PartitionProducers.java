@@ -142,6 +142,10 @@ final class PartitionProducers {
   int applyCheckpoint(SpillState spill, long expiryCutoffMillis) {
     // Storing even an unchanged reference marks a G1 card, which the next collection scans.
     if (!state.spill.equals(spill)) {
+      if (state.hasLostProducers()) {
+        // The files may have been rebuilt, after which a running lookup's result would be trusted.
+        removalCount++;
+      }
       state.spill = spill;
     }
     int visitedCount = 0;

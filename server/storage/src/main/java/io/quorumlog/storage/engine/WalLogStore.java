@@ -15,6 +15,7 @@ import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.segment.Segment;
+import io.quorumlog.storage.state.StoreState;
 import io.quorumlog.storage.state.WalEntry;
 import io.quorumlog.storage.wal.WriteAheadLog;
 import java.io.IOException;
@@ -128,13 +129,14 @@ public final class WalLogStore implements LogStore {
             readWorker,
             wal::getDiskBytesSinceCheckpoint,
             this::handleDiskSpace);
+    wal.setDiskFullListener(diskSpace::handleFailedWrite);
     recovered
         .state()
         .logs
         .forEach(
             (partitionId, state) ->
                 logs.put(partitionId, new WalPartitionLog(this, wal, partitionId, state)));
-    this.scrubber = new Scrubber(loop, settings, coldReader, logs);
+    this.scrubber = new Scrubber(loop, settings, recovered.disk(), checkpointer, coldReader, logs);
     this.hasUnacknowledgedLoss = recovered.state().hasUnacknowledgedLoss;
     this.hasLostSyncedData =
         hasUnacknowledgedLoss
@@ -389,6 +391,8 @@ public final class WalLogStore implements LogStore {
 
   private void handleDiskSpace() {
     if (diskSpace.isNearlyFull()) {
+      // With these gone, a checkpoint frees as much WAL as it copies.
+      wal.deleteSpareFiles();
       // Only a checkpoint frees the space of deleted batches.
       checkpointer.requestCheckpoint();
       checkpointer.requestCleaning();
@@ -437,9 +441,9 @@ public final class WalLogStore implements LogStore {
       // A merged file no longer shows what its inputs had lost, so no lookup may precede the marks.
       for (CheckpointWriter.LogResult logResult : result.logs()) {
         WalPartitionLog log =
-            logResult.hasLostProducers() ? logs.get(logResult.partitionId()) : null;
+            logResult.lostSpillNumber() > 0 ? logs.get(logResult.partitionId()) : null;
         if (log != null) {
-          log.applyProducerLoss(result);
+          log.markProducerLoss(logResult.lostSpillNumber());
         }
       }
       producerLookup.setSpilledProducers(result.checkpoint().spilledProducers());
@@ -468,6 +472,24 @@ public final class WalLogStore implements LogStore {
     @Override
     public void closeFiles(List<String> names, Runnable onClosed) {
       coldReader.closeFiles(names, () -> producerLookup.closeFiles(onClosed));
+    }
+
+    @Override
+    public StoreState copyState() {
+      StoreState state = new StoreState();
+      state.hasUnacknowledgedLoss = hasUnacknowledgedLoss;
+      logs.forEach(
+          (partitionId, log) -> {
+            if (log.isStored()) {
+              state.logs.put(partitionId, log.copyState());
+            }
+          });
+      return state;
+    }
+
+    @Override
+    public void handleFullDisk() {
+      diskSpace.handleFailedWrite();
     }
 
     /** Starts at a random log, so that the same partitions do not always lose their producers. */

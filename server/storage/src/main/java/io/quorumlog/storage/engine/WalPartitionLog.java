@@ -53,9 +53,6 @@ final class WalPartitionLog implements PartitionLog {
   /** The WAL position after the last deleted batch. No spill below it includes that batch. */
   private long restorePosition;
 
-  /** Whether a repair has given up lost producers since the last reset. */
-  private boolean acceptsProducerLoss;
-
   /** Shared by all compactions that were requested since the last cancellation, if any. */
   private @Nullable CompactionPermit compactionPermit;
 
@@ -85,7 +82,7 @@ final class WalPartitionLog implements PartitionLog {
             store.getProducerLookup(),
             partitionId,
             state,
-            this::markProducerLoss);
+            () -> markProducerLoss(state.spill.firstFileNumber()));
     this.isStored = recoveredState != null;
     this.resetPosition = wal.getAppendedPosition();
     this.loggedHighWatermark = state.highWatermark;
@@ -290,7 +287,6 @@ final class WalPartitionLog implements PartitionLog {
     applyMutation(WalEntry.Type.RESET, startOffset);
     resetPosition = wal.getAppendedPosition();
     loggedHighWatermark = startOffset;
-    acceptsProducerLoss = false;
     producers.handleRemoval();
     reader.handleReset();
   }
@@ -342,15 +338,18 @@ final class WalPartitionLog implements PartitionLog {
 
   @Override
   public void markReadable() {
-    if (getDamage() == Damage.UNREADABLE_RANGE) {
-      if (state.hasLostProducers()) {
-        LOG.error(
-            "Partition {} forgets some idle producers, because no other replica is in sync",
-            partitionId);
-        acceptsProducerLoss = true;
-      }
+    if (state.hasUnreadableRange) {
       applyMutation(WalEntry.Type.REPAIRED, 0);
       repairPosition = wal.getAppendedPosition();
+    }
+  }
+
+  @Override
+  public void requestProducerRebuild(boolean skipsUnreadableBatches) {
+    if (state.hasLostProducers() && (skipsUnreadableBatches || !state.hasUnreadableRange)) {
+      store
+          .getCheckpointer()
+          .requestProducerRebuild(partitionId, state.lostSpillNumber, skipsUnreadableBatches);
     }
   }
 
@@ -377,6 +376,13 @@ final class WalPartitionLog implements PartitionLog {
 
   PartitionProducers getProducers() {
     return producers;
+  }
+
+  /** Returns a copy of the state without the cached batches that are in segments. */
+  LogState copyState() {
+    LogState copy = LogState.fromStored(state.toStored(partitionId));
+    copy.tail.removeFirst(copy.tail.findBatch(copy.getCheckpointedOffset()));
+    return copy;
   }
 
   boolean isStored() {
@@ -447,19 +453,13 @@ final class WalPartitionLog implements PartitionLog {
         stored.hasExpiredProducers() ? result.producerCutoffMillis() : Long.MIN_VALUE);
   }
 
-  /** Adopts a loss of producer state that the checkpoint worker has found. */
-  void applyProducerLoss(CheckpointWriter.Result result) {
-    if (Math.max(resetPosition, repairPosition) <= result.checkpoint().walStart().position()) {
-      markProducerLoss();
-    }
-  }
-
-  private void markProducerLoss() {
-    if (!state.hasLostProducers() && !state.spill.isEmpty() && !acceptsProducerLoss) {
-      LOG.error(
-          "Partition {} has lost producer state and must be copied from another replica",
-          partitionId);
-      applyMutation(WalEntry.Type.LOST_PRODUCERS, state.spill.firstFileNumber());
+  /** Marks the loss, unless the log no longer depends on the files of {@code lostSpillNumber}. */
+  void markProducerLoss(int lostSpillNumber) {
+    if (!state.spill.isEmpty()
+        && state.spill.firstFileNumber() <= lostSpillNumber
+        && !state.hasLostProducers()) {
+      LOG.error("Partition {} has lost producer state, which must be repaired", partitionId);
+      applyMutation(WalEntry.Type.LOST_PRODUCERS, lostSpillNumber);
       store.reportDamage(partitionId);
     }
   }

@@ -21,6 +21,10 @@ public record ProducerFile(
         new Segment(-number - 1, number, number, indexFileOffset, blockCount));
   }
 
+  public ProducerFile withLastSpillNumber(int spillNumber) {
+    return new ProducerFile(number, spillNumber, indexFileOffset, blockCount, maxAppendMillis);
+  }
+
   /** Returns whether this file's entries for a partition belong to its log with {@code spill}. */
   public boolean isValidFor(SpillState spill) {
     return lastSpillNumber >= spill.firstFileNumber();

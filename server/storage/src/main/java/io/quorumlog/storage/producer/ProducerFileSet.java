@@ -53,10 +53,7 @@ public final class ProducerFileSet {
       List<StoredProducer> producers = log.producers.extractCommitted(log.highWatermark);
       for (StoredProducer producer : producers) {
         writer.addEntry(entry.getKey(), producer);
-        int slot = SpilledProducers.getSlot(producer.producerId());
-        if (Long.compareUnsigned(producer.producerId(), maxProducerIds[slot]) >= 0) {
-          maxProducerIds[slot] = producer.producerId() + 1;
-        }
+        SpilledProducers.includeProducer(maxProducerIds, producer.producerId());
       }
       if (!producers.isEmpty()) {
         log.spill =
@@ -64,6 +61,17 @@ public final class ProducerFileSet {
       }
     }
     files.add(writer.finishFile(number));
+  }
+
+  /** Adds {@code file} as the newest. {@code fileMaxProducerIds} bounds the ids in it. */
+  public void addFile(ProducerFile file, long[] fileMaxProducerIds) {
+    maxProducerIds = Arrays.copyOf(toStored().maxProducerIds(), SpilledProducers.SLOT_COUNT);
+    for (long bound : fileMaxProducerIds) {
+      if (bound != 0) {
+        SpilledProducers.includeProducer(maxProducerIds, bound - 1);
+      }
+    }
+    files.add(file);
   }
 
   /** Removes the files in which every producer last wrote before {@code cutoffMillis}. */

@@ -13,7 +13,7 @@ import java.util.List;
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
 public record SpilledProducers(List<ProducerFile> files, long[] maxProducerIds) {
   public static final SpilledProducers NONE = new SpilledProducers(List.of(), new long[0]);
-  static final int SLOT_COUNT = 1024;
+  public static final int SLOT_COUNT = 1024;
 
   public SpilledProducers {
     if (maxProducerIds.length != (files.isEmpty() ? 0 : SLOT_COUNT)) {
@@ -28,7 +28,15 @@ public record SpilledProducers(List<ProducerFile> files, long[] maxProducerIds) 
         && Long.compareUnsigned(producerId, maxProducerIds[getSlot(producerId)]) < 0;
   }
 
-  static int getSlot(long producerId) {
+  /** Raises the bound in {@code maxProducerIds} that covers {@code producerId}. */
+  public static void includeProducer(long[] maxProducerIds, long producerId) {
+    int slot = getSlot(producerId);
+    if (Long.compareUnsigned(producerId, maxProducerIds[slot]) >= 0) {
+      maxProducerIds[slot] = producerId + 1;
+    }
+  }
+
+  private static int getSlot(long producerId) {
     return (int) (producerId >>> Integer.SIZE) & (SLOT_COUNT - 1);
   }
 }

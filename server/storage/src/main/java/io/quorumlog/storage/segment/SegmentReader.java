@@ -214,6 +214,26 @@ public final class SegmentReader implements Closeable {
     return slice;
   }
 
+  /**
+   * Returns the base offset of the first readable block of {@code partitionId} in {@code segment}
+   * that ends above {@code fromOffset}, or -1.
+   */
+  public long findIntactOffset(Segment segment, PartitionId partitionId, long fromOffset)
+      throws IOException {
+    for (SegmentBlock block : readIndex(segment)) {
+      if (block != null
+          && block.partitionId().equals(partitionId)
+          && block.endOffset() > fromOffset) {
+        try {
+          return readBlock(segment, block).getLong(BatchHeader.BASE_OFFSET);
+        } catch (DamagedDataException _) {
+          // A later block may be intact.
+        }
+      }
+    }
+    return -1;
+  }
+
   /** Returns all index entries of {@code segment}, with null in place of damaged ones. */
   public List<@Nullable SegmentBlock> readIndex(Segment segment) throws IOException {
     List<@Nullable SegmentBlock> blocks = new ArrayList<>();

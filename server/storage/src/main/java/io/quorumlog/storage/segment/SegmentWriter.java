@@ -3,6 +3,7 @@ package io.quorumlog.storage.segment;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
+import io.quorumlog.runtime.DiskFullException;
 import io.quorumlog.storage.file.FileNames;
 import java.io.Closeable;
 import java.io.IOException;
@@ -23,6 +24,8 @@ public final class SegmentWriter implements Closeable {
 
   private static final int SYNC_INTERVAL_BYTES = 8 * MAX_WRITE_BYTES;
 
+  private static final long MAX_UNTOUCHED_BYTES = 16 * MAX_WRITE_BYTES;
+
   private final Disk disk;
   private final DiskFile file;
   private final int checkpointNumber;
@@ -41,6 +44,9 @@ public final class SegmentWriter implements Closeable {
   private int bufferedBytes;
 
   private long writtenBytes;
+
+  /** The free space that this file must not take. */
+  private long untouchedBytes;
 
   /** The open block: its partition, or null if there is none, and its batches so far. */
   private @Nullable PartitionId blockPartitionId;
@@ -91,6 +97,17 @@ public final class SegmentWriter implements Closeable {
     blockSizeBytes += piece.remaining();
     blockChecksum.update(piece);
     isBlockDamaged |= isDamaged;
+  }
+
+  /**
+   * Makes this file fail with a {@link DiskFullException} shortly before the file system is full,
+   * which would stall the WAL and the metadata log of every node that shares it.
+   *
+   * @param reserveBytes the value of {@code log.disk.min.free.bytes}
+   */
+  public void limitDiskUsage(long reserveBytes) throws IOException {
+    untouchedBytes =
+        Math.min(MAX_UNTOUCHED_BYTES, Math.min(reserveBytes / 16, disk.getUsableBytes() / 4));
   }
 
   /** Overlaps writing with assembly. {@code spareWindow} must have the size of the window. */
@@ -167,6 +184,12 @@ public final class SegmentWriter implements Closeable {
   }
 
   private void writePages(long fileOffset, ByteBuffer pages) throws IOException {
+    if (untouchedBytes > 0 && disk.getUsableBytes() - pages.capacity() < untouchedBytes) {
+      throw new DiskFullException(
+          "No space left on device: %s would leave less than %d bytes free in %s"
+              .formatted(
+                  FileNames.getSegmentFileName(checkpointNumber), untouchedBytes, disk.getPath()));
+    }
     for (int index = 0; index < pages.capacity(); index += MAX_WRITE_BYTES) {
       file.write(
           fileOffset + index,

@@ -188,10 +188,7 @@ public final class LogState {
       }
       case LOST_TAIL -> hasLostTail = true;
       case UNREADABLE_RANGE -> hasUnreadableRange = true;
-      case REPAIRED -> {
-        hasUnreadableRange = false;
-        lostSpillNumber = 0;
-      }
+      case REPAIRED -> hasUnreadableRange = false;
       case LOST_PRODUCERS -> lostSpillNumber = Math.max(lostSpillNumber, (int) value);
       case DELETED_BATCH -> {}
       case DELETE, LOSS_ACKNOWLEDGED ->

@@ -187,6 +187,16 @@ public final class ProducerHistory {
     return getEndOffset(getBatchCount() - 1);
   }
 
+  /** Returns the end of the last batch that ends at or below {@code maxOffset}, or -1. */
+  long findLastEndOffset(long maxOffset) {
+    for (int index = getBatchCount() - 1; index >= 0; index--) {
+      if (getEndOffset(index) <= maxOffset) {
+        return getEndOffset(index);
+      }
+    }
+    return -1;
+  }
+
   /** Requires {@link #ensureFreeCapacity}. */
   public void addBatch(ByteBuf batches, int batchIndex, long nowMillis) {
     int base = getArrayIndex(getBatchCount());
@@ -210,10 +220,18 @@ public final class ProducerHistory {
   }
 
   /**
-   * Writes what {@link #addBatch} reads, for each batch that ends at or below {@code endOffset}.
+   * Writes what {@link #addBatch} reads, for each batch that ends at or below {@code endOffset} and
+   * is not obsolete. Those batches must be committed.
    */
   void writeHeaders(long endOffset, ByteBuf output) {
-    for (int index = 0; index < getBatchCount() && getEndOffset(index) <= endOffset; index++) {
+    ProducerHistory part = fromStored(toStored());
+    part.truncateTo(endOffset);
+    part.removeObsoleteBatches(endOffset);
+    part.writeAllHeaders(output);
+  }
+
+  private void writeAllHeaders(ByteBuf output) {
+    for (int index = 0; index < getBatchCount(); index++) {
       int headerIndex = output.writerIndex();
       output
           .writeZero(BatchHeader.SIZE_BYTES)

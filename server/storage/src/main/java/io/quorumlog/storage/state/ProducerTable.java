@@ -13,9 +13,13 @@ import org.jspecify.annotations.Nullable;
 /** The idempotent producers of one partition, as far as they are in memory. */
 public final class ProducerTable {
 
-  /** Bounds the result of {@link #encodeHeaders} to about 300 KB, or 1,000 busy producers. */
+  /**
+   * The result of {@link #encodeHeaders} ends after this many headers, or after {@link
+   * #MIN_ENCODED_PRODUCER_COUNT} producers if that is later. It then has at most 1.3 MB.
+   */
   public static final int MAX_ENCODED_COUNT = 5000;
 
+  private static final int MIN_ENCODED_PRODUCER_COUNT = 1000;
   private static final int MAX_ENCODED_BYTES = MAX_ENCODED_COUNT * BatchHeader.SIZE_BYTES;
 
   private final ProducerArena producers = new ProducerArena();
@@ -70,10 +74,14 @@ public final class ProducerTable {
   public byte[] encodeHeaders(long endOffset) {
     List<ProducerHistory> histories = new ArrayList<>();
     producers.forEach(histories::add);
-    histories.sort(Comparator.comparingLong(ProducerHistory::getLastEndOffset).reversed());
+    histories.removeIf(history -> history.findLastEndOffset(endOffset) < 0);
+    histories.sort(
+        Comparator.comparingLong((ProducerHistory history) -> history.findLastEndOffset(endOffset))
+            .reversed());
     ByteBuf headers = Unpooled.buffer();
     for (int index = 0;
-        index < histories.size() && headers.writerIndex() < MAX_ENCODED_BYTES;
+        index < histories.size()
+            && (index < MIN_ENCODED_PRODUCER_COUNT || headers.writerIndex() < MAX_ENCODED_BYTES);
         index++) {
       histories.get(index).writeHeaders(endOffset, headers);
     }

@@ -39,13 +39,13 @@ public final class TimestampScan {
   public static TimestampScan forMaximum(LogState log) {
     long lowerBoundMillis = 0;
     for (Extent extent : log.extents) {
-      if (extent.startOffset() >= log.startOffset) {
+      if (isRetained(log, extent.startOffset())) {
         lowerBoundMillis = Math.max(lowerBoundMillis, extent.maxTimestampMillis());
       }
     }
     int committedCount = log.tail.findBatch(log.highWatermark);
     for (int index = 0; index < committedCount; index++) {
-      if (log.tail.getPreviousEndOffset(index) >= log.startOffset) {
+      if (isRetained(log, log.tail.getPreviousEndOffset(index))) {
         lowerBoundMillis = Math.max(lowerBoundMillis, log.tail.getMaxTimestamp(index));
       }
     }
@@ -78,6 +78,11 @@ public final class TimestampScan {
       }
       batchIndex += batch.sizeInBytes();
     }
+  }
+
+  /** A range that begins at the start offset may hold a batch that begins below it. */
+  private static boolean isRetained(LogState log, long rangeStartOffset) {
+    return log.startOffset == 0 || rangeStartOffset > log.startOffset;
   }
 
   private void scanRecords(RecordBatch batch, ByteBuf batchBytes) {

@@ -82,6 +82,12 @@ public final class FrameWriter {
     unsyncedBufferCount = 0;
   }
 
+  /** Forgets a frame whose write failed, so that it can be added again at {@code fileOffset}. */
+  void rewindTo(long fileOffset) {
+    bufferFileOffset = fileOffset;
+    bufferedBytes = 0;
+  }
+
   private int allocateSector() throws IOException {
     if (bufferedBytes == buffer.capacity()) {
       flushBuffer();

@@ -3,6 +3,7 @@ package io.quorumlog.storage.wal;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
+import io.quorumlog.runtime.DiskFullException;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.file.FileNames;
 import java.io.Closeable;
@@ -64,14 +65,20 @@ public final class WalFileWriter implements Closeable {
     disk.syncDirectory();
   }
 
-  /** Writes and syncs one frame with the remaining bytes of {@code sources}. */
+  /**
+   * Writes and syncs one frame with the remaining bytes of {@code sources}. After a {@link
+   * DiskFullException}, only the same bytes may be written next, because some of their sectors may
+   * be in the file.
+   */
   public WalFrame writeFrame(List<ByteBuffer> sources, long sizeBytes) throws IOException {
     if (frameWriter == null || cursor.fileOffset() >= maxFileBytes) {
       frameWriter = startNextFile();
     }
     long frameBytes = WalSector.roundUpToPage(WalSector.getEncodedBytes(sizeBytes));
     allocateSpace(cursor.fileOffset() + frameBytes, frameBytes);
-    WalFrame frame = frameWriter.addFrame(cursor.position(), sources);
+    frameWriter.rewindTo(cursor.fileOffset());
+    WalFrame frame =
+        frameWriter.addFrame(cursor.position(), sources.stream().map(ByteBuffer::slice).toList());
     frameWriter.syncFile();
     cursor = frame.getEndCursor();
     return frame;
@@ -91,6 +98,13 @@ public final class WalFileWriter implements Closeable {
       }
     }
     return surplusNames;
+  }
+
+  /** Deletes the files that were kept for reuse. */
+  public void deleteSpareFiles() throws IOException {
+    while (!spareGenerations.isEmpty()) {
+      disk.deleteFile(FileNames.getFrameFileName(spareGenerations.remove()));
+    }
   }
 
   @Override
@@ -130,7 +144,8 @@ public final class WalFileWriter implements Closeable {
         Math.min(
             Math.clamp(frameEndOffset, MIN_GROWTH_BYTES, MAX_GROWTH_BYTES),
             Math.max(0, maxFileBytes - frameEndOffset));
-    allocatedBytes = WalSector.roundUpToPage(frameEndOffset + growthBytes + WalSector.PAGE_BYTES);
+    long newSizeBytes =
+        WalSector.roundUpToPage(frameEndOffset + growthBytes + WalSector.PAGE_BYTES);
     WalSector sectors = new WalSector(buffer);
     for (int index = 0; index < buffer.capacity(); index += WalSector.SIZE_BYTES) {
       sectors.fillWithZeros(index);
@@ -139,11 +154,12 @@ public final class WalFileWriter implements Closeable {
     // that are much larger than the frames make each sync an eighth more expensive.
     long writeBytes =
         Math.min(buffer.capacity(), Math.max(MIN_FILL_BYTES, Long.highestOneBit(frameBytes)));
-    for (long offset = frameEndOffset; offset < allocatedBytes; ) {
-      long endOffset = Math.min(allocatedBytes, (offset / writeBytes + 1) * writeBytes);
+    for (long offset = frameEndOffset; offset < newSizeBytes; ) {
+      long endOffset = Math.min(newSizeBytes, (offset / writeBytes + 1) * writeBytes);
       file.write(offset, buffer.slice(0, (int) (endOffset - offset)));
       offset = endOffset;
     }
     file.sync();
+    allocatedBytes = newSizeBytes;
   }
 }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.runtime.DiskFullException;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
@@ -14,6 +15,7 @@ import io.quorumlog.storage.state.WalEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,8 @@ public final class WriteAheadLog {
   /** A frame's headers stay in memory if the frame is at least this many times larger. */
   private static final int MIN_FRAME_TO_HEADERS_RATIO = 16;
 
+  private static final long DISK_FULL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final Worker syncWorker;
@@ -32,6 +36,7 @@ public final class WriteAheadLog {
   private final WalBuffer buffer;
   private final long maxUnsyncedBytes;
   private final Runnable onSynced;
+  private Runnable diskFullListener = () -> {};
   private final ByteBuf entryHeader =
       Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(WalEntry.HEADER_BYTES));
 
@@ -49,6 +54,12 @@ public final class WriteAheadLog {
   /** When the running sync started, or 0. It stays set after an error, so no other sync starts. */
   private long syncStartNanos;
 
+  /** The end of the frame that the running or the last sync writes. */
+  private long submittedPosition;
+
+  /** Set while that frame waits for disk space. */
+  private @Nullable DiskFullException diskFullError;
+
   private long lastSyncNanos;
   private boolean isClosed;
 
@@ -65,6 +76,7 @@ public final class WriteAheadLog {
     this.syncWorker = loop.createWorker("wal-sync");
     this.fileWriter = fileWriter;
     this.syncedCursor = end;
+    this.submittedPosition = end.position();
     int cacheBytes =
         runtime
             .getMemoryBudget()
@@ -73,6 +85,11 @@ public final class WriteAheadLog {
     this.maxUnsyncedBytes = cacheBytes / 2;
     this.onSynced = onSynced;
     this.frames = new ArrayList<>(frames);
+  }
+
+  /** Sets the task that runs whenever a frame finds no disk space. That frame is written later. */
+  public void setDiskFullListener(Runnable listener) {
+    diskFullListener = listener;
   }
 
   /** Appends an entry without a payload. */
@@ -133,6 +150,28 @@ public final class WriteAheadLog {
     startSyncIfRequested();
   }
 
+  /** Requests a sync, and returns whether a frame ends, or will end, after the last entry. */
+  public boolean finishFrame() {
+    requestSync();
+    return submittedPosition == getAppendedPosition();
+  }
+
+  /** Returns the last checkpoint's tail frames and the frames synced since. */
+  public List<WalFrame> copyFrames() {
+    return List.copyOf(frames);
+  }
+
+  /** Frees the disk space of the files that wait for reuse. */
+  public void deleteSpareFiles() {
+    syncWorker.submit(
+        () -> {
+          fileWriter.deleteSpareFiles();
+          return true;
+        },
+        _ -> {},
+        runtime::halt);
+  }
+
   /** Returns and forgets the frames whose headers are in memory, in order. */
   public List<SyncedFrame> drainFramesWithHeaders() {
     List<SyncedFrame> drained = framesWithHeaders;
@@ -161,6 +200,11 @@ public final class WriteAheadLog {
   /** Syncs all entries so far and closes the file. Later entries are never written. */
   public void close(Runnable onClosed) {
     requestSync();
+    if (diskFullError != null) {
+      // The entries cannot be synced, so the shutdown must not count as clean.
+      runtime.halt(diskFullError);
+      return;
+    }
     if (syncStartNanos != 0) {
       // Callbacks keep submission order, so this one runs after the sync has completed.
       syncWorker.submit(() -> true, _ -> close(onClosed), runtime::halt);
@@ -192,16 +236,32 @@ public final class WriteAheadLog {
     long sizeBytes = getAppendedPosition() - syncedCursor.position();
     long headerBytes = nextFrameHeaderBytes;
     nextFrameHeaderBytes = 0;
-    syncWorker.submit(
+    submittedPosition = getAppendedPosition();
+    submitFrame(
         () -> {
           FrameHeaders headers =
               headerBytes * MIN_FRAME_TO_HEADERS_RATIO <= sizeBytes
                   ? FrameHeaders.extractFrom(sources, (int) headerBytes)
                   : null;
           return new SyncedFrame(fileWriter.writeFrame(sources, sizeBytes), headers);
-        },
+        });
+  }
+
+  private void submitFrame(Worker.Task<SyncedFrame> write) {
+    diskFullError = null;
+    syncWorker.submit(
+        write,
         this::completeSync,
-        runtime::halt);
+        error -> {
+          if (error instanceof DiskFullException diskFull) {
+            diskFullError = diskFull;
+            runtime.countEvent("storage.wal_awaits_disk_space");
+            diskFullListener.run();
+            loop.schedule(DISK_FULL_RETRY_NANOS, () -> submitFrame(write));
+          } else {
+            runtime.halt(error);
+          }
+        });
   }
 
   private void completeSync(SyncedFrame synced) {

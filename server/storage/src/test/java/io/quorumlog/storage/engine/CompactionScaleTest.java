@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -61,6 +62,33 @@ class CompactionScaleTest {
     assertThat(initialBytes).isGreaterThan(6L * SEGMENT_BYTES);
     assertThat(maxSegmentBytes - initialBytes).isLessThan(SEGMENT_BYTES);
     assertLatestRecordsAreStored();
+  }
+
+  /** Each compaction frees a sixteenth of every segment, and no record is superseded. */
+  @Test
+  void keepsReserveWhilePartitionsThatShareSegmentsAreCompacted() {
+    harness.startStore();
+    int partitionCount = 16;
+    for (int second = 0; second < 100; second++) {
+      for (int partitionIndex = 0; partitionIndex < partitionCount; partitionIndex++) {
+        PartitionLog log = harness.openLog(partitionIndex);
+        appendBatch(log, new AtomicInteger((int) log.getEndOffset())::getAndIncrement);
+      }
+      harness.store.requestSync();
+      harness.simulator.runFor(Duration.ofSeconds(1));
+    }
+    harness.waitForCheckpoint();
+    harness.disk.setCapacityBytes(harness.sumFileBytes("") + (9 << 20));
+    harness.simulator.addInvariantCheck(this::measureSegments);
+    long initialBytes = harness.sumFileBytes(FileNames.SEGMENT_PREFIX);
+
+    for (int partitionIndex = 0; partitionIndex < partitionCount; partitionIndex++) {
+      harness.openLog(partitionIndex).requestCompaction(DEFAULT_POLICY);
+    }
+    harness.simulator.runFor(Duration.ofMinutes(10));
+
+    assertThat(maxSegmentBytes - initialBytes).as("extra space").isLessThan(4 << 20);
+    assertThat(harness.simulator.getEventCount("storage.log_compacted")).isEqualTo(partitionCount);
   }
 
   /** The disk has no room for the log to become half uncompacted. */
@@ -134,22 +162,25 @@ class CompactionScaleTest {
   private void appendForOneSecond(int recordCount, IntSupplier keys) {
     PartitionLog log = harness.openLog(0);
     for (int count = 0; count < recordCount; count += RECORDS_PER_BATCH) {
-      SimpleRecord[] records = new SimpleRecord[RECORDS_PER_BATCH];
-      for (int index = 0; index < records.length; index++) {
-        int key = keys.getAsInt();
-        latestOffsetsByKey.put(key, log.getEndOffset() + index);
-        records[index] =
-            new SimpleRecord(
-                1, ByteBuffer.allocate(Integer.BYTES).putInt(key).array(), new byte[VALUE_BYTES]);
-      }
-      log.appendBatches(
-          Unpooled.wrappedBuffer(
-              MemoryRecords.withRecords(log.getEndOffset(), Compression.NONE, 0, records)
-                  .buffer()));
-      log.advanceHighWatermark(log.getEndOffset());
+      appendBatch(log, keys);
     }
     harness.store.requestSync();
     harness.simulator.runFor(Duration.ofSeconds(1));
+  }
+
+  private void appendBatch(PartitionLog log, IntSupplier keys) {
+    SimpleRecord[] records = new SimpleRecord[RECORDS_PER_BATCH];
+    for (int index = 0; index < records.length; index++) {
+      int key = keys.getAsInt();
+      latestOffsetsByKey.put(key, log.getEndOffset() + index);
+      records[index] =
+          new SimpleRecord(
+              1, ByteBuffer.allocate(Integer.BYTES).putInt(key).array(), new byte[VALUE_BYTES]);
+    }
+    log.appendBatches(
+        Unpooled.wrappedBuffer(
+            MemoryRecords.withRecords(log.getEndOffset(), Compression.NONE, 0, records).buffer()));
+    log.advanceHighWatermark(log.getEndOffset());
   }
 
   private void assertLatestRecordsAreStored() {

@@ -6,14 +6,15 @@ import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.PartitionLog.Damage;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TestBatch;
-import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.wal.WalSector;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -241,17 +242,64 @@ class DamageTest {
   }
 
   @Test
-  void haltsWhenCheckpointFindsDamagedWalAndReportsLossAfterRestart() {
-    harness.simulator.allowHalts(halt -> halt.cause() instanceof DamagedDataException);
-    List<TestBatch> batches = harness.appendSynced(0, 3, 100);
+  void confinesBitFlipInSmallWalFrameOfRunningBrokerToItsPartition() {
+    harness.appendSynced(0, 3, 100);
     harness.disk.flipBit(
         harness.listPaths(FileNames.WAL_PREFIX).getLast(), WalSector.PAGE_BYTES + 50);
+    harness.openLog(0).advanceHighWatermark(3);
 
+    List<TestBatch> intact = harness.appendCheckpointed(1, 2, 100);
     harness.waitForCheckpoint();
-    assertThat(harness.machine.isRunning()).isFalse();
-    harness.startStore();
+    harness.restartAfterPowerLoss();
 
-    assertLostTail(batches.subList(0, 1));
+    assertThat(harness.damageReports).containsExactly(StoreHarness.getPartitionId(0));
+    PartitionLog damaged = harness.openLog(0);
+    assertThat(damaged.hasUnreadableRange()).isTrue();
+    assertThat(damaged.hasLostTail()).isFalse();
+    assertThat(harness.readSlice(damaged, 0, 3, 1_000).getEndOffset()).isEqualTo(1);
+    assertThat(harness.readSlice(damaged, 1, 3, 1_000)).isNull();
+    assertThat(harness.readSlice(damaged, 2, 3, 1_000).getEndOffset()).isEqualTo(3);
+    assertThat(harness.openLog(1).getDamage()).isEqualTo(Damage.NONE);
+    harness.assertContents(1, intact);
+  }
+
+  @Test
+  void keepsLostTailAndUnreadableRangeApart() {
+    harness.appendCheckpointed(0, 2, 100);
+    harness.appendSynced(0, 1, 100);
+    harness.machine.losePower();
+    harness.deleteFile(harness.listPaths(FileNames.SEGMENT_PREFIX).getFirst());
+    String walPath = harness.listPaths(FileNames.WAL_PREFIX).getLast();
+    harness.disk.flipBit(walPath, harness.disk.getWrittenBytes(walPath) - 1);
+    harness.startStore();
+    harness.restartAfterPowerLoss();
+    PartitionLog log = harness.openLog(0);
+    assertThat(log.hasLostTail()).isTrue();
+    assertThat(log.hasUnreadableRange()).isTrue();
+
+    log.setCaughtUpEpoch(log.getCaughtUpEpoch());
+
+    assertThat(log.hasLostTail()).isFalse();
+    assertThat(log.hasUnreadableRange()).isTrue();
+  }
+
+  /** A pass takes 30 s after a pause of 2 minutes, and no process runs for more than 80 s. */
+  @Test
+  void scrubberContinuesAfterRestarts() {
+    harness.setValue(StorageSettings.SCRUB_INTERVAL, 120_000);
+    harness.setValue(StorageSettings.SCRUB_BYTES_PER_SECOND, 120_000);
+    harness.appendCheckpointed(0, 7, 600_000);
+    harness.restartAfterPowerLoss();
+    String path = harness.listPaths(FileNames.SEGMENT_PREFIX).getLast();
+    harness.disk.flipBit(path, harness.disk.getSizeBytes(path) - 10_000);
+
+    for (int index = 0; index < 6; index++) {
+      harness.simulator.runFor(Duration.ofSeconds(80));
+      harness.closeStore();
+      harness.startStore();
+    }
+
+    assertThat(harness.damageReports).containsExactly(StoreHarness.getPartitionId(0));
   }
 
   private void assertLostTail(List<TestBatch> expectedPrefix) {

@@ -9,6 +9,7 @@ import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.PartitionLog.Damage;
+import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TestBatch;
@@ -44,6 +45,7 @@ final class ModelRun {
       new ArrayList<>(Collections.nCopies(PARTITION_COUNT, ModelLog.createEmpty(0)));
   private final List<Version> history = new ArrayList<>();
   private int leaderEpoch;
+  private boolean fillsDisk;
 
   ModelRun(long seed, boolean injectsDamage) {
     this.harness = new StoreHarness(seed);
@@ -61,11 +63,20 @@ final class ModelRun {
         halt -> String.valueOf(halt.cause().getMessage()).contains("injected"));
   }
 
+  /** Adds periods without free space, after which the same process continues. */
+  ModelRun withFullDisk() {
+    fillsDisk = true;
+    return this;
+  }
+
   /** Returns how often each uncommon event occurred. */
   Map<String, Long> runSteps(int stepCount) {
     history.add(new Version(0, 0, List.copyOf(models)));
     recoverStore(0);
     for (int step = 0; step < stepCount; step++) {
+      if (fillsDisk && random.nextInt(20) == 0) {
+        fillDiskTemporarily();
+      }
       int partitionIndex = random.nextInt(PARTITION_COUNT);
       int choice = random.nextInt(100);
       if (choice < 58) {
@@ -210,7 +221,10 @@ final class ModelRun {
     for (TestBatch batch : model.selectBatches(model.startOffset(), model.endOffset())) {
       assertThat(log.findEpochOfOffset(batch.getEndOffset() - 1)).isEqualTo(batch.leaderEpoch());
       if (batch.producerId() >= 0) {
-        assertThat(harness.checkSequence(log, batch)).isIn(model.listRetryAnswers(batch));
+        SequenceCheck check = harness.checkSequence(log, batch);
+        if (!log.hasLostProducers() || !(check instanceof SequenceCheck.NotInMemory)) {
+          assertThat(check).isIn(model.listRetryAnswers(batch));
+        }
       }
     }
     checkUnlessUnreadable(
@@ -266,6 +280,13 @@ final class ModelRun {
     if (log.getDamage() != Damage.UNREADABLE_RANGE || !Objects.equals(actual, failure)) {
       assertThat(actual).isEqualTo(expected);
     }
+  }
+
+  private void fillDiskTemporarily() {
+    harness.disk.setCapacityBytes(harness.sumFileBytes("") + random.nextInt(4) * 4096L);
+    harness.simulator.runFor(Duration.ofMillis(random.nextInt(12_000)));
+    harness.disk.setFull(false);
+    harness.syncStore();
   }
 
   private void crashAndRecover() {

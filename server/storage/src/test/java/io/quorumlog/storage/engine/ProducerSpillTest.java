@@ -193,6 +193,104 @@ class ProducerSpillTest {
   }
 
   @Test
+  void scrubReplacesDamagedCopyBeforeTheOtherFails() {
+    runProducers(100);
+    harness.waitForCheckpoint();
+    List<String> paths = harness.listPaths(FileNames.PRODUCERS_PREFIX);
+    harness.disk.flipBit(paths.getLast(), 10);
+
+    harness.simulator.runFor(harness.settings.get(StorageSettings.SCRUB_INTERVAL).plusMinutes(1));
+
+    assertThat(harness.listPaths(FileNames.PRODUCERS_PREFIX))
+        .hasSize(2)
+        .doesNotContainAnyElementsOf(paths);
+    harness.restartAfterPowerLoss();
+    assertRetriesAreDuplicates();
+  }
+
+  @Test
+  void keepsLossOfProducersUntilTheyAreRebuilt() {
+    runProducers(100);
+    loseProducerFiles();
+    harness.openLog(0).markReadable();
+    harness.syncStore();
+    harness.restartAfterPowerLoss();
+    assertThat(harness.openLog(0).hasLostProducers()).isTrue();
+    harness.waitForCheckpoint();
+    harness.restartAfterPowerLoss();
+    assertThat(harness.openLog(0).hasLostProducers()).isTrue();
+    assertThat(harness.openLog(0).hasUnreadableRange()).isFalse();
+
+    rebuildProducers(false);
+    harness.restartAfterPowerLoss();
+
+    assertThat(harness.openLog(0).getDamage()).isEqualTo(PartitionLog.Damage.NONE);
+    appends.removeIf(append -> append.partitionIndex() != 0);
+    assertRetriesAreDuplicates();
+  }
+
+  @Test
+  void reportsAndRepairsEveryLossOfProducers() {
+    for (int round = 0; round < 2; round++) {
+      for (int index = 0; index < 3_000; index++) {
+        harness.simulator.waitUntil("appends are accepted", harness.store::isAcceptingAppends);
+        appendBatch(0, ++producerCount, 0);
+      }
+      loseProducerFiles();
+      rebuildProducers(false);
+      assertRetriesAreDuplicates();
+    }
+
+    assertThat(harness.damageReports).hasSize(2);
+  }
+
+  @Test
+  void rebuildsProducersAroundUnreadableBatchesOnlyOnRequest() {
+    runProducers(100);
+    harness.waitForCheckpoint();
+    harness.deleteFile(harness.listPaths(FileNames.SEGMENT_PREFIX).getFirst());
+    loseProducerFiles();
+    PartitionLog log = harness.openLog(0);
+
+    log.requestProducerRebuild(false);
+    harness.waitForCheckpoint();
+    assertThat(log.hasLostProducers()).isTrue();
+    rebuildProducers(true);
+
+    assertThat(log.hasUnreadableRange()).isTrue();
+    assertThat(checkSequence(0, 1, 0)).isEqualTo(ACCEPTED);
+    appends.removeIf(
+        append ->
+            append.partitionIndex() != 0
+                || harness.readSlice(log, append.batch().baseOffset(), log.getEndOffset(), 1)
+                    == null);
+    assertThat(appends).hasSizeBetween(1, 99);
+    assertRetriesAreDuplicates();
+  }
+
+  @Test
+  void passesThousandBusyProducersToReplicaThatLacksTheirBatches() {
+    harness.setValue(StorageSettings.CACHE_BYTES, 8 << 20);
+    harness.setValue(StorageSettings.CHECKPOINT_BYTES, 32 << 20);
+    harness.restartAfterPowerLoss();
+    for (int sequence = 0; sequence < 7; sequence++) {
+      for (int producerId = 1; producerId <= 1_000; producerId++) {
+        appendBatch(0, producerId, sequence);
+      }
+    }
+    long startOffset = harness.openLog(0).getEndOffset();
+
+    byte[] headers =
+        harness.waitForResult(
+            callback -> harness.openLog(0).encodeProducerBatches(startOffset, callback));
+    harness.openLog(0).resetTo(startOffset);
+    harness.openLog(0).restoreProducerBatches(Unpooled.wrappedBuffer(headers));
+
+    appends.removeIf(append -> append.batch().baseSequence() < 2);
+    assertRetriesAreDuplicates();
+  }
+
+  @Test
   void deletesFilesOfExpiredProducers() {
     appendBatch(0, 1, 0);
     runProducers(300);
@@ -226,6 +324,25 @@ class ProducerSpillTest {
     assertThat(harness.simulator.getEventCount("storage.log_compacted")).isOne();
     assertThat(checkSequence(PARTITION_COUNT, 1, 0))
         .isEqualTo(new SequenceCheck.Duplicate(0, 1, 5));
+  }
+
+  /** Truncates all producer files, and lets a retry to partition 0 find that. */
+  private void loseProducerFiles() {
+    harness.waitForCheckpoint();
+    harness.machine.losePower();
+    harness
+        .listPaths(FileNames.PRODUCERS_PREFIX)
+        .forEach(path -> harness.disk.truncateFile(path, 0));
+    harness.startStore();
+    assertThat(harness.checkSequence(harness.openLog(0), appends.getFirst().batch()))
+        .isEqualTo(new SequenceCheck.NotInMemory());
+    assertThat(harness.openLog(0).hasLostProducers()).isTrue();
+  }
+
+  private void rebuildProducers(boolean skipsUnreadableBatches) {
+    harness.openLog(0).requestProducerRebuild(skipsUnreadableBatches);
+    harness.waitForCheckpoint();
+    assertThat(harness.openLog(0).hasLostProducers()).isFalse();
   }
 
   /** Each producer has its id from one of three broker epochs, and writes to every partition. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -20,8 +21,10 @@ class WalLogStoreModelTest {
    */
   @Test
   void recoversPrefixOfMutationsAfterAnyCrash() {
-    assertThat(runSeeds(false))
+    assertThat(runSeeds(seed -> new ModelRun(seed, false)))
         .containsOnlyKeys(
+            "storage.checkpoint_failed",
+            "storage.cleaner_failed",
             "storage.checkpoint_written",
             "storage.producer_files_merged",
             "storage.producer_lookup",
@@ -35,15 +38,23 @@ class WalLogStoreModelTest {
    */
   @Test
   void reportsDamageAndNeverServesIt() {
-    assertThat(runSeeds(true))
+    assertThat(runSeeds(seed -> new ModelRun(seed, true)))
         .containsKeys("storage.wal_damage_found", "storage.unreadable_range_found");
   }
 
-  private static Map<String, Long> runSeeds(boolean injectsDamage) {
+  @Test
+  void keepsEveryMutationWhileTheDiskFillsAndEmpties() {
+    assertThat(runSeeds(seed -> new ModelRun(seed, false).withFullDisk()))
+        .containsKeys(
+            "storage.checkpoint_failed", "storage.cleaner_failed", "storage.wal_awaits_disk_space");
+  }
+
+  private static Map<String, Long> runSeeds(IntFunction<ModelRun> runFactory) {
     Map<String, Long> eventCounts = new TreeMap<>();
     for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
       try {
-        new ModelRun(seed, injectsDamage)
+        runFactory
+            .apply(seed)
             .runSteps(600)
             .forEach((name, count) -> eventCounts.merge(name, count, Long::sum));
       } catch (RuntimeException | AssertionError e) {

@@ -56,6 +56,26 @@ class DiskFailureTest {
     scenario.assertReplicasHold(values);
   }
 
+  @Test
+  void brokersOutlastFullDisksAndResume() {
+    var scenario = new Scenario();
+    scenario.produceValues("before");
+    List.of(1, 2, 3).forEach(brokerId -> scenario.getDisk(brokerId).setFull(true));
+    scenario.startProduce(1, "x".repeat(200_000));
+    scenario.runForMillis(120_000);
+    assertThat(scenario.getEventCount("storage.wal_awaits_disk_space")).isPositive();
+    assertThat(scenario.simulator.getHalts()).isEmpty();
+
+    List.of(1, 2, 3).forEach(brokerId -> scenario.getDisk(brokerId).setFull(false));
+
+    scenario.runForMillis(10_000);
+    scenario.waitForIsr(1, 2, 3);
+    scenario.produceValues("after");
+    List<String> values = scenario.cluster.readCommittedValues(scenario.partition);
+    assertThat(values).startsWith("before").endsWith("after");
+    scenario.assertReplicasHold(values);
+  }
+
   /** Workloads read the cluster's image while no controller can start. */
   @Test
   void keepsClusterImageWhileEveryControllerFailsToStart() {
@@ -118,9 +138,13 @@ class DiskFailureTest {
     scenario.getDisk(1).setFull(true);
     try {
       scenario.startBrokers(1);
-      scenario.cluster.waitUntil("broker 1 halts", () -> !scenario.getMachine(1).isRunning());
-      assertThat(scenario.simulator.getHalts().getLast().cause())
-          .hasMessageContaining("No space left");
+      scenario.cluster.waitUntil(
+          "a write finds no space",
+          () ->
+              scenario.getEventCount("runtime.write_awaits_disk_space")
+                      + scenario.getEventCount("storage.wal_awaits_disk_space")
+                  > 0);
+      scenario.getMachine(1).crash();
     } catch (StartupException e) {
       assertThat(e).hasMessageContaining("No space left");
     }

@@ -80,6 +80,40 @@ class SpilledProducerTest {
     scenario.waitForIsr(1, 2, 3);
   }
 
+  @Test
+  void recognizesRetriesAfterAllReplicasLostTheirProducerFiles() {
+    List<ProducerBatch> batches = produceFirstBatches(0, PRODUCER_COUNT);
+    List.of(1, 2, 3).forEach(this::truncateProducerFiles);
+
+    for (int id = 0; id < PRODUCER_COUNT; id++) {
+      assertThat(produceWithRetries(batches.get(id))).isEqualTo(id);
+    }
+  }
+
+  @Test
+  void replicaThatFindsItsLossWithoutLeaderCopiesProducersFromTheNextOne() {
+    List<ProducerBatch> batches = produceFirstBatches(0, PRODUCER_COUNT);
+    truncateProducerFiles(1);
+    List.of(1, 2, 3).forEach(scenario::crashAndFence);
+    scenario.startBrokers(1);
+    scenario.runForMillis(1000);
+    var log =
+        scenario.cluster.getBroker(1).findBrokerNode().getLogStore().openLog(scenario.partitionId);
+    log.checkSequenceOnDisk(0, (short) 0, 0, 0, _ -> {});
+    scenario.runForMillis(5000);
+    assertThat(log.hasLostProducers()).isTrue();
+
+    scenario.startBrokers(2, 3);
+    scenario.waitForIsr(1, 2, 3);
+    scenario.runForMillis(20_000);
+
+    assertThat(scenario.cluster.getLeaderId(scenario.partition)).isEqualTo(1);
+    assertThat(scenario.getEventCount("storage.producers_rebuilt")).isZero();
+    for (int id = 0; id < PRODUCER_COUNT; id++) {
+      assertThat(produceWithRetries(batches.get(id))).isEqualTo(id);
+    }
+  }
+
   private List<ProducerBatch> produceFirstBatches(int firstProducerId, int producerCount) {
     List<ProducerBatch> batches =
         IntStream.range(firstProducerId, firstProducerId + producerCount)
