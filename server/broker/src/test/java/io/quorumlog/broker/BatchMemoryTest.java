@@ -13,13 +13,16 @@ import io.quorumlog.storage.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A broker with the least memory accepts only batches that its later readers can decode. */
@@ -77,6 +80,17 @@ class BatchMemoryTest {
         produceBatch(
             Map.of("compression.type", "uncompressed", "max.message.bytes", "100000000"),
             createBatch("gzip", LARGE_VALUES)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"zstd,MESSAGE_TOO_LARGE", "gzip,NONE"})
+  void limitsBatchThatCompactionMayEncodeLessDensely(String codec, Errors expectedError) {
+    MemoryRecords batch =
+        MemoryRecords.withRecords(
+            Compression.of(codec).build(), new SimpleRecord(0, new byte[1], new byte[17 << 20]));
+
+    assertThat(Errors.forCode(produceBatch(Map.of("cleanup.policy", "compact"), batch).errorCode()))
+        .isEqualTo(expectedError);
   }
 
   @Test

@@ -145,7 +145,8 @@ final class RequestDecoder {
   }
 
   private void readClientId(ByteBuf frame, ByteBufReader reader) {
-    int length = Math.max(0, frame.readShort());
+    int declaredLength = Math.max(0, frame.readShort());
+    int length = Math.min(declaredLength, MAX_CLIENT_ID_BYTES);
     boolean unchanged = length == clientIdBytes.length;
     for (int index = 0; unchanged && index < length; index++) {
       unchanged = frame.getByte(frame.readerIndex() + index) == clientIdBytes[index];
@@ -154,9 +155,8 @@ final class RequestDecoder {
       frame.skipBytes(length);
     } else {
       clientIdBytes = reader.readArray(length);
-      clientId =
-          new String(
-              clientIdBytes, 0, Math.min(length, MAX_CLIENT_ID_BYTES), StandardCharsets.UTF_8);
+      clientId = new String(clientIdBytes, StandardCharsets.UTF_8);
     }
+    frame.skipBytes(declaredLength - length);
   }
 }

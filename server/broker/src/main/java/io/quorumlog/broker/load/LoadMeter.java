@@ -23,6 +23,9 @@ public final class LoadMeter {
   /** Bounds the clients, and the pairs of a client and a topic, that one interval tracks. */
   static final int MAX_CLIENT_ENTRY_COUNT = 20_000;
 
+  /** A client counts as one further entry for this many characters of its id. */
+  private static final int ID_CHARACTERS_PER_ENTRY = 128;
+
   private Interval interval = new Interval();
 
   /** The counters since the previous report. */
@@ -122,7 +125,8 @@ public final class LoadMeter {
         (request, context) -> {
           ClientCounters connection = findConnection(context.getClientIdentity());
           if (connection != null) {
-            connection.groupId = ((OffsetCommitRequestData) request).groupId();
+            connection.groupId =
+                ReportBuilder.shortenName(((OffsetCommitRequestData) request).groupId());
           }
           binding.handleRequest(request, context);
         });
@@ -148,7 +152,8 @@ public final class LoadMeter {
 
   private @Nullable ClientCounters findConnection(ClientIdentity client) {
     ClientCounters connection = interval.connections.get(client);
-    if (connection == null && admitClientEntry()) {
+    if (connection == null
+        && admitClientEntries(1 + client.clientId().length() / ID_CHARACTERS_PER_ENTRY)) {
       connection = new ClientCounters();
       interval.connections.put(client, connection);
       interval.identities.add(client);
@@ -158,18 +163,18 @@ public final class LoadMeter {
 
   private @Nullable UseCounters findUse(ClientCounters connection, TopicCounters topic) {
     UseCounters use = connection.uses.get(topic);
-    if (use == null && admitClientEntry()) {
+    if (use == null && admitClientEntries(1)) {
       use = new UseCounters();
       connection.uses.put(topic, use);
     }
     return use;
   }
 
-  private boolean admitClientEntry() {
-    if (interval.clientEntryCount == MAX_CLIENT_ENTRY_COUNT) {
+  private boolean admitClientEntries(int entryCount) {
+    if (interval.clientEntryCount + entryCount > MAX_CLIENT_ENTRY_COUNT) {
       return false;
     }
-    interval.clientEntryCount++;
+    interval.clientEntryCount += entryCount;
     return true;
   }
 }

@@ -90,7 +90,7 @@ final class ReportBuilder {
     return new ClientTraffic(
         new ClientIdentity(
             shortenName(identity.principal()), shortenName(identity.clientId()), identity.host()),
-        shortenName(client.groupId),
+        client.groupId,
         client.bytesIn,
         client.bytesOut,
         client.uses.keySet().stream()
@@ -117,7 +117,7 @@ final class ReportBuilder {
     return rows.stream().mapToLong(column).toArray();
   }
 
-  private static String shortenName(String name) {
+  static String shortenName(String name) {
     return name.substring(0, Math.min(name.length(), MAX_NAME_LENGTH));
   }
 }

@@ -12,6 +12,9 @@ import org.apache.kafka.common.record.internal.CompressionType;
 record CodecMemory(int maxBufferBytes) {
   private static final int HEAP_DIVISOR = 32;
 
+  /** There is one cleaner, so it may take several threads' shares. */
+  private static final int CLEANER_BUFFER_COUNT = 4;
+
   /** The MiB of Zstandard's streaming compressor, from level 1 (ZSTD_estimateCStreamSize). */
   private static final int[] ZSTD_COMPRESSOR_MEBIBYTES = {
     1, 1, 3, 4, 5, 5, 8, 8, 16, 28, 28, 52, 52, 52, 68, 68, 68, 68, 89, 193, 385, 777
@@ -23,11 +26,21 @@ record CodecMemory(int maxBufferBytes) {
     return new CodecMemory(Math.clamp(budget.heapBytes() / HEAP_DIVISOR, 2 << 20, 1 << 30));
   }
 
-  /**
-   * Returns whether the codec of {@code batch} needs a bounded buffer, whatever the decompressed
-   * size. Otherwise that size must not exceed {@link #maxBufferBytes}.
-   */
-  boolean decodesAsStream(ByteBuffer batch) {
+  /** Returns the decompressed size up to which every reader can process {@code batch}. */
+  long computeMaxDecompressedBytes(ByteBuffer batch, boolean isCompacted) {
+    if (!decodesAsStream(batch)) {
+      return maxBufferBytes;
+    }
+    // Compaction encodes a batch again, in memory. Except with gzip, the producer may have used a
+    // longer window, without which the records do not compress at all.
+    int codecId = BatchValidator.getCompressionId(batch);
+    return isCompacted && codecId != CompressionType.NONE.id && codecId != CompressionType.GZIP.id
+        ? (long) CLEANER_BUFFER_COUNT * maxBufferBytes
+        : Long.MAX_VALUE;
+  }
+
+  /** Returns whether the codec needs a bounded buffer, whatever the decompressed size. */
+  private boolean decodesAsStream(ByteBuffer batch) {
     ByteBuffer data = batch.slice(BatchHeader.SIZE_BYTES, batch.limit() - BatchHeader.SIZE_BYTES);
     return switch (CompressionType.forId(BatchValidator.getCompressionId(batch))) {
       case NONE, GZIP, LZ4 -> true;

@@ -56,7 +56,12 @@ final class ValidatorPool {
     submitTask(
         batch,
         member -> {
-          Validation validation = checkRecords(member.validator, batch, memory);
+          Validation validation =
+              checkRecords(
+                  member.validator,
+                  batch,
+                  memory.computeMaxDecompressedBytes(
+                      batch, config != null && config.compactionEnabled()));
           return validation instanceof Validation.Valid && config != null
               ? convertBatch(member.recompressor, new Result(validation, batch), config, memory)
               : new Result(validation, batch);
@@ -136,14 +141,14 @@ final class ValidatorPool {
   }
 
   /** Runs on the worker that owns {@code validator}. */
-  private Validation checkRecords(BatchValidator validator, ByteBuffer batch, CodecMemory memory) {
-    if (memory.maxBufferBytes() < maxDecompressedBytes && !memory.decodesAsStream(batch)) {
+  private Validation checkRecords(BatchValidator validator, ByteBuffer batch, long maxCodecBytes) {
+    if (maxCodecBytes < maxDecompressedBytes) {
       return Objects.requireNonNullElse(
-          validator.checkRecords(batch, memory.maxBufferBytes()),
+          validator.checkRecords(batch, maxCodecBytes),
           new Invalid(
               Errors.MESSAGE_TOO_LARGE,
-              "the batch's Snappy block or Zstandard window exceeds the broker's codec memory, maxBufferBytes=%d: use smaller batches"
-                  .formatted(memory.maxBufferBytes())));
+              "with its codec settings, the batch decompresses to more than the broker's codec memory, maxBufferBytes=%d: use smaller batches"
+                  .formatted(maxCodecBytes)));
     }
     Validation validation = validator.checkRecords(batch, maxDecompressedBytes);
     return validation != null

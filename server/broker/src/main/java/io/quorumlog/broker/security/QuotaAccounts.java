@@ -19,6 +19,9 @@ final class QuotaAccounts {
   /** A client chooses its id, so a default quota could otherwise create accounts without end. */
   private static final int MAX_ACCOUNT_COUNT = 100_000;
 
+  private static final int HEAP_DIVISOR = 32;
+  private static final int ACCOUNT_HEAP_BYTES = 256;
+
   private static final int MIN_SWEEP_ACCOUNT_COUNT = 1024;
   private static final double NANOS_PER_SECOND = 1e9;
 
@@ -121,10 +124,16 @@ final class QuotaAccounts {
   }
 
   private Account openAccount(ClientQuota.Key key, ClientQuota quota) {
+    long maxCount =
+        Math.min(
+            MAX_ACCOUNT_COUNT,
+            runtime.getMemoryBudget().heapBytes()
+                / HEAP_DIVISOR
+                / (ACCOUNT_HEAP_BYTES + (long) Character.BYTES * key.clientId().length()));
     // Clients beyond the limit share one account per quota.
     Account account =
         accounts.computeIfAbsent(
-            accounts.size() < MAX_ACCOUNT_COUNT || accounts.containsKey(key) ? key : quota.key(),
+            accounts.size() < maxCount || accounts.containsKey(key) ? key : quota.key(),
             _ -> new Account(quota.bytesPerSecond()));
     account.bytesPerSecond = quota.bytesPerSecond();
     return account;

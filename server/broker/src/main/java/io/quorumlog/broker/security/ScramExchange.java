@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * password.
  */
 final class ScramExchange {
+  /** Fits the longest user name. The exchange keeps copies for a client that is still unknown. */
+  private static final int MAX_FIRST_MESSAGE_LENGTH = 2048;
+
   private final ScramCredential credential;
   private final String gs2Header;
   private final String clientFirstBare;
@@ -29,6 +32,10 @@ final class ScramExchange {
       String clientFirst,
       Function<String, ScramCredential> credentialFinder,
       RandomGenerator secureRandom) {
+    if (clientFirst.length() > MAX_FIRST_MESSAGE_LENGTH) {
+      throw new IllegalArgumentException(
+          "the first SCRAM message exceeds %d characters".formatted(MAX_FIRST_MESSAGE_LENGTH));
+    }
     String[] fields = clientFirst.split(",", 5);
     if (fields.length < 4 || !(fields[0].equals("n") || fields[0].equals("y"))) {
       throw new IllegalArgumentException("expected a SCRAM message without channel binding");

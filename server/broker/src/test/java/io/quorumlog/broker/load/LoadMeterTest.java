@@ -58,6 +58,15 @@ class LoadMeterTest {
   }
 
   @Test
+  void tracksFewerClientsIfTheirIdsAreLong() {
+    for (int index = 0; index < LoadMeter.MAX_CLIENT_ENTRY_COUNT; index++) {
+      meter.recordWrite(createIdentity("x".repeat(1000) + index), PARTITION, 1, 100);
+    }
+
+    assertThat(meter.finishInterval().connections).hasSizeLessThan(2500);
+  }
+
+  @Test
   void allocatesNothingForFurtherBatches() {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     ClientIdentity client = createIdentity("client");

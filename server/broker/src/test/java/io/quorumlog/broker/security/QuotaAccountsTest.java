@@ -7,13 +7,17 @@ import io.quorumlog.metadata.ClientQuota.Kind;
 import io.quorumlog.metadata.ClientQuota.Match;
 import io.quorumlog.metadata.SecurityChange;
 import io.quorumlog.metadata.SecurityImage;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class QuotaAccountsTest {
-  private final NodeRuntime runtime = new Simulator(1).addMachine("broker").startProcess();
+  private final SimulatedMachine machine = new Simulator(1).addMachine("broker");
+  private final NodeRuntime runtime = machine.startProcess();
   private final QuotaAccounts accounts =
       new QuotaAccounts(runtime, runtime.createEventLoop("broker"));
   private SecurityImage image = SecurityImage.EMPTY;
@@ -38,6 +42,19 @@ class QuotaAccountsTest {
     assertThat(findAccount("alice", "second").chargeBytes(1500)).isEqualTo(1500);
     assertThat(findAccount("alice", "third").getMaxResponseBytes()).isEqualTo(1);
     assertThat(findAccount("bob", "first").chargeBytes(1000)).isZero();
+  }
+
+  @Test
+  void sharesOneAccountAmongLongClientIdsBeyondMemoryLimit() {
+    machine.setMemoryBudget(new MemoryBudget(128 << 20, 128 << 20));
+    setQuota(Match.ABSENT, Match.DEFAULT, 1000);
+
+    assertThat(
+            IntStream.range(0, 5000)
+                .mapToObj(index -> findAccount("alice", "x".repeat(1000) + index))
+                .distinct()
+                .count())
+        .isBetween(1000L, 2000L);
   }
 
   private QuotaAccounts.Account findAccount(String userName, String clientId) {

@@ -66,6 +66,12 @@ class ScramExchangeTest {
     assertThatThrownBy(() -> startExchange(message)).isInstanceOf(IllegalArgumentException.class);
   }
 
+  @Test
+  void refusesOversizedFirstMessage() {
+    assertThatThrownBy(() -> startExchange("n,,n=user,r=" + "x".repeat(16_000)))
+        .hasMessageContaining("2048 characters");
+  }
+
   private ScramExchange startExchange(String clientFirst) {
     return new ScramExchange(clientFirst, _ -> CREDENTIAL, random);
   }
