@@ -1,19 +1,26 @@
 // check: pass safety -DFAULTS=1 -DWRITES=2
 // check: pass safety -DFAULTS=2 -DDISK_FAULTS=0
+// check: pass safety -DFAULTS=1 -DDAMAGE
+// check: pass safety -DFAULTS=2 -DDISK_FAULTS=0 -DWRITES=0 -DDELETION
 // check: pass liveness -DLIVENESS -DFAULTS=1 -DDISK_FAULTS=1
 // check: fail safety -DFAULTS=1 -DTIMEOUT_RULE
 // check: fail liveness -DLIVENESS -DFAULTS=1 -DDISK_FAULTS=0 -DTIMEOUT_RULE
 // check: fail safety -DFAULTS=1 -DNO_FORMER_MEMBERS
 // check: fail safety -DFAULTS=1 -DPROOF_OF_ANY_PROCESS
 // check: fail safety -DFAULTS=1 -DNO_EPOCH_FENCING
+// check: fail safety -DFAULTS=1 -DDAMAGE -DSKIPPED_DAMAGED_LOGS
+// check: fail safety -DFAULTS=1 -DDAMAGE -DUNPROBED_SUCCESSOR
+// check: fail safety -DFAULTS=2 -DDISK_FAULTS=0 -DWRITES=0 -DDELETION -DUNRANKED_START_OFFSET
 
 /*
  * One partition with three replicas and min.insync.replicas=2: replication, ISR changes, fencing,
- * and the recovery from crashes, power losses, wipes and rollbacks.
+ * and the recovery from crashes, power losses, wipes and rollbacks. DAMAGE adds unreadable ranges
+ * and their repair, and DELETION adds one DeleteRecords request, on disks without faults.
  *
  * Safety:
  *   - A replica that acknowledged a committed record as an ISR member, and has kept its disk,
  *     never discards it, and every later leader has it.
+ *   - Every later leader has applied an acknowledged deletion.
  *   - Each leader epoch is led once.
  *   - A leader commits no record that it received after its successor began to lead.
  * Liveness: once the faults end, the partition commits all its records, unless IS_EXCUSED.
@@ -27,17 +34,22 @@
  *     A WAL position is therefore one bit: at the copy, or beyond it.
  *   - Messages are implicit, except for the acknowledgements and the ISR proposal, which survive
  *     their senders. An election reads its answers at once, and a checkpoint its heartbeats.
+ *   - An unreadable range holds only records that another replica can read, and a start offset is
+ *     one bit. Operators' elections are not modeled.
  *   - The ELR may be released at any moment at which the ISR has its minimum size, even if the
  *     leader is dead. That includes every order of early removal proposals and confirmations.
  *
  * The flags below each break one rule, to show that the checks can fail:
  *   TIMEOUT_RULE          the rule of release 0.1.0: no proofs, and two ELR members suffice
  *   NO_FORMER_MEMBERS     a released ELR member is forgotten at once, as in KIP-966
- *   NO_REMARKING          a replica that joins the ISR does not make the others former members
+ *   NO_JOIN_POSITION      the WAL position of a replica that joins the ISR is not recorded
  *   STALE_COMMIT_BOUND    the commit bound is kept when the ISR grows
  *   PROOF_OF_ANY_PROCESS  a clean shutdown verifies a disk that was restored afterwards
  *   UNVERIFIED_SUCCESSOR  an ELR member that has restarted without a proof replaces a leader
  *   NO_EPOCH_FENCING      a follower accepts a leader whose epoch it knows to have ended
+ *   SKIPPED_DAMAGED_LOGS  an election ignores a damaged log that reaches further than the winner
+ *   UNPROBED_SUCCESSOR    an ELR member replaces a leader although its log is being copied again
+ *   UNRANKED_START_OFFSET an election ignores start offsets
  */
 
 #ifndef FAULTS
@@ -69,6 +81,7 @@
 #define INTACT 0
 #define ROLLED_BACK 1
 #define WIPED 2
+#define DAMAGED 3
 
 /* The controller. */
 byte leader = 0, leaderEpoch = 1;
@@ -76,10 +89,13 @@ byte isr = ALL, elr, unverified, unfenced = ALL;
 byte recordedPositions; /* one bit for each broker, like walPositions */
 byte commitBound;       /* a POSITION, or 0 */
 byte proposal;          /* the ISR of a proposal that can still pass its compare-and-set, or 0 */
+byte proposedPositions; /* the WAL position of the member that it adds */
 
 /* Disks. */
 byte records[3], caughtUpEpoch[3] = 1;
 byte walPositions;
+byte unreadable, lostTail; /* the damage marks, one bit for each broker */
+byte deleted;              /* the brokers that have raised their start offset */
 bool hasImage;
 byte imageRecords[3], imageEpoch[3];
 byte imageOfEarlierProcess;
@@ -102,6 +118,7 @@ byte faulty;      /* brokers that have lost data, and have not been in the ISR s
 byte holders[3];  /* by broker: the committed records that it must keep */
 byte lateRecords; /* received by a leader whose successor already led */
 byte startedEpoch = 1;
+bool isDeletionAcked;
 
 /* Temporaries. An inline that ends with a loop needs a final skip inside a d_step. */
 hidden byte i, best, bits, previous, isVerified, isNoticed;
@@ -112,7 +129,7 @@ inline checkRecords() {
     assert(leader == NO_LEADER || !HAS(leading, leader) || knownEpoch[leader] != leaderEpoch ||
            (holders[i] & ~records[leader]) == 0)
   }
-  skip
+  assert(!isDeletionAcked || leader == NO_LEADER || HAS(deleted, leader))
 }
 
 inline writeWal(r) {
@@ -143,9 +160,6 @@ inline advancePartitionEpoch() {
 inline changeIsr(newLeader, newIsr) {
   previous = isr | elr;
   isr = newIsr;
-#if !defined(NO_REMARKING) && !defined(NO_FORMER_MEMBERS)
-  unverified = unverified | ((isr & ~previous) != 0 -> ALL & ~previous : 0);
-#endif
   elr = previous & ~isr;
   unverified = unverified & ~isr;
   faulty = faulty & ~(isr & running);
@@ -155,6 +169,16 @@ inline changeIsr(newLeader, newIsr) {
   commitBound = (COUNT(isr) > 1 -> 0 : commitBound);
 #endif
   advancePartitionEpoch()
+}
+
+/* IsrChanges */
+inline commitProposal() {
+#ifndef NO_JOIN_POSITION
+  recordedPositions = recordedPositions | proposedPositions;
+#endif
+  bits = proposal;
+  best = leader;
+  changeIsr(best, bits)
 }
 
 /* BrokerTransitions.updatePartition */
@@ -199,8 +223,22 @@ inline registerBroker(r) {
   (running & unfenced & ((knownEpoch[0] == leaderEpoch) + 2 * (knownEpoch[1] == leaderEpoch) + \
                        4 * (knownEpoch[2] == leaderEpoch)))
 #define REACHES_BOUND(r) (commitBound != 0 && POSITION(r) >= commitBound)
-#define IS_PROVEN(r) (HAS(ANSWERED & elr, r) && (!HAS(unverified, r) || REACHES_BOUND(r)))
-#define HAS_ALL_ANSWERS ((ANSWERED & elr) != 0 && ((elr | unverified) & ~ANSWERED) == 0)
+#define UNDAMAGED (ALL & ~(unreadable | lostTail))
+#define INTACT_ELR (ANSWERED & UNDAMAGED & elr)
+#define IS_PROVEN(r) (HAS(INTACT_ELR, r) && (!HAS(unverified, r) || REACHES_BOUND(r)))
+#define HAS_ALL_ANSWERS (INTACT_ELR != 0 && ((elr | unverified) & ~ANSWERED) == 0)
+#ifdef UNRANKED_START_OFFSET
+#define RANK(r) (4 * POSITION(r) + 2 * HAS(UNDAMAGED, r))
+#else
+#define RANK(r) (4 * POSITION(r) + 2 * HAS(UNDAMAGED, r) + HAS(deleted, r))
+#endif
+#ifdef SKIPPED_DAMAGED_LOGS
+#define COMPARED (ANSWERED & UNDAMAGED)
+#else
+#define COMPARED ANSWERED
+#endif
+#define OUTRANKS(a, b) (HAS(COMPARED, a) && RANK(a) > RANK(b))
+#define IS_BEST(r) (HAS(COMPARED, r) && !OUTRANKS(0, r) && !OUTRANKS(1, r) && !OUTRANKS(2, r))
 #ifdef TIMEOUT_RULE
 #define MAY_COMPARE (HAS_ALL_ANSWERS || COUNT(ANSWERED & elr) >= 2)
 #define MAY_RECORD_BOUND false
@@ -211,27 +249,30 @@ inline registerBroker(r) {
    commitBound == 0)
 #endif
 
+/* RecoveryRule.createElection and PartitionTransitions.electIsr */
 inline electLeader(r) {
-  bits = 0;
+  bits = BIT(r);
   for (i : 0 .. 2) {
-    bits = bits | (HAS(ANSWERED, i) && POSITION(i) >= POSITION(r) -> BIT(i) : 0)
+    bits = bits | (HAS(ANSWERED & UNDAMAGED, i) && RANK(i) >= RANK(r) -> BIT(i) : 0)
   }
+#ifndef NO_FORMER_MEMBERS
+  unverified = unverified | ((bits & ~elr) != 0 -> ALL & ~elr : 0);
+#endif
   changeIsr(r, bits)
-}
-
-inline electBestLog() {
-  best = FIRST(ANSWERED);
-  for (i : 0 .. 2) {
-    best = (HAS(ANSWERED, i) && POSITION(i) > POSITION(best) -> i : best)
-  }
-  electLeader(best)
 }
 
 /* DisconnectedLeaderMoves. Links are not modeled, so the move can happen at any moment. */
 #ifdef UNVERIFIED_SUCCESSOR
 #define SUCCESSORS (elr & unfenced)
-#else
+#elif defined(UNPROBED_SUCCESSOR)
 #define SUCCESSORS (elr & unfenced & ~unverified)
+#else
+#define SUCCESSORS (elr & unfenced & ~unverified & UNDAMAGED)
+#endif
+#ifdef DAMAGE
+#define MOVE_FAULTS 0 /* so that a move can follow the stop that damages a disk */
+#else
+#define MOVE_FAULTS 1
 #endif
 #define MAY_REPLACE_LEADER(r) (leader != NO_LEADER && COUNT(isr) < 2 && HAS(SUCCESSORS, r))
 
@@ -263,6 +304,7 @@ inline applyMetadata(r) {
      leading = leading | BIT(r);
      takeoverRecords[r] = records[r];
      caughtUpEpoch[r] = leaderEpoch;
+     lostTail = lostTail & ~BIT(r);
      writeWal(r)
   :: else
   fi;
@@ -283,23 +325,46 @@ inline appendRecord(l) {
 #define ACCEPTS(l, f) (knownEpoch[l] >= knownEpoch[f])
 #endif
 #define MAY_REPLICATE(l, f) \
-  (HAS(leading, l) && HAS(running, f) && ACCEPTS(l, f) && \
-   (records[f] != records[l] || acks[3 * l + f] != (ACKED | records[l])))
+  (HAS(leading, l) && HAS(running & ~unreadable, f) && ACCEPTS(l, f) && \
+   (records[f] != records[l] || HAS(deleted, f) != HAS(deleted, l) || \
+    acks[3 * l + f] != (ACKED | records[l])))
 
-/* The follower truncates, or appends one record. It acknowledges once it has caught up. */
-inline replicateOnce(l, f) {
+inline followLeader(l, f) {
   if
   :: knownEpoch[f] < knownEpoch[l] -> stopLeading(f); knownEpoch[f] = knownEpoch[l]
   :: else
-  fi;
+  fi
+}
+
+/*
+ * The follower truncates, or appends one record. It acknowledges once it has caught up. Both take
+ * the higher start offset.
+ */
+inline replicateOnce(l, f) {
+  followLeader(l, f);
+  deleted = deleted | ((deleted & (BIT(l) | BIT(f))) != 0 -> BIT(l) | BIT(f) : 0);
   bits = COMMON_PREFIX(records[f], records[l]);
   records[f] = (bits != records[f] -> bits : bits | LOWEST_BIT(records[l] & ~bits));
   if
   :: (takeoverRecords[l] & ~records[f]) == 0 ->
      caughtUpEpoch[f] = knownEpoch[l];
+     lostTail = lostTail & ~BIT(f);
      acks[3 * l + f] = ACKED | records[f]
   :: else
   fi;
+  writeWal(f)
+}
+
+/* PushSession.startRepairIfRequested. The follower may be in the ELR, and stays there. */
+#define MAY_EMPTY(l, f) \
+  (HAS(leading & ~unreadable, l) && HAS(running & unreadable & ~viewIsr[l], f) && ACCEPTS(l, f))
+
+inline emptyLog(l, f) {
+  followLeader(l, f);
+  assert((holders[f] & ~records[l]) == 0);
+  records[f] = 0; caughtUpEpoch[f] = 0; holders[f] = 0; acks[3 * l + f] = 0;
+  unreadable = unreadable & ~BIT(f);
+  lostTail = lostTail | BIT(f);
   writeWal(f)
 }
 
@@ -318,13 +383,22 @@ inline commitRecords(l) {
   skip
 }
 
+#ifdef DELETION
+#define MAY_DELETE(l) (HAS(leading, l) && COUNT(viewIsr[l]) >= 2 && !isDeletionAcked)
+#else
+#define MAY_DELETE(l) false
+#endif
+#define MAY_ACK_DELETION(l) (MAY_DELETE(l) && (SYNCED(l) & ACKED) && (awaited[l] & ~deleted) == 0)
+
 #define MAY_PROPOSE(l) (leader == l && isLeaderCurrent && proposal == 0)
 #define MAY_ADD(l, f) \
   (MAY_PROPOSE(l) && HAS(running & unfenced & ~isr, f) && caughtUpEpoch[f] == knownEpoch[l] && \
+   (!isDeletionAcked || HAS(deleted, f)) && \
    (committedRecords[l] & ~records[f]) == 0 && acks[3 * l + f] == (ACKED | records[f]))
 
 inline proposeIsr(l, newIsr) {
   proposal = newIsr;
+  proposedPositions = walPositions & proposal & ~isr;
   awaited[l] = awaited[l] | proposal
 }
 
@@ -366,7 +440,7 @@ inline copyDisks() {
  * shutdown, and names no later process, whose position in shared memory is then ignored.
  */
 inline restartBroker(r, cause, disk) {
-  isVerified = cause != POWER_LOSS && disk == INTACT;
+  isVerified = cause != POWER_LOSS && (disk == INTACT || disk == DAMAGED);
   isNoticed = disk == WIPED ||
               (disk == ROLLED_BACK &&
                (HAS(recordedPositions, r) || (cause == CRASH && !HAS(imageOfEarlierProcess, r))));
@@ -379,11 +453,14 @@ inline restartBroker(r, cause, disk) {
 #ifdef LIVENESS
   lostPower = lostPower || cause == POWER_LOSS;
 #endif
-  if
-  :: disk != INTACT ->
 #if DISK_FAULTS < 3 * FAULTS
-     diskFaultCount++;
+  diskFaultCount = diskFaultCount + (disk != INTACT);
 #endif
+  if
+  :: disk == DAMAGED -> unreadable = unreadable | BIT(r)
+  :: disk == ROLLED_BACK || disk == WIPED ->
+     unreadable = unreadable & ~BIT(r);
+     lostTail = lostTail & ~BIT(r);
      imageRecords[r] = (disk == WIPED -> 0 : imageRecords[r]);
      imageEpoch[r] = (disk == WIPED -> 0 : imageEpoch[r]);
      records[r] = imageRecords[r];
@@ -428,6 +505,7 @@ inline renumberEpochs() {
 inline dropUnusedImages() {
   bits = (faultCount == FAULTS -> running : 0) | (diskFaultCount == DISK_FAULTS -> ALL : 0);
   walPositions = walPositions & ~bits;
+  proposedPositions = (proposal == 0 -> 0 : proposedPositions & ~bits);
   recordedPositions = recordedPositions & ~bits;
   imageOfEarlierProcess = imageOfEarlierProcess & ~bits;
   hasImage = hasImage && bits != ALL;
@@ -444,6 +522,11 @@ inline dropUnusedImages() {
 #define MAY_RESTART(r) (!HAS(running | absent, r))
 #define MAY_LOSE_DATA(r) (MAY_RESTART(r) && diskFaultCount < DISK_FAULTS)
 #define MAY_ROLL_BACK(r) (MAY_LOSE_DATA(r) && HAS(walPositions, r))
+#ifdef DAMAGE
+#define MAY_DAMAGE(r) MAY_LOSE_DATA(r)
+#else
+#define MAY_DAMAGE(r) false
+#endif
 
 #define STOP_STEPS(victims) \
   :: d_step { MAY_STOP(victims) -> stopBrokers(victims, false) } \
@@ -451,10 +534,12 @@ inline dropUnusedImages() {
 
 #define RESTART_STEPS(r, cause) \
   :: d_step { MAY_RESTART(r) -> restartBroker(r, cause, INTACT) } \
+  :: d_step { MAY_DAMAGE(r) -> restartBroker(r, cause, DAMAGED) } \
   :: d_step { MAY_ROLL_BACK(r) -> restartBroker(r, cause, ROLLED_BACK) }
 
 #define PAIR_STEPS(l, f) \
   :: d_step { MAY_REPLICATE(l, f) -> replicateOnce(l, f) } \
+  :: d_step { MAY_EMPTY(l, f) -> emptyLog(l, f) } \
   :: d_step { MAY_ADD(l, f) -> proposeIsr(l, isr | BIT(f)) } \
   :: d_step { MAY_FAIL && MAY_PROPOSE(l) && HAS(isr, f) -> faultCount++; proposeIsr(l, isr & ~BIT(f)) }
 
@@ -469,12 +554,16 @@ inline dropUnusedImages() {
               applyMetadata(r) } \
   :: d_step { HAS(leading, r) && COUNT(viewIsr[r]) >= 2 && writeCount < WRITES -> appendRecord(r) } \
   :: d_step { MAY_COMMIT(r) -> commitRecords(r) } \
+  :: d_step { MAY_DELETE(r) && !HAS(deleted, r) -> deleted = deleted | BIT(r) } \
+  :: d_step { MAY_ACK_DELETION(r) -> isDeletionAcked = true } \
+  :: d_step { HAS(running & unreadable, r) -> unreadable = unreadable & ~BIT(r) } \
   :: d_step { HAS(unfenced & ~running, r) -> fenceBroker(r) } \
   :: d_step { HAS(running & ~unfenced, r) -> unfenced = unfenced | BIT(r) } \
-  :: d_step { leader == NO_LEADER && IS_PROVEN(r) -> electLeader(r) } \
+  :: d_step { leader == NO_LEADER && (IS_PROVEN(r) || (MAY_COMPARE && IS_BEST(r))) -> electLeader(r) } \
   :: d_step { MAY_FAIL && HAS(running & isr, r) -> faultCount++; fenceBroker(r) } \
   :: d_step { MAY_FAIL && HAS(isr, r) && leader != r -> faultCount++; bits = isr; changeIsr(r, bits) } \
-  :: d_step { MAY_FAIL && MAY_REPLACE_LEADER(r) -> faultCount++; changeIsr(r, BIT(r)) } \
+  :: d_step { faultCount + MOVE_FAULTS <= FAULTS && MAY_REPLACE_LEADER(r) -> \
+              faultCount = faultCount + MOVE_FAULTS; changeIsr(r, BIT(r)) } \
   RESTART_STEPS(r, POWER_LOSS) RESTART_STEPS(r, CRASH) RESTART_STEPS(r, CLEAN_SHUTDOWN) \
   :: d_step { MAY_LOSE_DATA(r) -> restartBroker(r, POWER_LOSS, WIPED) } \
   :: d_step { MAY_STAY_DOWN(r) -> absent = BIT(r) }
@@ -487,13 +576,12 @@ active proctype partition() {
   BROKER_STEPS(0) BROKER_STEPS(1) BROKER_STEPS(2)
   PAIR_STEPS(0, 1) PAIR_STEPS(0, 2) PAIR_STEPS(1, 0) PAIR_STEPS(1, 2) PAIR_STEPS(2, 0) PAIR_STEPS(2, 1)
   STOP_STEPS(1) STOP_STEPS(2) STOP_STEPS(3) STOP_STEPS(4) STOP_STEPS(5) STOP_STEPS(6) STOP_STEPS(7)
-  :: d_step { proposal != 0 -> bits = proposal; best = leader; changeIsr(best, bits) }
+  :: d_step { proposal != 0 -> commitProposal() }
   :: d_step { elr != 0 && COUNT(isr) >= 2 -> releaseElr() }
-  :: d_step { leader == NO_LEADER && MAY_COMPARE -> electBestLog() }
   :: d_step { MAY_FORGET -> forgetFormerMembers() }
   :: d_step { MAY_RECORD_BOUND ->
               commitBound = 4 * leaderEpoch + COUNT(takeoverRecords[leader] | committedRecords[leader]) }
-  :: d_step { diskFaultCount < DISK_FAULTS && !hasImage && MAY_FAIL -> copyDisks() }
+  :: d_step { diskFaultCount < DISK_FAULTS && !hasImage && MAY_FAIL && UNDAMAGED == ALL -> copyDisks() }
   /* Under weak fairness, SPIN finds no cycle in a process that blocks here. */
   :: else -> skip
   fi;

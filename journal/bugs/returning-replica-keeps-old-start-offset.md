@@ -8,10 +8,10 @@ as it was, and once it led, every replica deleted 190 new records. If the new lo
 **Cause** Only a log with records counted as diverged. And nothing compared a follower's start offset with its leader's.
 
 **Fix** Whether a log predates an unclean election depends on its epochs alone, and such a log keeps only what a common epoch proves equal. Followers report
-their start offset. A leader adopts a higher one from an ISR or ELR member, which could have been elected itself. Any other follower discards its log and copies it
-again. Adopting from every follower was rejected: a deletion that only a deposed leader had applied would take effect whenever that broker returns.
+their start offset. A leader adopts a higher one from an ISR or ELR member, or if a common epoch proves that the deleted records are its own. Any other follower discards its log
+and copies it again. Copying in every case was rejected, because it would discard an intact copy of acknowledged records.
 
-**Cost** A leader that fails between a deletion and its replication copies that log again. Three node-to-node messages have new fields.
+**Cost** A deletion that only a failed leader had applied takes effect when that broker returns. Three node-to-node messages have new fields.
 
 **Test** `ReturningReplicaTest.rejoinsWithoutItsOldStartOffset`, and in `ReplicatedOffsetsTest`, `newLeaderAdoptsStartOffsetOfIsrMember` and
-`replicaOutsideIsrCopiesRecordsThatOnlyItHasDeleted`
+`leaderAdoptsStartOffsetOfReturningReplicaWithSameHistory`

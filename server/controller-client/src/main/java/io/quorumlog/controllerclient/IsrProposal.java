@@ -6,6 +6,7 @@ import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /**
  * A leader's compare-and-set of a partition's ISR.
@@ -18,23 +19,32 @@ public record IsrProposal(
     PartitionId partitionId, int leaderEpoch, int partitionEpoch, List<Member> isr) {
   /**
    * Proposes the replicas in {@code isrMask}, each with the broker epoch that {@code image} has for
-   * it.
+   * it, and the WAL position that {@code walPositions} has for its id.
    */
   public static IsrProposal create(
-      ClusterImage image, PartitionId partitionId, PartitionState state, int isrMask) {
+      ClusterImage image,
+      PartitionId partitionId,
+      PartitionState state,
+      int isrMask,
+      IntToLongFunction walPositions) {
     List<Member> members = new ArrayList<>();
     for (int brokerId : state.selectReplicas(isrMask)) {
       BrokerRegistration registration = image.getBroker(brokerId);
       members.add(
           new Member(
               brokerId,
-              registration == null ? ControllerSession.UNREGISTERED : registration.brokerEpoch()));
+              registration == null ? ControllerSession.UNREGISTERED : registration.brokerEpoch(),
+              walPositions.applyAsLong(brokerId)));
     }
     return new IsrProposal(partitionId, state.leaderEpoch(), state.partitionEpoch(), members);
   }
 
-  /** A replica, and the broker epoch of the incarnation whose progress the leader observed. */
-  public record Member(int brokerId, long brokerEpoch) {}
+  /**
+   * A replica, and the broker epoch of the incarnation whose progress the leader observed.
+   *
+   * @param walPosition for an added member, a synced position at which its WAL has that progress
+   */
+  public record Member(int brokerId, long brokerEpoch, long walPosition) {}
 
   /**
    * What became of a proposal. In the first two cases the partition epoch in the log is, or will

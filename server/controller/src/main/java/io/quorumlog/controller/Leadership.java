@@ -48,13 +48,14 @@ final class Leadership {
   private final PartitionRecovery recovery;
   private final CommitBoundRecorder commitBounds;
   private final OriginFilter originFilter;
-  private final RemovalProposals removals = new RemovalProposals();
+  private final RemovalProposals removals;
   private final WitnessMaintenance witnesses;
   private final LossSpreadMeter spreadMeter = new LossSpreadMeter();
   private int openRequestCount;
 
   Leadership(ControllerContext context, int leaderEpoch) {
     this.context = context;
+    this.removals = new RemovalProposals(context.loop()::getNanos);
     this.pipeline = new DecisionPipeline(context.voter(), leaderEpoch, context.committed());
     this.isrProposals = new IsrProposalQueue(pipeline, context.tracker());
     this.originFilter = new OriginFilter(leaderEpoch);

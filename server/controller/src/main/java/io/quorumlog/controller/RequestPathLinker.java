@@ -30,7 +30,7 @@ final class RequestPathLinker {
   static void linkRequestPath(AdminOperations operations) {
     var proposal =
         new IsrProposal(
-            new PartitionId(SCRATCH_ID, 0), 0, 0, List.of(new IsrProposal.Member(0, 0)));
+            new PartitionId(SCRATCH_ID, 0), 0, 0, List.of(new IsrProposal.Member(0, 0, 0)));
     var origin = new ControllerRequest.Origin(0, SCRATCH_ID, 0);
     for (ControllerRequest request :
         List.of(

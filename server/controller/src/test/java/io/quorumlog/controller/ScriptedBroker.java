@@ -120,7 +120,8 @@ final class ScriptedBroker implements LocalReplicas {
                 brokerId ->
                     new IsrProposal.Member(
                         brokerId,
-                        Objects.requireNonNull(getImage().getBroker(brokerId)).brokerEpoch()))
+                        Objects.requireNonNull(getImage().getBroker(brokerId)).brokerEpoch(),
+                        /* walPosition= */ 0))
             .toList());
   }
 

@@ -96,6 +96,7 @@ class MalformedInputTest {
     ByteBuf frame = Unpooled.buffer().writeByte(PeerLink.ACK_REQUESTED | PeerLink.SYNC_REQUESTED);
     Varints.writeLong(frame, peerLoop.getNanos());
     Varints.writeLong(frame, 0);
+    Varints.writeLong(frame, 0);
     Varints.writeLong(frame, 2);
     ControlMessage.CODEC.encode(new ControlMessage.Open(++sessionId, partition, 0, 0, null), frame);
     ControlMessage.CODEC.encode(

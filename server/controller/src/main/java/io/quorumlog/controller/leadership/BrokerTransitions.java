@@ -38,7 +38,7 @@ public final class BrokerTransitions {
    * partitions that it leads.
    */
   public BrokerTransitions(ClusterImage image, IntUnaryOperator leaderCounts) {
-    this(image, leaderCounts, new RemovalProposals());
+    this(image, leaderCounts, new RemovalProposals(() -> 0));
   }
 
   /** Also releases the ELR of each partition whose leader has one of the {@code removals}. */

@@ -41,7 +41,7 @@ final class ChangeBatch {
   void addIsrChange(PartitionId partitionId, PartitionState state, int leaderId, int isrMask) {
     addChange(
         partitionId,
-        PartitionTransitions.changeIsr(partitionId.partitionIndex(), state, leaderId, isrMask));
+        PartitionTransitions.electIsr(partitionId.partitionIndex(), state, leaderId, isrMask));
   }
 
   List<MetadataRecord> buildRecords() {

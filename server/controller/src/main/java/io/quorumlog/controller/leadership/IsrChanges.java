@@ -13,7 +13,10 @@ import io.quorumlog.metadata.PartitionState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 
 /** Decides a leader's ISR proposals by compare-and-set on the partition epoch. */
@@ -22,6 +25,7 @@ public final class IsrChanges {
   private final ChangeBatch batch;
   private final LeaderSelector selector;
   private final Set<PartitionId> changedPartitions = new HashSet<>();
+  private final Map<Integer, Long> walPositionsByBrokerId = new TreeMap<>();
 
   /** Starts one batch, which may serve several requests. */
   public IsrChanges(ClusterImage image, IntUnaryOperator leaderCounts) {
@@ -44,7 +48,11 @@ public final class IsrChanges {
   }
 
   public List<MetadataRecord> buildRecords() {
-    return batch.buildRecords();
+    List<MetadataRecord> records = new ArrayList<>(batch.buildRecords());
+    if (!walPositionsByBrokerId.isEmpty()) {
+      records.add(new MetadataRecord.SetWalPositions(walPositionsByBrokerId));
+    }
+    return records;
   }
 
   private Outcome decideProposal(ChangeIsrs request, IsrProposal proposal) {
@@ -83,7 +91,20 @@ public final class IsrChanges {
     boolean releasesElr =
         keepsLeader && Integer.bitCount(isrMask) >= batch.getMinIsr(partitionId, state);
     batch.addChange(partitionId, releasesElr ? PartitionTransitions.releaseElr(change) : change);
+    recordJoinPositions(state, proposal);
     return Outcome.COMMITTED;
+  }
+
+  /** Makes a rollback of a new member to before its catch-up detectable without other replicas. */
+  private void recordJoinPositions(PartitionState state, IsrProposal proposal) {
+    for (IsrProposal.Member member : proposal.isr()) {
+      int brokerId = member.brokerId();
+      if (!state.isInSync(brokerId)
+          && member.walPosition()
+              > Objects.requireNonNull(image.getBroker(brokerId)).walPosition()) {
+        walPositionsByBrokerId.merge(brokerId, member.walPosition(), Math::max);
+      }
+    }
   }
 
   /** Returns the proposed ISR, or 0 if it has an ineligible member. */

@@ -15,17 +15,28 @@ final class PartitionTransitions {
   static PartitionChange changeIsr(
       int partitionIndex, PartitionState state, int leaderId, int isrMask) {
     int completeMask = state.isrMask() | state.elrMask();
-    // The recorded WAL position of a joining replica may precede its catch-up. Until the next
-    // PositionCheckpoint, only the replicas outside the ISR can reveal a rollback to that position.
-    int formerMemberMask =
-        (isrMask & ~completeMask) == 0 ? 0 : ((1 << state.replicas().length) - 1) & ~completeMask;
     return new PartitionChange(
         partitionIndex,
         leaderId,
         leaderId != state.leaderId(),
         isrMask,
         completeMask & ~isrMask,
-        (state.unverifiedMask() | formerMemberMask) & ~isrMask);
+        state.unverifiedMask() & ~isrMask);
+  }
+
+  /**
+   * Like {@link #changeIsr}, for an ISR that the controller has chosen. The recorded WAL position
+   * of a member from outside the ISR and ELR may precede its catch-up. Until the next {@link
+   * PositionCheckpoint}, only the other outsiders can reveal a rollback to that position.
+   */
+  static PartitionChange electIsr(
+      int partitionIndex, PartitionState state, int leaderId, int isrMask) {
+    PartitionChange change = changeIsr(partitionIndex, state, leaderId, isrMask);
+    int outsiderMask = ((1 << state.replicas().length) - 1) & ~(state.isrMask() | state.elrMask());
+    return (isrMask & outsiderMask) == 0
+        ? change
+        : withCandidates(
+            change, change.elrMask(), change.unverifiedMask() | (outsiderMask & ~isrMask));
   }
 
   /**

@@ -243,7 +243,12 @@ final class PartitionModel {
     List<IsrProposal.Member> isr =
         brokers.stream()
             .filter(broker -> (isrMask & state.getReplicaBit(broker.id)) != 0)
-            .map(broker -> new IsrProposal.Member(broker.id, getRegistration(broker).brokerEpoch()))
+            .map(
+                broker ->
+                    new IsrProposal.Member(
+                        broker.id,
+                        getRegistration(broker).brokerEpoch(),
+                        broker.getDisk().walPosition()))
             .toList();
     var changes = new IsrChanges(image, tracker::getLeaderCount);
     changes.decideProposals(

@@ -4,6 +4,7 @@ import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.link.Peer;
+import io.quorumlog.replication.link.PeerLink;
 import io.quorumlog.runtime.PauseAwareClock;
 
 /**
@@ -232,7 +233,21 @@ public final class IsrState {
     // A joining follower's link has the registered broker epoch, see Peer.isEligibleForIsr
     // (KIP-903).
     return IsrProposal.create(
-        environment.metadata().getImage(), leader.getPartitionId(), state, proposedMask);
+        environment.metadata().getImage(),
+        leader.getPartitionId(),
+        state,
+        proposedMask,
+        this::getSyncedWalPosition);
+  }
+
+  private long getSyncedWalPosition(int brokerId) {
+    for (Follower follower : leader.getFollowers()) {
+      PeerLink link = follower.getPeer().getLink();
+      if (link != null && follower.getPeer().getBrokerId() == brokerId) {
+        return link.getPeerWalPosition();
+      }
+    }
+    return 0;
   }
 
   private boolean isRecent(long eventNanos, long durationNanos) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * frame = flags (int8), {@link TickClock} (varint), acknowledged sequence (varint),
- *         control count (varint),
+ *         synced WAL position (varint), control count (varint),
  *         {@link ControlMessage}*, {@link AppendEntry}* up to the end of the frame
  * </pre>
  *
@@ -69,6 +69,7 @@ public final class PeerLink {
   private boolean hasUnreportedProgress;
   private long lastCountedTickNanos;
   private long lastSendNanos;
+  private long peerWalPosition;
 
   PeerLink(
       ReplicationEnvironment environment,
@@ -98,6 +99,11 @@ public final class PeerLink {
 
   public long getPeerBrokerEpoch() {
     return peerBrokerEpoch;
+  }
+
+  /** Returns a WAL position up to which the peer had synced everything that it has acknowledged. */
+  public long getPeerWalPosition() {
+    return peerWalPosition;
   }
 
   public PushStream getPushStream() {
@@ -200,6 +206,7 @@ public final class PeerLink {
     }
     tickClock.advanceTo(Varints.readLong(frame));
     long ackedSequence = Varints.readLong(frame);
+    peerWalPosition = Varints.readLong(frame);
     for (int remaining = Varints.readLength(frame); remaining > 0; remaining--) {
       dispatchControl(ControlMessage.CODEC.decode(frame));
     }
@@ -310,6 +317,7 @@ public final class PeerLink {
     hasUnreportedProgress = false;
     Varints.writeLong(output, tickClock.getNanos());
     Varints.writeLong(output, acks.getSyncedSequence());
+    Varints.writeLong(output, environment.store().getSyncedPosition());
     Varints.writeLong(output, unsentControls.size());
     for (int index = 0; index < unsentControls.size(); index++) {
       ControlMessage.CODEC.encode(unsentControls.get(index), output);

@@ -121,10 +121,7 @@ public final class LeaderState implements PartitionLeader {
     }
   }
 
-  /**
-   * Raises the offsets to those of an ISR or ELR member, which could have been elected instead.
-   * This log has the same records below {@code highWatermark}.
-   */
+  /** Raises the offsets to those of a follower with the same records below its high watermark. */
   void adoptOffsets(long startOffset, long highWatermark) {
     if (replica.advanceHighWatermark(highWatermark)) {
       followers.forEach(FollowerProgress::sendHighWatermark);

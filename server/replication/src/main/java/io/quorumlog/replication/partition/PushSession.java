@@ -210,7 +210,7 @@ final class PushSession implements SendSession, CatchUpSession {
     finishOpening();
     follower.handleDamageReport(position.damaged());
     state = State.PROBING;
-    if (follower.isElectable() && Reconciliation.containsCommittedRecords(log, position)) {
+    if (Reconciliation.sharesCommittedRecords(log, position, follower.isElectable())) {
       leader.adoptOffsets(position.startOffset(), position.highWatermark());
     }
     ControlMessage answer = Reconciliation.answerPosition(log, position);

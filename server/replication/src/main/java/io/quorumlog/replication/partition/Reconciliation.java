@@ -57,10 +57,14 @@ final class Reconciliation {
         comparable && position.leaderEpoch() != ReadableLog.NO_EPOCH ? matchOffset : 0);
   }
 
-  /** Returns whether {@code log} has everything that the follower knows to be committed. */
-  static boolean containsCommittedRecords(ReadableLog log, ControlMessage.Position position) {
+  /**
+   * Returns whether {@code log} has the same records as the follower below its high watermark. That
+   * takes a common epoch, unless the follower is in the ISR or ELR and so has the same history.
+   */
+  static boolean sharesCommittedRecords(
+      ReadableLog log, ControlMessage.Position position, boolean isElectable) {
     return answerPosition(log, position) instanceof ControlMessage.Start start
-        && start.offset() >= position.highWatermark();
+        && (isElectable ? start.offset() : start.matchOffset()) >= position.highWatermark();
   }
 
   /**

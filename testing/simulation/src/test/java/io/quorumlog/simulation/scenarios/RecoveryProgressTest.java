@@ -7,6 +7,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitions that must get a leader without an operator, and without a broker that stays down. */
 class RecoveryProgressTest {
@@ -79,5 +80,45 @@ class RecoveryProgressTest {
     recovery.losePower(1, 2);
 
     scenario.waitForIsr(3);
+  }
+
+  /** The partition is idle, so the lost link leaves the ISR as it is. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void electsIsrMemberDespiteOldRemovalProposal(boolean doControllersSeeCrashes) {
+    scenario.cutLink(1, 2);
+    scenario.runForMillis(2000);
+    assertThat(scenario.getState().isrMask()).isEqualTo(0b111);
+    if (doControllersSeeCrashes) {
+      scenario.getMachine(2).crash();
+      recovery.losePower(1, 3);
+    } else {
+      scenario.cluster.getBrokers().forEach(node -> node.getMachine().crash());
+    }
+    scenario.network.heal();
+    scenario.runForMillis(5000);
+
+    scenario.startBrokers(2);
+
+    scenario.waitForIsr(2);
+  }
+
+  @Test
+  void doesNotWaitForLongGoneBrokerAfterAnotherHasJoinedIsr() {
+    rebuildBroker2WithoutBroker3();
+    recovery.losePower(1, 2);
+
+    scenario.startBrokers(1, 2);
+    scenario.runForMillis(5000);
+
+    scenario.waitForIsr(1, 2);
+  }
+
+  private void rebuildBroker2WithoutBroker3() {
+    recovery.crashAndForget(3);
+    scenario.crashAndFence(2);
+    scenario.getDisk(2).wipe();
+    scenario.startBrokers(2);
+    scenario.waitForIsr(1, 2);
   }
 }

@@ -57,7 +57,7 @@ class ReplicatedOffsetsTest {
 
   /** The leader deletes the records, but is replaced before any follower learns of that. */
   @Test
-  void replicaOutsideIsrCopiesRecordsThatOnlyItHasDeleted() {
+  void leaderAdoptsStartOffsetOfReturningReplicaWithSameHistory() {
     scenario.client.deleteRecords(1, scenario.partition, 8, _ -> {});
     scenario.cluster.waitUntil(
         "broker 1 has deleted the records", () -> scenario.getLog(1).getStartOffset() == 8);
@@ -68,8 +68,8 @@ class ReplicatedOffsetsTest {
     scenario.network.heal();
 
     scenario.waitUntilConverged();
-    assertThat(scenario.getLog(1).getStartOffset()).isZero();
-    scenario.assertReplicasHold(VALUES);
+    assertThat(List.of(1, 2, 3)).allMatch(id -> scenario.getLog(id).getStartOffset() == 8);
+    assertThat(scenario.getEventCount("replication.log_reset")).isZero();
   }
 
   @Test
