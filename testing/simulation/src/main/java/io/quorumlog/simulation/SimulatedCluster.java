@@ -149,6 +149,13 @@ public final class SimulatedCluster {
     return new SimulatedClient(simulator, history, clientLoop, clientEndpoints, requestTimeout);
   }
 
+  /** Returns a client whose requests no checker sees, for a topic whose name is reused. */
+  public SimulatedClient createUncheckedClient(Duration requestTimeout) {
+    History unchecked = new History();
+    unchecked.stopChecking();
+    return new SimulatedClient(simulator, unchecked, clientLoop, clientEndpoints, requestTimeout);
+  }
+
   /**
    * Returns the most recent metadata that any controller process has applied, including processes
    * that have ended. Its end offset never decreases.

@@ -1,5 +1,7 @@
 package io.quorumlog.simulation.check;
 
+import java.util.List;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -10,14 +12,15 @@ import org.apache.kafka.common.TopicPartition;
  * are checked at each {@link Observation.ReplicaRead}, when the offsets of the writes are known.
  */
 final class CleanupChecker implements Checker {
-  private final Map<String, Observation.CleanupConfigured> configs = new HashMap<>();
+  private final Map<String, List<Observation.CleanupChanged>> changesByTopic = new HashMap<>();
   private final Map<TopicPartition, CleanupHistory> histories = new HashMap<>();
   private long clockLeadMillis;
 
   @Override
   public void checkObservation(Observation observation) {
     switch (observation) {
-      case Observation.CleanupConfigured config -> configs.put(config.topic(), config);
+      case Observation.CleanupConfigured config -> addChange(new Observation.CleanupChanged(config, Long.MIN_VALUE));
+      case Observation.CleanupChanged change -> addChange(change);
       case Observation.ClocksAhead clocks -> clockLeadMillis = clocks.leadMillis();
       case Observation.BatchSent batch ->
           updateHistory(batch.partition(), history -> history.addBatch(batch));
@@ -48,6 +51,10 @@ final class CleanupChecker implements Checker {
     }
   }
 
+  private void addChange(Observation.CleanupChanged change) {
+    changesByTopic.computeIfAbsent(change.setting().topic(), _ -> new ArrayList<>()).add(change);
+  }
+
   private void checkReplica(CleanupHistory history, Observation.ReplicaRead log) {
     history.addStartOffset(log.startOffset(), log.timeNanos(), clockLeadMillis);
     history.addRead(
@@ -60,9 +67,9 @@ final class CleanupChecker implements Checker {
   }
 
   private void updateHistory(TopicPartition partition, Consumer<CleanupHistory> update) {
-    Observation.CleanupConfigured config = configs.get(partition.topic());
-    if (config != null) {
-      update.accept(histories.computeIfAbsent(partition, _ -> new CleanupHistory(config)));
+    List<Observation.CleanupChanged> changes = changesByTopic.get(partition.topic());
+    if (changes != null) {
+      update.accept(histories.computeIfAbsent(partition, _ -> new CleanupHistory(changes)));
     }
   }
 }

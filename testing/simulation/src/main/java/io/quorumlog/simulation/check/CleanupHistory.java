@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.check;
 
+import java.util.function.BiPredicate;
 import io.quorumlog.simulation.check.Observation.StoredRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,11 +21,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>Below the start offset: a client asked to delete it, it is older than {@code retention.ms},
- *       or at least {@code retention.bytes} follow it.
+ *       or at least {@code retention.bytes} follow it. Or it was compacted, and a later record has
+ *       expired.
  *   <li>Anywhere in a compacted topic: it is older than {@code min.compaction.lag.ms}, and either a
  *       later record has its key, or it is a tombstone older than {@code delete.retention.ms}. In
  *       the last case the read must hold no earlier record of that key.
  * </ul>
+ *
+ * <p>One setting must have allowed the removal at an instant before the read, at which that setting
+ * was in force and the record had been sent. Ages and later records count up to that instant.
  */
 final class CleanupHistory {
   /** A record that a producer has sent. A batch's size is counted at its first record. */
@@ -35,7 +40,9 @@ final class CleanupHistory {
 
   private record Read(long fromOffset, long toOffset, Set<Long> offsets, ReadTime time) {}
 
-  private final Observation.CleanupConfigured config;
+  /** The topic's settings, in order. The checker appends to this list. */
+  private final List<Observation.CleanupChanged> changes;
+
   private final Map<String, SentRecord> sentRecords = new HashMap<>();
   private final NavigableMap<Long, SentRecord> recordsByOffset = new TreeMap<>();
 
@@ -49,8 +56,8 @@ final class CleanupHistory {
 
   private long deletedOffset;
 
-  CleanupHistory(Observation.CleanupConfigured config) {
-    this.config = config;
+  CleanupHistory(List<Observation.CleanupChanged> changes) {
+    this.changes = changes;
   }
 
   void addBatch(Observation.BatchSent batch) {
@@ -108,7 +115,7 @@ final class CleanupHistory {
       Map.Entry<Long, ReadTime> start = startOffsets.higherEntry(entry.getKey());
       if (start != null && !mayPrecedeStart(entry.getKey(), entry.getValue(), start.getValue())) {
         return "had startOffset=%d at %s, but must retain offset %d with %s under %s"
-            .formatted(start.getKey(), start.getValue(), entry.getKey(), entry.getValue(), config);
+            .formatted(start.getKey(), start.getValue(), entry.getKey(), entry.getValue(), changes);
       }
     }
     List<Read> reads = List.copyOf(uncheckedReads);
@@ -129,7 +136,7 @@ final class CleanupHistory {
         readOffsetsByKey.put(sent.value().key(), offset);
       } else if (!mayBeCompacted(offset, sent, read.time())) {
         return "lacked offset %d with %s at %s under %s"
-            .formatted(offset, sent, read.time(), config);
+            .formatted(offset, sent, read.time(), changes);
       } else if (readOffsetsByKey.containsKey(sent.value().key())
           && !isSuperseded(offset, sent, read.time())) {
         return "resurrected offset %d at %s by removing offset %d with %s"
@@ -141,19 +148,62 @@ final class CleanupHistory {
 
   private boolean mayPrecedeStart(long offset, SentRecord sent, ReadTime time) {
     return offset < time.deletedOffset()
-        || (config.retentionMillis() >= 0 && getAgeMillis(sent, time) >= config.retentionMillis())
-        || (config.retentionBytes() >= 0
-            && streamLaterRecords(offset, time).mapToLong(SentRecord::sizeBytes).sum()
-                >= config.retentionBytes())
-        || (config.hasRetention() && mayBeCompacted(offset, sent, time));
+        || mayBeExpired(sent, time)
+        || wasAllowed(
+            sent,
+            time,
+            (setting, instant) ->
+                setting.retentionBytes() >= 0
+                    && streamLaterRecords(offset, instant).mapToLong(SentRecord::sizeBytes).sum()
+                        >= setting.retentionBytes())
+        || (mayBeCompacted(offset, sent, time)
+            && streamLaterRecords(offset, time).anyMatch(later -> mayBeExpired(later, time)));
   }
 
+  private boolean mayBeExpired(SentRecord sent, ReadTime time) {
+    return wasAllowed(
+        sent,
+        time,
+        (setting, instant) ->
+            setting.retentionMillis() >= 0
+                && getAgeMillis(sent, instant) >= setting.retentionMillis());
+  }
+
+  /** A tombstone is compacted first and removed later, possibly under another setting. */
   private boolean mayBeCompacted(long offset, SentRecord sent, ReadTime time) {
-    long ageMillis = getAgeMillis(sent, time);
-    return config.isCompacted()
-        && ageMillis >= config.minCompactionLagMillis()
-        && (isSuperseded(offset, sent, time)
-            || (sent.value().isTombstone() && ageMillis >= config.tombstoneRetentionMillis()));
+    boolean isExpiredTombstone =
+        sent.value().isTombstone()
+            && wasAllowed(
+                sent,
+                time,
+                (setting, instant) ->
+                    setting.isCompacted()
+                        && getAgeMillis(sent, instant) >= setting.tombstoneRetentionMillis());
+    return wasAllowed(
+        sent,
+        time,
+        (setting, instant) ->
+            setting.isCompacted()
+                && getAgeMillis(sent, instant) >= setting.minCompactionLagMillis()
+                && (isExpiredTombstone || isSuperseded(offset, sent, instant)));
+  }
+
+  /** Tests {@code rule} for each setting, at its last instant in force up to {@code time}. */
+  private boolean wasAllowed(
+      SentRecord sent, ReadTime time, BiPredicate<Observation.CleanupConfigured, ReadTime> rule) {
+    for (int index = 0; index < changes.size(); index++) {
+      long endNanos =
+          index + 1 < changes.size()
+              ? Math.min(time.nanos(), changes.get(index + 1).timeNanos())
+              : time.nanos();
+      if (endNanos >= Math.max(changes.get(index).timeNanos(), sent.sendNanos())
+          && rule.test(
+              changes.get(index).setting(),
+              new ReadTime(endNanos, time.clockLeadMillis(), time.deletedOffset()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isSuperseded(long offset, SentRecord sent, ReadTime time) {

@@ -1,5 +1,7 @@
 package io.quorumlog.simulation.check;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.quorumlog.harness.check.EpochLeaders;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,11 +14,13 @@ import org.apache.kafka.common.TopicPartition;
 final class LeaderEpochChecker implements Checker {
   private final EpochLeaders<TopicPartition> leaders = new EpochLeaders<>();
   private final Map<String, Integer> acknowledgingBrokerIds = new HashMap<>();
+  private final Set<String> reusedTopicNames = new HashSet<>();
 
   @Override
   public void checkObservation(Observation observation) {
     switch (observation) {
-      case Observation.LeaderAssigned assignment ->
+      case Observation.TopicNameReused reuse -> reusedTopicNames.add(reuse.topic());
+      case Observation.LeaderAssigned assignment when !reusedTopicNames.contains(assignment.partition().topic()) ->
           leaders
               .checkLeader(assignment.partition(), assignment.leaderEpoch(), assignment.leaderId())
               .ifPresent(this::fail);

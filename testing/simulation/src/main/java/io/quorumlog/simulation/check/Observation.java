@@ -64,11 +64,13 @@ public sealed interface Observation {
       boolean isCompacted,
       long minCompactionLagMillis,
       long tombstoneRetentionMillis)
-      implements Observation {
-    boolean hasRetention() {
-      return retentionMillis >= 0 || retentionBytes >= 0;
-    }
-  }
+      implements Observation {}
+
+  /** From {@code timeNanos} on, {@code setting} replaces the topic's earlier one. */
+  record CleanupChanged(CleanupConfigured setting, long timeNanos) implements Observation {}
+
+  /** Several topics will have this name, so its leader epochs repeat. */
+  record TopicNameReused(String topic) implements Observation {}
 
   /** An attempt to produce. Its records carry the timestamp of {@code sendNanos}. */
   record BatchSent(TopicPartition partition, List<String> values, int sizeBytes, long sendNanos)

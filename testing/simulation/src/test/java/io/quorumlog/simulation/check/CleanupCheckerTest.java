@@ -95,6 +95,42 @@ class CleanupCheckerTest {
     expectViolation("resurrected offset 0", () -> readReplica(3000, 0, 0));
   }
 
+  @Test
+  void rejectsExpiryOfRecordThatWasTooYoungWhenRetentionWasLifted() {
+    configureTopic(1000, -1, false, 0);
+    writeRecord("a", false, 0);
+    writeRecord("b", false, 1);
+    liftAllLimits(1000);
+    readReplica(5000, 1, 1);
+    expectViolation("must retain offset 1", () -> readReplica(5000, 2));
+  }
+
+  @Test
+  void rejectsCompactionByRecordThatFollowedThePolicyChange() {
+    configureTopic(-1, -1, true, 0);
+    List.of("a", "a").forEach(key -> writeRecord(key, false, 0));
+    liftAllLimits(1000);
+    writeRecord("a", false, 1001);
+    readReplica(5000, 0, 1, 2);
+    expectViolation("lacked offset 1", () -> readReplica(5000, 0, 2));
+  }
+
+  @Test
+  void rejectsStartOffsetAfterCompactedRecordsThatHaveNotExpired() {
+    configureTopic(1000, -1, true, 0);
+    writeRecord("a", false, 0);
+    List.of("b", "b").forEach(key -> writeRecord(key, false, 500));
+    readReplica(1000, 1, 2);
+    expectViolation("must retain offset 1", () -> readReplica(1000, 2, 2));
+  }
+
+  private void liftAllLimits(long timeMillis) {
+    history.recordObservation(
+        new Observation.CleanupChanged(
+            new Observation.CleanupConfigured(TABLE.topic(), -1, -1, false, 0, 2000),
+            timeMillis * NANOS_PER_MILLI));
+  }
+
   private void configureTopic(
       long retentionMillis, long retentionBytes, boolean isCompacted, long minLagMillis) {
     history.recordObservation(

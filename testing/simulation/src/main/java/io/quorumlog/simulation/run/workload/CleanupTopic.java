@@ -1,5 +1,8 @@
 package io.quorumlog.simulation.run.workload;
 
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.Observation;
@@ -15,7 +18,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 
-/** A topic with a random combination of retention and compaction, and its clients. */
+/** A topic with a random, changing combination of retention and compaction, and its clients. */
 public final class CleanupTopic {
   private static final String NAME = "table";
   private static final Duration MAX_IMAGE_AGE = Duration.ofSeconds(4);
@@ -26,6 +29,7 @@ public final class CleanupTopic {
   private final List<TopicPartition> partitions;
   private final boolean deletes;
   private final boolean removesTombstonesSoon;
+  private final @Nullable RecreatedTopicWorkload recreator;
 
   /** Creates the topic. */
   public CleanupTopic(SimulatedCluster cluster, RunPlan plan) {
@@ -51,6 +55,7 @@ public final class CleanupTopic {
     addConfig(topic, "delete.retention.ms", tombstoneRetentionMillis);
     addConfig(topic, "min.compaction.lag.ms", minCompactionLagMillis);
     addConfig(topic, "min.cleanable.dirty.ratio", random.nextBoolean() ? 0 : 0.5);
+    addConfig(topic, "segment.ms", drawValue(1, 1, 500));
     var config =
         new Observation.CleanupConfigured(
             NAME,
@@ -62,7 +67,12 @@ public final class CleanupTopic {
 
     cluster.getHistory().recordObservation(config);
     this.partitions = cluster.createTopic(topic);
+    CleanupSettingMonitor.install(cluster, NAME);
     ClockLeadMonitor.install(cluster, plan.replicationFactor());
+    this.recreator =
+        random.nextInt(3) == 0
+            ? new RecreatedTopicWorkload(cluster, plan.replicationFactor())
+            : null;
   }
 
   /** All producers retry, so that the offset of nearly every record becomes known. */
@@ -80,7 +90,41 @@ public final class CleanupTopic {
         workloads.add(new RecordDeletionWorkload(cluster, partition, producer));
       }
     }
+    if (random.nextInt(3) != 0) {
+      workloads.add(new CleanupChangeWorkload(cluster, NAME, drawChanges()));
+    }
+    if (recreator != null) {
+      workloads.add(recreator);
+    }
     return workloads;
+  }
+
+  /** Returns a few arbitrary changes, and then some that keep more records. */
+  private List<Map.Entry<String, String>> drawChanges() {
+    // DeleteRecords needs the policy delete.
+    List<Map.Entry<String, String>> arbitraryChanges =
+        List.of(
+            Map.entry("cleanup.policy", deletes ? "delete" : "compact"),
+            Map.entry("cleanup.policy", "compact,delete"),
+            Map.entry("retention.ms", "1000"),
+            Map.entry("retention.bytes", "5000"),
+            Map.entry("min.compaction.lag.ms", "0"),
+            Map.entry("delete.retention.ms", "0"));
+    List<Map.Entry<String, String>> keepingChanges =
+        new ArrayList<>(
+            List.of(
+                Map.entry("retention.ms", "-1"),
+                Map.entry("retention.bytes", "-1"),
+                Map.entry("cleanup.policy", "delete"),
+                Map.entry("min.compaction.lag.ms", "3600000"),
+                Map.entry("delete.retention.ms", "3600000")));
+    Collections.shuffle(keepingChanges, random);
+    List<Map.Entry<String, String>> changes = new ArrayList<>();
+    while (random.nextInt(3) == 0) {
+      changes.add(arbitraryChanges.get(random.nextInt(arbitraryChanges.size())));
+    }
+    changes.addAll(keepingChanges.subList(0, random.nextInt(2, keepingChanges.size() + 1)));
+    return changes;
   }
 
   /**
@@ -113,6 +157,9 @@ public final class CleanupTopic {
   /** Checks every replica's records, and all earlier reads. The workloads must have stopped. */
   public void checkReplicas() {
     partitions.forEach(new ReplicaReader(cluster)::recordReplicas);
+    if (recreator != null) {
+      recreator.checkReplicas();
+    }
   }
 
   private long drawValue(long... choices) {
