@@ -14,7 +14,8 @@ STOCK_TOPIC = "stock"
 STOCK_PARTITION_COUNT = 48
 COMPACTED_TOPIC = "compacted"
 COMPACTED_PARTITION_COUNT = 6
-COMPACTED_TOPIC_SETTINGS = [("cleanup.policy", "compact"), ("min.cleanable.dirty.ratio", "0.05"), ("delete.retention.ms", "3000")]
+COMPACTED_TOPIC_SETTINGS = [("cleanup.policy", "compact"), ("segment.ms", "1"), ("min.cleanable.dirty.ratio", "0.05"),
+                            ("delete.retention.ms", "3000")]
 GROUP_PROTOCOLS = ["classic", "consumer"]
 BOOTSTRAP_SERVERS = ",".join(f"{get_address(broker_id)}:{CLIENT_PORT}" for broker_id in BROKER_IDS)
 

@@ -28,6 +28,8 @@ public record TopicConfig(
     long minCompactionLagMillis,
     long maxCompactionLagMillis,
     double minDirtyRatio,
+    long segmentMillis,
+    int segmentBytes,
     ThrottledReplicas throttledLeaders,
     ThrottledReplicas throttledFollowers) {
   /**

@@ -108,6 +108,19 @@ public final class TopicConfigCatalog {
           MAX_LONG,
           1,
           "The age of uncompacted records at which a compaction starts, whatever min.cleanable.dirty.ratio is.");
+  private static final TopicConfigKey<Long> SEGMENT_MILLIS =
+      defineLong(
+          "segment.ms",
+          Duration.ofDays(7).toMillis(),
+          1,
+          "The age up to which compaction leaves the newest records, unless max.compaction.lag.ms forces it. It has no effect on retention.");
+  private static final TopicConfigKey<Integer> SEGMENT_BYTES =
+      defineInt(
+          "segment.bytes",
+          1 << 30,
+          14,
+          MAX_INT,
+          "The most bytes of a partition that segment.ms leaves uncompacted. A broker that is short of disk space leaves fewer.");
   private static final TopicConfigKey<Double> MIN_DIRTY_RATIO =
       new TopicConfigKey<>(
           ValueType.DOUBLE,
@@ -162,9 +175,8 @@ public final class TopicConfigCatalog {
           defineLong("remote.copy.lag.bytes", -1, -1, describeIgnored(NO_TIERED_STORAGE)),
           defineLong("local.retention.ms", -2, -2, describeIgnored(NO_TIERED_STORAGE)),
           defineLong("local.retention.bytes", -2, -2, describeIgnored(NO_TIERED_STORAGE)),
-          defineInt("segment.bytes", 1 << 30, 14, MAX_INT, describeIgnored(SHARED_SEGMENTS)),
-          defineLong(
-              "segment.ms", Duration.ofDays(7).toMillis(), 1, describeIgnored(SHARED_SEGMENTS)),
+          SEGMENT_BYTES,
+          SEGMENT_MILLIS,
           defineLong("segment.jitter.ms", 0, 0, describeIgnored(SHARED_SEGMENTS)),
           defineInt("segment.index.bytes", 10 << 20, 4, MAX_INT, describeIgnored(SHARED_SEGMENTS)),
           defineInt("index.interval.bytes", 4096, 0, MAX_INT, describeIgnored(SHARED_SEGMENTS)),
@@ -245,6 +257,8 @@ public final class TopicConfigCatalog {
         MIN_COMPACTION_LAG_MILLIS.parseValue(values),
         MAX_COMPACTION_LAG_MILLIS.parseValue(values),
         MIN_DIRTY_RATIO.parseValue(values),
+        SEGMENT_MILLIS.parseValue(values),
+        SEGMENT_BYTES.parseValue(values),
         new ThrottledReplicas(new HashSet<>(THROTTLED_LEADERS.parseValue(values))),
         new ThrottledReplicas(new HashSet<>(THROTTLED_FOLLOWERS.parseValue(values))));
   }

@@ -9,6 +9,8 @@ package io.quorumlog.storage;
  * @param tombstoneCutoffMillis tombstones that were first compacted by this time are removed
  * @param minDirtyRatio the share of uncompacted bytes at which a compaction is due
  * @param maxOffset a batch end. Later records are not removed, and supersede no others
+ * @param tailCutoffMillis the newest records stay uncompacted while they have a later timestamp,
+ *     fit into {@code maxTailBytes}, and no record is overdue
  */
 public record CompactionPolicy(
     long maxNowMillis,
@@ -16,10 +18,12 @@ public record CompactionPolicy(
     long overdueCutoffMillis,
     long tombstoneCutoffMillis,
     double minDirtyRatio,
-    long maxOffset) {
+    long maxOffset,
+    long tailCutoffMillis,
+    long maxTailBytes) {
   /** Never due. */
   public static final CompactionPolicy DISABLED =
-      new CompactionPolicy(0, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 1, 0);
+      new CompactionPolicy(0, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 1, 0, 0, 0);
 
   /** Creates a policy for all committed records. */
   public CompactionPolicy(
@@ -34,17 +38,21 @@ public record CompactionPolicy(
         overdueCutoffMillis,
         tombstoneCutoffMillis,
         minDirtyRatio,
-        Long.MAX_VALUE);
+        Long.MAX_VALUE,
+        Long.MAX_VALUE,
+        0);
   }
 
-  /** Returns this policy with a {@code minDirtyRatio} of at most {@code maxRatio}. */
-  public CompactionPolicy limitDirtyRatio(double maxRatio) {
+  /** Returns this policy with {@code minDirtyRatio} and {@code maxTailBytes} at most the limits. */
+  public CompactionPolicy limitDiskUse(double dirtyRatioLimit, long tailLimitBytes) {
     return new CompactionPolicy(
         maxNowMillis,
         recordCutoffMillis,
         overdueCutoffMillis,
         tombstoneCutoffMillis,
-        Math.min(minDirtyRatio, maxRatio),
-        maxOffset);
+        Math.min(minDirtyRatio, dirtyRatioLimit),
+        maxOffset,
+        tailCutoffMillis,
+        Math.min(maxTailBytes, tailLimitBytes));
   }
 }

@@ -149,6 +149,8 @@ class CompactionScenarioTest {
         Map.of(
             "cleanup.policy",
             "compact",
+            "segment.ms",
+            1,
             "max.compaction.lag.ms",
             60_000,
             "min.cleanable.dirty.ratio",
@@ -210,6 +212,66 @@ class CompactionScenarioTest {
     assertThat(getLog(1).getStartOffset()).isOne();
   }
 
+  @Test
+  void leavesNewestRecordsUncompactedWithDefaultSettings() {
+    createPartition(Map.of("cleanup.policy", "compact"));
+    produceRecord("a", "a0");
+    produceRecord("a", "a1");
+    waitForCompaction();
+
+    assertRecordsOnAllReplicas("0:a=a0", "1:a=a1");
+  }
+
+  @Test
+  void compactsRecordsThatAreOlderThanSegmentMillis() {
+    createPartition(Map.of("cleanup.policy", "compact", "segment.ms", 20_000));
+    produceRecord("a", "a0");
+    produceRecord("a", "a1");
+    waitForCompaction();
+    produceRecord("a", "a2");
+    assertRecordsOnAllReplicas("0:a=a0", "1:a=a1", "2:a=a2");
+
+    waitForCompaction();
+    assertRecordsOnAllReplicas("1:a=a1", "2:a=a2");
+  }
+
+  @Test
+  void compactsRecordsBeforeTheLastSegmentBytes() {
+    createPartition(
+        Map.of("cleanup.policy", "compact", "segment.bytes", 3500, "min.cleanable.dirty.ratio", 0));
+    for (int index = 0; index < 10; index++) {
+      produceRecord("a", "x".repeat(1000));
+      cluster.getSimulator().runFor(Duration.ofSeconds(1));
+    }
+    waitForCompaction();
+
+    assertThat(readRecords(1))
+        .extracting(text -> text.charAt(0))
+        .containsExactly('6', '7', '8', '9');
+  }
+
+  @Test
+  void compactsNewestRecordsWhenDiskSpaceIsShort() {
+    cluster =
+        SimulatedCluster.builder()
+            .seed(7)
+            .setting("log.checkpoint.interval.ms", 500)
+            .setting("log.disk.min.free.bytes", 1_000_000)
+            .build();
+    cluster
+        .getBrokers()
+        .forEach(broker -> broker.getMachine().getDisk().setCapacityBytes(4_000_000));
+    createPartition(Map.of("cleanup.policy", "compact"));
+
+    // Twice the capacity, and every write must succeed.
+    for (int index = 0; index < 400; index++) {
+      produceRecord("a", "x".repeat(20_000));
+      cluster.getSimulator().runFor(Duration.ofMillis(200));
+    }
+
+    assertThat(readRecords(1)).hasSizeLessThan(100);
+  }
+
   private void assertRecordsOnAllReplicas(String... expectedRecords) {
     for (int brokerId = 1; brokerId <= 3; brokerId++) {
       assertThat(readRecords(brokerId))
@@ -227,6 +289,8 @@ class CompactionScenarioTest {
             minLagMillis,
             "retention.ms",
             retentionMillis,
+            "segment.ms",
+            1,
             "delete.retention.ms",
             2000,
             "min.cleanable.dirty.ratio",

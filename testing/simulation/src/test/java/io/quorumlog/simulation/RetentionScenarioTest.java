@@ -179,6 +179,7 @@ class RetentionScenarioTest {
             .setReplicationFactor((short) -1);
     topic.assignments().add(new CreatableReplicaAssignment().setBrokerIds(List.of(1, 2, 3)));
     topic.configs().add(new CreatableTopicConfig().setName(key).setValue(value));
+    topic.configs().add(new CreatableTopicConfig().setName("segment.ms").setValue("1"));
     return cluster.createTopic(topic).getFirst();
   }
 

@@ -29,6 +29,8 @@ class CleanupPolicyTest {
                           Map.of(
                               "cleanup.policy",
                               "compact",
+                              "segment.ms",
+                              "1",
                               "delete.retention.ms",
                               "100",
                               "min.cleanable.dirty.ratio",

@@ -208,6 +208,8 @@ public final class CompactionSweep {
         nowMillis - config.maxCompactionLagMillis(),
         isIsrComplete ? nowMillis - config.tombstoneRetentionMillis() : Long.MIN_VALUE,
         config.minDirtyRatio(),
-        maxOffset);
+        maxOffset,
+        nowMillis - config.segmentMillis(),
+        config.segmentBytes());
   }
 }

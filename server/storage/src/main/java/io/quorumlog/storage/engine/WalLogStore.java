@@ -338,6 +338,13 @@ public final class WalLogStore implements LogStore {
     return Math.max(MIN_DIRTY_RATIO, diskSpace.getHeadroomBytes() / (totalSegmentBytes + 1.0));
   }
 
+  /**
+   * Returns how many of its newest bytes a log may leave uncompacted: its share of the headroom.
+   */
+  long getMaxTailBytes() {
+    return diskSpace.getHeadroomBytes() / Math.max(1, logs.size());
+  }
+
   long getCoarseTimeMillis() {
     if (coarseTimeMillis == 0) {
       coarseTimeMillis = clock.getMillis();

@@ -213,14 +213,16 @@ final class WalPartitionLog implements PartitionLog {
 
   @Override
   public boolean isCompactionDue(CompactionPolicy topicPolicy) {
-    CompactionPolicy policy = topicPolicy.limitDirtyRatio(store.getMaxDirtyRatio());
+    CompactionPolicy policy =
+        topicPolicy.limitDiskUse(store.getMaxDirtyRatio(), store.getMaxTailBytes());
     return state.hasOverdueTail(policy)
         || state.findCompactionOffset(policy, policy.maxOffset()) > 0;
   }
 
   @Override
   public void requestCompaction(CompactionPolicy topicPolicy) {
-    CompactionPolicy policy = topicPolicy.limitDirtyRatio(store.getMaxDirtyRatio());
+    CompactionPolicy policy =
+        topicPolicy.limitDiskUse(store.getMaxDirtyRatio(), store.getMaxTailBytes());
     long maxOffset = Math.min(policy.maxOffset(), state.getCheckpointedOffset());
     boolean isDue = state.findCompactionOffset(policy, maxOffset) > 0;
     if (isDue) {

@@ -219,11 +219,18 @@ public final class LogState {
     long targetOffset = 0;
     long cleanBytes = 0;
     long dirtyBytes = 0;
+    boolean isOverdue = isCompactionOverdue(policy);
+    long extentBytes = extents.stream().mapToLong(Extent::sizeBytes).sum();
     for (Extent extent : extents) {
+      boolean isInTail =
+          !isOverdue
+              && extent.maxTimestampMillis() > policy.tailCutoffMillis()
+              && extentBytes - cleanBytes - dirtyBytes <= policy.maxTailBytes();
       if (extent.isCompacted()) {
         cleanBytes += extent.sizeBytes();
       } else if (extent.maxTimestampMillis() <= policy.recordCutoffMillis()
-          && extent.startOffset() < maxOffset) {
+          && extent.startOffset() < maxOffset
+          && !isInTail) {
         dirtyBytes += extent.sizeBytes();
       } else {
         break;
@@ -233,7 +240,7 @@ public final class LogState {
     }
     boolean isDue =
         (dirtyBytes > 0 && dirtyBytes >= policy.minDirtyRatio() * (cleanBytes + dirtyBytes))
-            || (dirtyBytes > 0 && isCompactionOverdue(policy))
+            || (dirtyBytes > 0 && isOverdue)
             || tombstones.findExpiredOffset(policy) > 0;
     return isDue && targetOffset > startOffset && getDamage() != Damage.UNREADABLE_RANGE
         ? targetOffset

@@ -23,7 +23,8 @@ final class StorageLoads {
           new StressLoad("compacted-updates", StorageLoads::updateKeys),
           new StressLoad("sparse-replay", StorageLoads::replaySparsePartitions));
 
-  private static final Map<String, String> COMPACTED = Map.of("cleanup.policy", "compact");
+  private static final Map<String, String> COMPACTED =
+      Map.of("cleanup.policy", "compact", "segment.ms", "1");
 
   /** A smaller log may still wait for the checkpoint that precedes its compaction. */
   private static final long MAX_UNCOMPACTED_BYTES = 512 << 20;

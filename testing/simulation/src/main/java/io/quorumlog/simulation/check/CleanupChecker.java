@@ -1,8 +1,8 @@
 package io.quorumlog.simulation.check;
 
-import java.util.List;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
@@ -19,7 +19,8 @@ final class CleanupChecker implements Checker {
   @Override
   public void checkObservation(Observation observation) {
     switch (observation) {
-      case Observation.CleanupConfigured config -> addChange(new Observation.CleanupChanged(config, Long.MIN_VALUE));
+      case Observation.CleanupConfigured config ->
+          addChange(new Observation.CleanupChanged(config, Long.MIN_VALUE));
       case Observation.CleanupChanged change -> addChange(change);
       case Observation.ClocksAhead clocks -> clockLeadMillis = clocks.leadMillis();
       case Observation.BatchSent batch ->

@@ -1,6 +1,5 @@
 package io.quorumlog.simulation.check;
 
-import java.util.function.BiPredicate;
 import io.quorumlog.simulation.check.Observation.StoredRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.quorumlog.simulation.check;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.quorumlog.harness.check.EpochLeaders;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -20,7 +20,8 @@ final class LeaderEpochChecker implements Checker {
   public void checkObservation(Observation observation) {
     switch (observation) {
       case Observation.TopicNameReused reuse -> reusedTopicNames.add(reuse.topic());
-      case Observation.LeaderAssigned assignment when !reusedTopicNames.contains(assignment.partition().topic()) ->
+      case Observation.LeaderAssigned assignment
+          when !reusedTopicNames.contains(assignment.partition().topic()) ->
           leaders
               .checkLeader(assignment.partition(), assignment.leaderEpoch(), assignment.leaderId())
               .ifPresent(this::fail);

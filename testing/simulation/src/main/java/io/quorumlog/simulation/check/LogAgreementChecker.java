@@ -18,7 +18,8 @@ final class LogAgreementChecker implements Checker {
   public void checkObservation(Observation observation) {
     if (observation instanceof Observation.CleanupConfigured config && config.isCompacted()) {
       compactedTopics.add(config.topic());
-    } else if (observation instanceof Observation.CleanupChanged change && change.setting().isCompacted()) {
+    } else if (observation instanceof Observation.CleanupChanged change
+        && change.setting().isCompacted()) {
       compactedTopics.add(change.setting().topic());
     } else if (observation instanceof Observation.ReplicaRead log) {
       checkRecords(log.partition(), log.startOffset(), log.records());

@@ -197,6 +197,8 @@ class FormatSampleGenerator {
         Map.of(
             "cleanup.policy",
             "compact",
+            "segment.ms",
+            "1",
             "delete.retention.ms",
             "0",
             "min.cleanable.dirty.ratio",

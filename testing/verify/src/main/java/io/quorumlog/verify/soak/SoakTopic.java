@@ -27,7 +27,14 @@ enum SoakTopic {
             switch (this) {
               case RETAINED_BY_TIME -> Map.of("retention.ms", "180000");
               case RETAINED_BY_SIZE -> Map.of("retention.bytes", "2000000");
-              case COMPACTED -> Map.of("cleanup.policy", "compact", "delete.retention.ms", "60000");
+              case COMPACTED ->
+                  Map.of(
+                      "cleanup.policy",
+                      "compact",
+                      "segment.ms",
+                      "1",
+                      "delete.retention.ms",
+                      "60000");
               case TRUNCATED, PERMANENT -> Map.of("retention.ms", "-1");
             });
   }

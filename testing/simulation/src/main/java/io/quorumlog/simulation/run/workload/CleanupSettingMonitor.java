@@ -32,7 +32,8 @@ final class CleanupSettingMonitor {
   private void checkNode(ClusterNode node) {
     ClusterImage image = node.getImage();
     long offset = image.getEndOffset();
-    TopicImage topic = settingsByMetadataOffset.containsKey(offset) ? null : image.getTopic(topicName);
+    TopicImage topic =
+        settingsByMetadataOffset.containsKey(offset) ? null : image.getTopic(topicName);
     if (topic == null) {
       return;
     }

@@ -1,8 +1,5 @@
 package io.quorumlog.simulation.run.workload;
 
-import java.util.Collections;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.Observation;
@@ -12,11 +9,14 @@ import io.quorumlog.simulation.run.plan.RunPlan;
 import io.quorumlog.storage.ReadableLog;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.jspecify.annotations.Nullable;
 
 /** A topic with a random, changing combination of retention and compaction, and its clients. */
 public final class CleanupTopic {
