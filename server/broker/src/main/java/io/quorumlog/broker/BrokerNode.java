@@ -132,7 +132,16 @@ public final class BrokerNode implements Node {
             runtime, loop, settings, metadata, session, replicas, store, new LoadMeter());
 
     List<ApiBinding<?>> bindings = new ArrayList<>(PartitionApis.createBindings(services));
-    coordinator = new GroupCoordinator(runtime, loop, settings, metadata, replicas, security);
+    long metadataWaitNanos = settings.get(AdminSettings.METADATA_WAIT).toNanos();
+    coordinator =
+        new GroupCoordinator(
+            runtime,
+            loop,
+            settings,
+            metadata,
+            action -> session.waitForCurrentMetadata(metadataWaitNanos, _ -> action.run()),
+            replicas,
+            security);
     coordinator
         .getApiBindings()
         .forEach(binding -> bindings.add(services.loadMeter().observeGroups(binding)));

@@ -8,6 +8,7 @@ import io.quorumlog.coordinator.api.ConsumerGroupApis;
 import io.quorumlog.coordinator.api.FindCoordinatorApi;
 import io.quorumlog.coordinator.api.GroupDeletionApis;
 import io.quorumlog.coordinator.api.GroupDescriptionApis;
+import io.quorumlog.coordinator.api.MetadataBarrier;
 import io.quorumlog.coordinator.api.OffsetCommitApi;
 import io.quorumlog.coordinator.api.OffsetFetchApi;
 import io.quorumlog.coordinator.consumer.AssignmentService;
@@ -53,6 +54,7 @@ public final class GroupCoordinator {
       EventLoop loop,
       Settings settings,
       MetadataView metadata,
+      MetadataBarrier metadataBarrier,
       Replicas replicas,
       Authorizer authorizer) {
     var background =
@@ -84,8 +86,9 @@ public final class GroupCoordinator {
             router,
             batches,
             environment,
+            metadataBarrier,
             settings.get(CoordinatorSettings.MAX_OFFSET_METADATA_BYTES));
-    var fetches = new OffsetFetchApi(router, batches, metadata);
+    var fetches = new OffsetFetchApi(router, batches, metadata, metadataBarrier);
     var descriptions = new GroupDescriptionApis(router, batches);
     var deletions = new GroupDeletionApis(router, batches, metadata);
     apiBindings =

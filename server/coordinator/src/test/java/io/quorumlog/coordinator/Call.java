@@ -21,8 +21,13 @@ final class Call<R extends ApiMessage> implements RequestContext {
   private final R response;
   private final long connectionOpenNanos;
   private String clientSoftwareName = "";
+  String clientId = "client";
   private boolean completed;
   private boolean connectionClosed;
+  private Runnable disconnectListener = () -> {};
+
+  /** Whether completing the request throws, as a defect of its handler would. */
+  boolean failsAtCompletion;
 
   Call(Simulator simulator, int version, R emptyResponse, long connectionOpenNanos) {
     this.connectionOpenNanos = connectionOpenNanos;
@@ -47,6 +52,9 @@ final class Call<R extends ApiMessage> implements RequestContext {
 
   @Override
   public void sendResponse(ApiMessage message) {
+    if (failsAtCompletion) {
+      throw new IllegalStateException("injected failure");
+    }
     assertThat(completed).as("request was completed before").isFalse();
     copyThroughEncoding(message, response, version);
     completed = true;
@@ -59,7 +67,7 @@ final class Call<R extends ApiMessage> implements RequestContext {
 
   @Override
   public String getClientId() {
-    return "client";
+    return clientId;
   }
 
   @Override
@@ -109,5 +117,11 @@ final class Call<R extends ApiMessage> implements RequestContext {
   @Override
   public void closeConnection(String reason) {
     connectionClosed = true;
+    disconnectListener.run();
+  }
+
+  @Override
+  public void setDisconnectListener(Runnable listener) {
+    disconnectListener = listener;
   }
 }

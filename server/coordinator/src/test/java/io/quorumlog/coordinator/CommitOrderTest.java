@@ -2,8 +2,11 @@ package io.quorumlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CommitOrderTest {
   private final CoordinatorFixture fixture = new CoordinatorFixture();
@@ -42,13 +45,99 @@ class CommitOrderTest {
   }
 
   @Test
-  void acceptsProgressOnAConnectionThatPrecedesTheCoordinator() {
-    long connection = openConnection();
+  void refusesCommitThatWouldUndoARewindUnderAnotherCoordinator() {
+    long oldConnection = openConnection();
     assertThat(commitOffset(openConnection(), 0, 20)).isTrue();
     fixture.failOver();
 
-    assertThat(commitOffset(connection, 0, 30)).isTrue();
+    assertThat(commitOffset(oldConnection, 0, 30)).isFalse();
+    assertThat(client.readOffset(0)).isEqualTo(20);
+    assertThat(commitOffset(oldConnection, 1, 30)).as("a partition without an offset").isTrue();
+    long connection = openConnection();
+    assertThat(commitOffset(connection, 0, 30)).as("progress after reconnecting").isTrue();
     assertThat(commitOffset(connection, 0, 5)).as("a rewind on the same connection").isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true,1,false",
+    "false,1,false",
+    "true,40,false",
+    "false,40,false",
+    "true,1,true",
+    "false,1,true"
+  })
+  void refusesOvertakenCommitAfterThoseOfOtherClients(
+      boolean othersConnectFirst, int otherCount, boolean changesCoordinator) {
+    long[] earlyConnections = LongStream.generate(this::openConnection).limit(otherCount).toArray();
+    long oldConnection = openConnection();
+    assertThat(commitOffset(openConnection(), 0, 20)).isTrue();
+    if (changesCoordinator) {
+      fixture.failOver();
+    }
+    // The commits of these clients are delayed, where those of others would be refused.
+    fixture.clientSoftwareName = "librdkafka";
+    for (int index = 0; index < otherCount; index++) {
+      fixture.clientId = "other-" + index;
+      assertThat(
+              commitOffset(othersConnectFirst ? earlyConnections[index] : openConnection(), 0, 25))
+          .isTrue();
+    }
+    fixture.clientSoftwareName = "";
+    fixture.clientId = "client";
+
+    assertThat(commitOffset(oldConnection, 0, 30)).isFalse();
+    assertThat(client.readOffset(0)).isEqualTo(25);
+  }
+
+  @Test
+  void dropsTimedOutCommitThatWouldUndoTheRewindOfAnotherClient() {
+    long administratorConnection = openConnection();
+    long oldConnection = openConnection();
+    fixture.clientId = "administrator";
+    assertThat(commitOffset(administratorConnection, 0, 5)).isTrue();
+    fixture.clientId = "client";
+    fixture.connectionOpenNanos = oldConnection;
+    var call = client.startCommit(0, 30, "");
+    fixture.runForMillis(250);
+    call.closeConnection("the client has timed out");
+    fixture.runForMillis(1000);
+
+    assertThat(client.readOffset(0)).isEqualTo(5);
+  }
+
+  @Test
+  void refusesMemberCommitThatLowersAPendingOffset() {
+    GroupClient other = new GroupClient(fixture, "group");
+    GroupClient.rebalanceGroup(client, other);
+    long oldConnection = openConnection();
+    fixture.partition.setStalled(true);
+    other.startCommit(0, 50, "");
+    fixture.connectionOpenNanos = oldConnection;
+
+    assertThat(client.startCommit(0, 20, "").isConnected()).isFalse();
+  }
+
+  @Test
+  void acceptsProgressOfMemberThatTakesOverAPartitionOnAnOlderConnection() {
+    GroupClient other = new GroupClient(fixture, "group");
+    long connection = openConnection();
+    GroupClient.rebalanceGroup(client, other);
+    other.commitOffset(0, 20);
+
+    assertThat(commitOffset(connection, 0, 30)).isTrue();
+  }
+
+  @Test
+  void keepsConnectionWhenGroupsRevertUnderTheSameLeader() {
+    long connection = openConnection();
+    assertThat(commitOffset(connection, 0, 20)).isTrue();
+    fixture.partition.belowMinIsr = true;
+    assertThat(new GroupClient(fixture, "other").joinGroup())
+        .isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    fixture.partition.belowMinIsr = false;
+
+    assertThat(commitOffset(connection, 0, 30)).isTrue();
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.quorumlog.coordinator;
 import static io.quorumlog.coordinator.GroupClient.rebalanceGroup;
 import static io.quorumlog.coordinator.GroupClient.waitForCommit;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -107,7 +108,7 @@ class CoordinatorFailoverTest {
     fixture.restartBroker(fixture.getFollowerId()).cold = true;
     fixture.failOver();
 
-    assertThat(first.fetchOffset(0).error()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    assertThat(first.fetchOffset(0).error()).isEqualTo(Errors.NOT_COORDINATOR);
     fixture.runForMillis(1000);
     assertThat(first.readOffset(0)).isEqualTo(100);
     assertThat(first.commitOffset(0, 101)).isEqualTo(Errors.NONE);
@@ -120,7 +121,7 @@ class CoordinatorFailoverTest {
     first.commitOffset(0, 1);
     fixture.changeLeader(0);
 
-    assertThat(first.fetchOffset(0).error()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    assertThat(first.fetchOffset(0).error()).isEqualTo(Errors.NOT_COORDINATOR);
     fixture.runForMillis(10);
     assertThat(first.readOffset(0)).isEqualTo(1);
   }
@@ -131,5 +132,29 @@ class CoordinatorFailoverTest {
     fixture.partition.confirmsLeadership = false;
 
     assertThat(first.fetchOffset(0).error()).isEqualTo(Errors.NOT_COORDINATOR);
+  }
+
+  @Test
+  void servesCommittedOffsetsWhileTheEndOfTheLogCannotCommit() {
+    first.commitOffset(0, 1);
+    fixture.partition.setStalled(true);
+    first.startCommit(0, 2, "");
+    fixture.partition.belowMinIsr = true;
+    assertThat(new GroupClient(fixture, "other").joinGroup())
+        .isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+
+    assertThat(first.readOffset(0)).isEqualTo(1);
+    fixture.partition.confirmsLeadership = false;
+    assertThat(first.fetchOffset(0).error()).isEqualTo(Errors.NOT_COORDINATOR);
+  }
+
+  @Test
+  void revertsGroupThatAFailedRequestLeftHalfChanged() {
+    rebalanceGroup(first, second);
+    GroupClient third = new GroupClient(fixture, "group");
+    third.startJoin().failsAtCompletion = true;
+
+    assertThatThrownBy(third::leaveGroup).hasMessage("injected failure");
+    assertThat(List.of(first.sendHeartbeat(), second.sendHeartbeat())).containsOnly(Errors.NONE);
   }
 }

@@ -62,6 +62,10 @@ final class CoordinatorFixture {
   @Nullable Long connectionOpenNanos;
 
   String clientSoftwareName = "";
+  String clientId = "client";
+
+  /** Applies the metadata that a coordinator learns when it asks the controllers. */
+  Runnable metadataCatchUp = () -> {};
 
   /** Each resolution of a subscription by pattern looks up its owner's rights. */
   int accessLookupCount;
@@ -132,6 +136,10 @@ final class CoordinatorFixture {
             loop,
             settings.withValue("node.id", Integer.toString(brokerId)),
             metadata,
+            action -> {
+              metadataCatchUp.run();
+              action.run();
+            },
             new SingleReplica(replica),
             (_, _) -> {
               accessLookupCount++;
@@ -193,6 +201,7 @@ final class CoordinatorFixture {
             emptyResponse,
             connectionOpenNanos == null ? openConnection() : connectionOpenNanos);
     call.setClientSoftwareName(clientSoftwareName);
+    call.clientId = clientId;
     ApiBinding<?> binding = getBinding(apiKey);
     assertThat((int) call.getApiVersion()).isBetween(binding.minVersion(), binding.maxVersion());
     binding.handleRequest(

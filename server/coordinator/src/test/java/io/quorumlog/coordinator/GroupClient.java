@@ -41,7 +41,7 @@ final class GroupClient {
   static final int REBALANCE_TIMEOUT_MILLIS = 20_000;
 
   private final CoordinatorFixture fixture;
-  private final String groupId;
+  final String groupId;
   String memberId = "";
   @Nullable String instanceId;
   int generation = -1;

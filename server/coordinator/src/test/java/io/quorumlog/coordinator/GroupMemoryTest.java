@@ -3,8 +3,12 @@ package io.quorumlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.runtime.MemoryBudget;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +95,72 @@ class GroupMemoryTest {
       member.sendHeartbeat();
     }
     assertThat(member.countPartitions()).isEqualTo(2000);
+  }
+
+  @Test
+  void refusesClassicAssignmentsBeyondTheLimitAndAdmitsTheirReplacement() {
+    List<GroupClient> leaders =
+        IntStream.range(0, 10)
+            .mapToObj(index -> new GroupClient(fixture, "large-" + index))
+            .toList();
+    leaders.forEach(GroupClient::joinGroup);
+    fixture.partition.setStalled(true);
+    var syncs = leaders.stream().map(GroupMemoryTest::startLargeSync).toList();
+    fixture.partition.setStalled(false);
+
+    assertThat(syncs.stream().map(sync -> Errors.forCode(sync.waitForResponse().errorCode())))
+        .containsExactlyElementsOf(
+            Stream.concat(
+                    Collections.nCopies(2, Errors.NONE).stream(),
+                    Collections.nCopies(8, Errors.COORDINATOR_NOT_AVAILABLE).stream())
+                .toList());
+    leaders.getFirst().joinGroup();
+    fillMemory();
+    assertThat(startLargeSync(leaders.getFirst()).waitForResponse().errorCode()).isZero();
+    leaders.getFirst().leaveGroup();
+    assertThat(startLargeSync(leaders.getLast()).waitForResponse().errorCode()).isZero();
+  }
+
+  @Test
+  void countsMetadataOfClassicMembersThatWaitForARebalance() {
+    var joins =
+        IntStream.range(0, 10)
+            .mapToObj(
+                index -> {
+                  GroupClient client = new GroupClient(fixture, "large-" + index);
+                  client.topics = List.of("t".repeat(20_000));
+                  return client.startJoin();
+                })
+            .toList();
+
+    assertThat(joins.stream().filter(join -> join.waitForResponse().errorCode() == 0)).hasSize(2);
+  }
+
+  @Test
+  void refusesMuchLargerSubscriptionsOfExistingMembers() {
+    GroupClient.rebalanceGroup(first);
+    ConsumerClient consumer = new ConsumerClient(fixture, "member");
+    consumer.sendHeartbeat();
+    fillMemory();
+
+    first.topics = List.of("t".repeat(20_000));
+    consumer.topicNames = first.topics;
+    assertThat(first.joinGroup()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(consumer.sendHeartbeat()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+  }
+
+  private static Call<SyncGroupResponseData> startLargeSync(GroupClient leader) {
+    var assignment =
+        new SyncGroupRequestData.SyncGroupRequestAssignment()
+            .setMemberId(leader.memberId)
+            .setAssignment(new byte[20_000]);
+    return leader.sendRequest(
+        new SyncGroupRequestData()
+            .setGroupId(leader.groupId)
+            .setMemberId(leader.memberId)
+            .setGenerationId(leader.generation)
+            .setAssignments(List.of(assignment)),
+        new SyncGroupResponseData());
   }
 
   /** Returns the number of groups, each with one offset and its metadata. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OffsetLifecycleTest {
   private final CoordinatorFixture fixture =
@@ -40,6 +41,46 @@ class OffsetLifecycleTest {
     fixture.createTopic(CoordinatorFixture.TOPIC, 1);
 
     assertThat(member.readOffset(0)).isEqualTo(-1);
+  }
+
+  @Test
+  void returnsNoOffsetOfTopicWhoseRecreationHasNotArrived() {
+    member.maxVersion = 9;
+    member.commitOffset(0, 42);
+    recreateTopicAtNextCatchUp();
+
+    assertThat(member.readOffset(0)).isEqualTo(-1);
+  }
+
+  @Test
+  void acknowledgesNoCommitToTopicWhoseRecreationHasNotArrived() {
+    member.maxVersion = 9;
+    member.commitOffset(0, 42);
+    recreateTopicAtNextCatchUp();
+
+    assertThat(member.commitOffset(0, 3)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(member.commitOffset(0, 3)).isEqualTo(Errors.NONE);
+    assertThat(member.readOffset(0)).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail("a commit that raises an offset does not wait for the controllers")
+  void keepsRaisingCommitToTopicWhoseRecreationHasNotArrived() {
+    member.maxVersion = 9;
+    member.commitOffset(0, 42);
+    recreateTopicAtNextCatchUp();
+
+    Errors error = member.commitOffset(0, 50);
+    assertThat(member.readOffset(0)).isEqualTo(error == Errors.NONE ? 50 : -1);
+  }
+
+  private void recreateTopicAtNextCatchUp() {
+    fixture.metadataCatchUp =
+        () -> {
+          fixture.metadataCatchUp = () -> {};
+          fixture.applyMetadata(new MetadataRecord.DeleteTopic(fixture.topicId));
+          fixture.createTopic(CoordinatorFixture.TOPIC, 1);
+        };
   }
 
   @Test

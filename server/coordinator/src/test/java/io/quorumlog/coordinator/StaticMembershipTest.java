@@ -80,6 +80,31 @@ class StaticMembershipTest {
     assertThat(leader.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
   }
 
+  @Test
+  void absentStaticMemberOutlastsTheRebalanceTimeoutAfterAFailover() {
+    GroupClient newMember = createStaticClient("c");
+    newMember.startJoin();
+    follower.startJoin();
+    leader.sendHeartbeatsFor(GroupClient.REBALANCE_TIMEOUT_MILLIS);
+    follower.finishJoin();
+    newMember.finishJoin();
+    fixture.failOver();
+    follower.startSync().waitForResponse();
+    newMember.startSync().waitForResponse();
+
+    for (int elapsedMillis = 0;
+        elapsedMillis <= GroupClient.REBALANCE_TIMEOUT_MILLIS;
+        elapsedMillis += 1000) {
+      // The absent member's session is what must decide, so it is renewed without a SyncGroup.
+      leader.generation = follower.generation;
+      assertThat(
+              List.of(leader.sendHeartbeat(), follower.sendHeartbeat(), newMember.sendHeartbeat()))
+          .containsOnly(Errors.NONE);
+      fixture.runForMillis(1000);
+    }
+    assertThat(follower.sendHeartbeat()).isEqualTo(Errors.NONE);
+  }
+
   private GroupClient createStaticClient(String instanceId) {
     GroupClient client = new GroupClient(fixture, "group");
     client.instanceId = instanceId;

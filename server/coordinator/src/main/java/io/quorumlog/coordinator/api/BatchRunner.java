@@ -5,6 +5,8 @@ import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.runtime.SliceScheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -47,6 +49,16 @@ public record BatchRunner(SliceScheduler slices, ResponseWorker worker) {
         distinctIds -> runBatch(context, distinctIds, operation, responseBuilder));
   }
 
+  /** Like {@link SliceScheduler#runSlices}. A failure ends the task, and closes the connection. */
+  void runContainedSlices(RequestContext context, BooleanSupplier slice) {
+    slices.runSlices(
+        () -> {
+          var isComplete = new AtomicBoolean(true);
+          context.runContained(() -> isComplete.set(slice.getAsBoolean()));
+          return isComplete.get();
+        });
+  }
+
   private final class Batch<T, R> {
     private final RequestContext context;
     private final Operation<T, R> operation;
@@ -68,7 +80,8 @@ public record BatchRunner(SliceScheduler slices, ResponseWorker worker) {
     }
 
     void start(List<T> inputs) {
-      slices.<T>processItems(inputs, this::startOperation, this::completeOne);
+      slices.<T>processItems(
+          inputs, this::startOperation, () -> context.runContained(this::completeOne));
       if (results.size() < inputs.size()) {
         context.suspendReading();
       }
@@ -79,15 +92,21 @@ public record BatchRunner(SliceScheduler slices, ResponseWorker worker) {
       int resultIndex = results.size();
       results.add(null);
       pendingCount++;
-      int units =
-          operation.startOperation(
-              input,
-              result -> {
-                results.set(resultIndex, result);
-                completeOne();
-              });
-      unitCount += Math.max(1, units);
-      return units;
+      long previousUnitCount = unitCount;
+      // After a failure the batch never completes, and its connection is closed.
+      context.runContained(
+          () -> {
+            int units =
+                operation.startOperation(
+                    input,
+                    context.containFailures(
+                        result -> {
+                          results.set(resultIndex, result);
+                          completeOne();
+                        }));
+            unitCount += Math.max(1, units);
+          });
+      return (int) (unitCount - previousUnitCount);
     }
 
     private void completeOne() {

@@ -44,6 +44,10 @@ public final class ClassicGroupApis {
   }
 
   public void joinGroup(JoinGroupRequestData request, RequestContext context) {
+    router.runGroupChange(request.groupId(), () -> applyJoin(request, context));
+  }
+
+  private void applyJoin(JoinGroupRequestData request, RequestContext context) {
     Errors error = validateJoin(request);
     if (error == Errors.NONE) {
       error = routeJoin(request, context);
@@ -54,6 +58,10 @@ public final class ClassicGroupApis {
   }
 
   public void syncGroup(SyncGroupRequestData request, RequestContext context) {
+    router.runGroupChange(request.groupId(), () -> applySync(request, context));
+  }
+
+  private void applySync(SyncGroupRequestData request, RequestContext context) {
     ClassicProtocolHandler group = findHandler(request.groupId());
     if (group == null) {
       context.sendResponse(ClassicResponses.createSyncError(getLookupError(request.groupId())));
@@ -63,6 +71,10 @@ public final class ClassicGroupApis {
   }
 
   public void handleHeartbeat(HeartbeatRequestData request, RequestContext context) {
+    router.runGroupChange(request.groupId(), () -> applyHeartbeat(request, context));
+  }
+
+  private void applyHeartbeat(HeartbeatRequestData request, RequestContext context) {
     ClassicProtocolHandler group = findHandler(request.groupId());
     Errors error =
         group == null
@@ -73,6 +85,10 @@ public final class ClassicGroupApis {
   }
 
   public void leaveGroup(LeaveGroupRequestData request, RequestContext context) {
+    router.runGroupChange(request.groupId(), () -> applyLeave(request, context));
+  }
+
+  private void applyLeave(LeaveGroupRequestData request, RequestContext context) {
     List<MemberIdentity> identities =
         context.getApiVersion() >= FIRST_BATCHED_LEAVE_VERSION
             ? request.members()
@@ -82,7 +98,9 @@ public final class ClassicGroupApis {
     if (group != null) {
       group.leaveGroup(
           identities,
-          (error, memberErrors) -> sendLeaveResponse(context, identities, error, memberErrors));
+          (error, memberErrors) ->
+              context.runContained(
+                  () -> sendLeaveResponse(context, identities, error, memberErrors)));
       return;
     }
     Errors error = getLookupError(request.groupId());

@@ -58,7 +58,8 @@ public final class ConsumerGroupApis {
               if (prepared.refusal() != null) {
                 context.sendResponse(prepared.refusal());
               } else {
-                routeHeartbeat(request, prepared.owned(), context);
+                router.runGroupChange(
+                    request.groupId(), () -> routeHeartbeat(request, prepared.owned(), context));
               }
             });
   }

@@ -128,18 +128,19 @@ public final class GroupDeletionApis {
             });
     shard.writeRecord(
         new GroupRecord.DeleteOffsetsV2(groupId, partitions),
-        error -> {
-          if (error == Errors.NONE) {
-            batches
-                .worker()
-                .sendSizedResponse(
-                    context,
-                    countEntries(request),
-                    () -> createResponse(request, image, access, subscribedTopics));
-          } else {
-            sendError.accept(error);
-          }
-        });
+        context.containFailures(
+            error -> {
+              if (error == Errors.NONE) {
+                batches
+                    .worker()
+                    .sendSizedResponse(
+                        context,
+                        countEntries(request),
+                        () -> createResponse(request, image, access, subscribedTopics));
+              } else {
+                sendError.accept(error);
+              }
+            }));
   }
 
   private static boolean exists(@Nullable TopicImage topic, int partitionIndex) {

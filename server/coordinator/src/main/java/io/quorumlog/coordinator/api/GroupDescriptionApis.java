@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
@@ -63,31 +64,30 @@ public final class GroupDescriptionApis {
     List<GroupSummary> groups = new ArrayList<>();
     Iterator<CoordinatorShard> remainingShards = shards.iterator();
     Access access = context.getAccess();
-    batches
-        .slices()
-        .runSlices(
-            () -> {
-              int endCount = groups.size() + SliceScheduler.UNITS_PER_SLICE;
-              while (remainingShards.hasNext() && groups.size() < endCount) {
-                CoordinatorShard shard = remainingShards.next();
-                if (shard.isClosed()) {
-                  context.sendResponse(createLoadingResponse());
-                  return true;
-                }
-                groups.addAll(shard.listGroups());
-              }
-              if (remainingShards.hasNext()) {
-                context.suspendReading();
-                return false;
-              }
-              batches
-                  .worker()
-                  .sendSizedResponse(
-                      context,
-                      groups.size() + request.statesFilter().size() + request.typesFilter().size(),
-                      () -> createListResponse(request, groups, access));
+    BooleanSupplier slice =
+        () -> {
+          int endCount = groups.size() + SliceScheduler.UNITS_PER_SLICE;
+          while (remainingShards.hasNext() && groups.size() < endCount) {
+            CoordinatorShard shard = remainingShards.next();
+            if (shard.isClosed()) {
+              context.sendResponse(createLoadingResponse());
               return true;
-            });
+            }
+            groups.addAll(shard.listGroups());
+          }
+          if (remainingShards.hasNext()) {
+            context.suspendReading();
+            return false;
+          }
+          batches
+              .worker()
+              .sendSizedResponse(
+                  context,
+                  groups.size() + request.statesFilter().size() + request.typesFilter().size(),
+                  () -> createListResponse(request, groups, access));
+          return true;
+        };
+    batches.runContainedSlices(context, slice);
   }
 
   private static ListGroupsResponseData createLoadingResponse() {

@@ -8,6 +8,7 @@ import io.quorumlog.coordinator.partition.CoordinatorEnvironment;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.coordinator.state.GroupRecord;
+import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.coordinator.state.TopicOffsets;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
@@ -42,6 +43,7 @@ public final class OffsetCommitApi {
   private final BatchRunner batches;
   private final CoordinatorEnvironment environment;
   private final MetadataView metadata;
+  private final MetadataBarrier metadataBarrier;
   private final int maxMetadataBytes;
 
   /** The commits that wait for the end of their connection, by its open time. */
@@ -58,7 +60,9 @@ public final class OffsetCommitApi {
       GroupRouter router,
       BatchRunner batches,
       CoordinatorEnvironment environment,
+      MetadataBarrier metadataBarrier,
       int maxMetadataBytes) {
+    this.metadataBarrier = metadataBarrier;
     this.router = router;
     this.batches = batches;
     this.environment = environment;
@@ -95,7 +99,8 @@ public final class OffsetCommitApi {
     if (predecessors == null) {
       writeCommit(commit, false);
     } else {
-      predecessors.add(() -> writeCommit(commit, request.memberId().isEmpty()));
+      predecessors.add(
+          () -> context.runContained(() -> writeCommit(commit, request.memberId().isEmpty())));
     }
   }
 
@@ -127,12 +132,56 @@ public final class OffsetCommitApi {
       handleConflict(commit, conflict);
       return;
     }
+    boolean verifiesTopics =
+        !TopicReferences.usesTopicIds(context.getApiVersion())
+            && startsOrLowersOffset(shard, commit.record());
     // The record precedes that of any later generation, whose members therefore read it.
     shard.writeCommit(
         commit.record(),
         request.retentionTimeMs(),
         source,
-        writeError -> sendResponse(context, commit.response(), writeError));
+        context.containFailures(
+            writeError -> {
+              if (verifiesTopics && writeError == Errors.NONE) {
+                metadataBarrier.runWithCurrentMetadata(
+                    () -> context.runContained(() -> sendVerifiedResponse(commit)));
+              } else {
+                sendResponse(context, commit.response(), writeError);
+              }
+            }));
+  }
+
+  /**
+   * Returns whether {@code commit} may be the first one for a recreated topic. Other commits do not
+   * wait for the controllers, which they would load with a request each.
+   */
+  private static boolean startsOrLowersOffset(
+      CoordinatorShard shard, GroupRecord.CommitOffsets commit) {
+    StoredGroup group = shard.getStore().getGroup(commit.groupId());
+    for (TopicOffsets topic : commit.topics()) {
+      for (int rowIndex = 0; rowIndex < topic.offsets().length; rowIndex++) {
+        long storedOffset =
+            group == null
+                ? -1
+                : group.getOffset(topic.topicId(), topic.partitionIndexes()[rowIndex]).offset();
+        if (storedOffset < 0 || topic.offsets()[rowIndex] < storedOffset) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Makes the client repeat a commit that was stored for a deleted topic. */
+  private void sendVerifiedResponse(Commit commit) {
+    ClusterImage image = metadata.getImage();
+    boolean hasDeletedTopic =
+        commit.record().topics().stream()
+            .anyMatch(topic -> image.getTopic(topic.topicId()) == null);
+    sendResponse(
+        commit.context(),
+        commit.response(),
+        hasDeletedTopic ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.NONE);
   }
 
   /**
@@ -154,7 +203,8 @@ public final class OffsetCommitApi {
               .formatted(commit.request().groupId()));
       return;
     }
-    List<Runnable> writes = new ArrayList<>(List.of(() -> writeCommit(commit, true)));
+    List<Runnable> writes =
+        new ArrayList<>(List.of(() -> context.runContained(() -> writeCommit(commit, true))));
     delayedCommits.put(context.getConnectionOpenNanos(), writes);
     environment
         .loop()

@@ -1,6 +1,6 @@
 package io.quorumlog.coordinator.api;
 
-import io.quorumlog.coordinator.partition.CoordinatorShard;
+import io.quorumlog.coordinator.partition.CommittedGroups;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.coordinator.state.TopicOffsets;
@@ -38,14 +38,25 @@ public final class OffsetFetchApi {
   private final GroupRouter router;
   private final BatchRunner batches;
   private final MetadataView metadata;
+  private final MetadataBarrier metadataBarrier;
 
-  public OffsetFetchApi(GroupRouter router, BatchRunner batches, MetadataView metadata) {
+  public OffsetFetchApi(
+      GroupRouter router,
+      BatchRunner batches,
+      MetadataView metadata,
+      MetadataBarrier metadataBarrier) {
+    this.metadataBarrier = metadataBarrier;
     this.router = router;
     this.batches = batches;
     this.metadata = metadata;
   }
 
   public void fetchOffsets(OffsetFetchRequestData request, RequestContext context) {
+    metadataBarrier.runWithCurrentMetadata(
+        () -> context.runContained(() -> readOffsets(request, context)));
+  }
+
+  private void readOffsets(OffsetFetchRequestData request, RequestContext context) {
     short version = context.getApiVersion();
     int entryCount =
         request.groups().size() + (request.topics() == null ? 0 : request.topics().size());
@@ -75,13 +86,16 @@ public final class OffsetFetchApi {
 
   /**
    * librdkafka does not repeat an OffsetFetch after a coordinator error, and then never reads its
-   * partitions. KAFKA_STORAGE_ERROR makes it both find the coordinator again and retry.
+   * partitions. KAFKA_STORAGE_ERROR makes it both find the coordinator again and retry. Older Java
+   * clients and Sarama treat COORDINATOR_NOT_AVAILABLE as fatal.
    */
   private static Errors adaptError(Errors error, RequestContext context) {
-    return (error == Errors.NOT_COORDINATOR || error == Errors.COORDINATOR_NOT_AVAILABLE)
-            && ClientLibraries.isLibrdkafka(context)
+    if (error != Errors.NOT_COORDINATOR && error != Errors.COORDINATOR_NOT_AVAILABLE) {
+      return error;
+    }
+    return ClientLibraries.isLibrdkafka(context)
         ? Errors.KAFKA_STORAGE_ERROR
-        : error;
+        : Errors.NOT_COORDINATOR;
   }
 
   /** All {@code entries} have the same group id. Returns the expected size of its response. */
@@ -102,7 +116,7 @@ public final class OffsetFetchApi {
                     adaptError(error, context),
                     offsets));
     int entryCount = QUERY_UNITS + OffsetQuery.countRequestedEntries(entries);
-    CoordinatorShard shard = router.findShard(groupId);
+    CommittedGroups shard = router.findCommittedGroups(groupId);
     if (!access.isAllowedOnGroup(AclOperation.DESCRIBE, groupId)) {
       completion.accept(Errors.GROUP_AUTHORIZATION_FAILED, List.of());
     } else if (shard == null) {
@@ -112,10 +126,11 @@ public final class OffsetFetchApi {
       entryCount +=
           known == null || !OffsetQuery.asksForAllTopics(entries) ? 0 : known.countOffsets();
       shard.confirmLeadership(
-          error -> {
-            StoredGroup group = shard.getStore().getGroup(groupId);
-            completion.accept(error, group == null ? List.of() : group.takeSnapshots());
-          });
+          context.containFailures(
+              error -> {
+                StoredGroup group = shard.getStore().getGroup(groupId);
+                completion.accept(error, group == null ? List.of() : group.takeSnapshots());
+              }));
     }
     return entryCount;
   }

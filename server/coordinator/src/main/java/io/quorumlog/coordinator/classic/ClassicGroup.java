@@ -8,6 +8,7 @@ import io.quorumlog.coordinator.state.ClassicMembership;
 import io.quorumlog.coordinator.state.ClassicMembership.Phase;
 import io.quorumlog.coordinator.state.ClassicMembership.Profile;
 import io.quorumlog.coordinator.state.GroupRecord;
+import io.quorumlog.coordinator.state.HeapSizes;
 import io.quorumlog.coordinator.state.TopicOffsets;
 import io.quorumlog.protocol.RequestContext;
 import java.util.ArrayList;
@@ -39,7 +40,11 @@ public final class ClassicGroup extends Group implements ClassicProtocolHandler 
     for (ClassicMembership.Member stored : membership.members()) {
       ClassicMember member = roster.addMember(stored.memberId(), stored.profile());
       member.assignment = stored.assignment();
-      member.syncExpected = membership.phase() == Phase.COMPLETING_REBALANCE;
+      // A static member may have missed the rebalance, and then only its session timeout removes
+      // it.
+      member.syncExpected =
+          membership.phase() == Phase.COMPLETING_REBALANCE
+              && (!member.isStatic() || stored.memberId().equals(membership.leaderId()));
       member.restoreSession();
     }
     rebalance = new ClassicRebalance(this, host, roster, membership);
@@ -75,6 +80,7 @@ public final class ClassicGroup extends Group implements ClassicProtocolHandler 
     }
     rebalance.syncMember(
         Objects.requireNonNull(roster.getMember(request.memberId())), request, context);
+    updateMemoryUsage();
   }
 
   @Override
@@ -182,6 +188,16 @@ public final class ClassicGroup extends Group implements ClassicProtocolHandler 
       topics.addAll(memberTopics);
     }
     return topics;
+  }
+
+  @Override
+  protected long estimateHeapBytes() {
+    return HeapSizes.GROUP_BYTES
+        + groupId.length()
+        + rebalance.getProtocolType().length()
+        + roster.getProfileHeapBytes()
+        + rebalance.getAssignmentHeapBytes()
+        + pendingMemberIds.estimateHeapBytes();
   }
 
   @Override

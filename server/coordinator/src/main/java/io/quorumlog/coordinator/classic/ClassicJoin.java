@@ -1,8 +1,11 @@
 package io.quorumlog.coordinator.classic;
 
 import io.quorumlog.coordinator.group.GroupHost;
+import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.state.ClassicMembership.Phase;
 import io.quorumlog.coordinator.state.ClassicMembership.Profile;
+import io.quorumlog.coordinator.state.ConsumerMembership;
+import io.quorumlog.coordinator.state.HeapSizes;
 import io.quorumlog.protocol.RequestContext;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -56,7 +59,15 @@ record ClassicJoin(
     if (!roster.isEmpty() && !protocolType.equals(rebalance.getProtocolType())) {
       return Errors.INCONSISTENT_GROUP_PROTOCOL;
     }
-    return roster.validateAdmission(profile, member, host.getLimits());
+    Errors error = roster.validateAdmission(profile, member, host.getLimits());
+    long growthBytes =
+        HeapSizes.estimateClassicProfile(profile)
+            - (member == null ? 0 : HeapSizes.estimateClassicProfile(member.profile));
+    return error != Errors.NONE
+            || host.getMemory()
+                .admitGrowth(rebalance.getGroupId(), growthBytes, member == null ? 0 : 1)
+        ? error
+        : GroupMemory.EXHAUSTED;
   }
 
   private void admitNewMember(String protocolType, Profile profile) {
@@ -107,14 +118,20 @@ record ClassicJoin(
 
   /**
    * Compares topics and not whole metadata, which differs after every restart in the owned
-   * partitions.
+   * partitions. A cooperative member that has given up partitions must join again to pass them on,
+   * and its successor does not know that.
    */
   private boolean isAssignmentValid(ClassicMember oldMember, ClassicMember member) {
     String protocolName = rebalance.getGeneration().protocolName();
-    return roster.selectProtocol().equals(protocolName)
+    byte[] oldMetadata = oldMember.findMetadata(protocolName);
+    boolean wasRevoking =
+        oldMetadata != null
+            && rebalance.getProtocolType().equals(ConsumerMembership.PROTOCOL_TYPE)
+            && ConsumerSubscriptions.revokesPartitions(oldMetadata, oldMember.assignment);
+    return !wasRevoking
+        && roster.selectProtocol().equals(protocolName)
         && Objects.equals(
-            ConsumerSubscriptions.parseTopics(
-                rebalance.getProtocolType(), oldMember.findMetadata(protocolName)),
+            ConsumerSubscriptions.parseTopics(rebalance.getProtocolType(), oldMetadata),
             ConsumerSubscriptions.parseTopics(
                 rebalance.getProtocolType(), member.findMetadata(protocolName)));
   }

@@ -41,7 +41,6 @@ final class ClassicMember {
     return parkedJoin != null;
   }
 
-  /** A member with a parked request cannot send heartbeats, so its session does not expire. */
   boolean hasParkedRequest() {
     return parkedJoin != null || parkedSync != null;
   }
@@ -51,8 +50,17 @@ final class ClassicMember {
   }
 
   void renewSession() {
-    if (!removed && !hasParkedRequest()) {
+    if (!removed && !isWaiting()) {
       sessions.renewSession(memberId, getSessionTimeoutNanos());
+    }
+  }
+
+  /**
+   * Starts the session again after a parked request, unless the end of its connection already has.
+   */
+  void resumeSession() {
+    if (!sessions.hasSession(memberId)) {
+      renewSession();
     }
   }
 
@@ -90,13 +98,13 @@ final class ClassicMember {
   void parkJoin(RequestContext context) {
     failJoin(Errors.REBALANCE_IN_PROGRESS);
     parkedJoin = context;
-    sessions.suspendSession(memberId);
+    suspendSession(context);
   }
 
   void parkSync(RequestContext context) {
     failSync(Errors.REBALANCE_IN_PROGRESS);
     parkedSync = context;
-    sessions.suspendSession(memberId);
+    suspendSession(context);
   }
 
   /** Answers the parked JoinGroup request, if there is one. */
@@ -124,6 +132,19 @@ final class ClassicMember {
   void failParkedRequests(Errors error) {
     failJoin(error);
     failSync(error);
+  }
+
+  /** A member that waits for a response cannot send heartbeats, so its session does not expire. */
+  private boolean isWaiting() {
+    return (parkedJoin != null && parkedJoin.isConnected())
+        || (parkedSync != null && parkedSync.isConnected());
+  }
+
+  private void suspendSession(RequestContext parkedRequest) {
+    sessions.suspendSession(memberId);
+    parkedRequest.setDisconnectListener(this::resumeSession);
+    // The connection may have closed before the request was started.
+    resumeSession();
   }
 
   private long getSessionTimeoutNanos() {

@@ -7,6 +7,7 @@ import io.quorumlog.coordinator.state.ClassicMembership;
 import io.quorumlog.coordinator.state.ClassicMembership.Phase;
 import io.quorumlog.coordinator.state.ClassicMembership.Profile;
 import io.quorumlog.coordinator.state.GroupRecord;
+import io.quorumlog.coordinator.state.HeapSizes;
 import io.quorumlog.protocol.RequestContext;
 import java.util.List;
 import java.util.function.Consumer;
@@ -50,6 +51,12 @@ final class ClassicRebalance {
 
   private boolean writingAssignment;
 
+  /**
+   * The size of the last assignment. It stays charged during a rebalance, so that the next one
+   * fits.
+   */
+  private long assignmentHeapBytes;
+
   /** Continues from {@code membership}, whose members are in {@code roster}. */
   ClassicRebalance(
       ClassicGroup group, GroupHost host, ClassicRoster roster, ClassicMembership membership) {
@@ -62,6 +69,7 @@ final class ClassicRebalance {
         new ClassicGeneration(
             membership.generation(), membership.protocolName(), membership.leaderId());
     phase = membership.phase();
+    assignmentHeapBytes = estimateAssignmentBytes();
     if (phase == Phase.PREPARING_REBALANCE || phase == Phase.COMPLETING_REBALANCE) {
       startPhaseTimeout();
     }
@@ -73,6 +81,14 @@ final class ClassicRebalance {
 
   String getProtocolType() {
     return protocolType;
+  }
+
+  String getGroupId() {
+    return groupId;
+  }
+
+  long getAssignmentHeapBytes() {
+    return assignmentHeapBytes;
   }
 
   ClassicGeneration getGeneration() {
@@ -141,7 +157,7 @@ final class ClassicRebalance {
           ClassicMember::hasParkedRequest,
           member -> {
             member.failSync(Errors.REBALANCE_IN_PROGRESS);
-            member.renewSession();
+            member.resumeSession();
           });
       startPhaseTimeout();
     }
@@ -174,6 +190,7 @@ final class ClassicRebalance {
     }
     generation = new ClassicGeneration(generation.generationId() + 1, "", "");
     phase = Phase.EMPTY;
+    assignmentHeapBytes = 0;
     phaseDeadlineNanos = NO_DEADLINE;
     initialDelayEndNanos = 0;
     group.writeChange(
@@ -189,11 +206,19 @@ final class ClassicRebalance {
 
   /** Answers a valid SyncGroup request once the leader's assignment is committed. */
   void syncMember(ClassicMember member, SyncGroupRequestData request, RequestContext context) {
+    boolean providesAssignment =
+        phase != Phase.STABLE && generation.isLeader(member) && !writingAssignment;
+    if (providesAssignment && !admitAssignment(request)) {
+      // The Java client treats GroupMemory.EXHAUSTED as fatal in this response.
+      member.renewSession();
+      context.sendResponse(ClassicResponses.createSyncError(Errors.COORDINATOR_NOT_AVAILABLE));
+      return;
+    }
     member.syncExpected = false;
     member.parkSync(context);
     if (phase == Phase.STABLE) {
       completeSync(member);
-    } else if (generation.isLeader(member) && !writingAssignment) {
+    } else if (providesAssignment) {
       writeAssignment(request);
     }
   }
@@ -249,6 +274,21 @@ final class ClassicRebalance {
         });
   }
 
+  private boolean admitAssignment(SyncGroupRequestData request) {
+    long sizeBytes =
+        request.assignments().stream()
+            .mapToLong(entry -> HeapSizes.estimateClassicAssignment(entry.assignment()))
+            .sum();
+    return host.getMemory()
+        .admitGrowth(groupId, sizeBytes - assignmentHeapBytes, roster.getMembers().size());
+  }
+
+  private long estimateAssignmentBytes() {
+    return roster.getMembers().stream()
+        .mapToLong(member -> HeapSizes.estimateClassicAssignment(member.assignment))
+        .sum();
+  }
+
   private void writeAssignment(SyncGroupRequestData request) {
     for (var entry : request.assignments()) {
       ClassicMember member = roster.getMember(entry.memberId());
@@ -256,6 +296,7 @@ final class ClassicRebalance {
         member.assignment = entry.assignment();
       }
     }
+    assignmentHeapBytes = estimateAssignmentBytes();
     writingAssignment = true;
     writeMembership(
         Phase.STABLE,
@@ -328,12 +369,12 @@ final class ClassicRebalance {
 
   private void completeJoin(ClassicMember member, JoinGroupResponseData response) {
     member.completeJoin(response);
-    member.renewSession();
+    member.resumeSession();
   }
 
   private void completeSync(ClassicMember member) {
     member.completeSync(generation.createSyncResponse(protocolType, member));
-    member.renewSession();
+    member.resumeSession();
   }
 
   private void startPhaseTimeout() {

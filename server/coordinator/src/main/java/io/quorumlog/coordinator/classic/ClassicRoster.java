@@ -6,6 +6,7 @@ import io.quorumlog.coordinator.group.MemberSessions;
 import io.quorumlog.coordinator.group.Roster;
 import io.quorumlog.coordinator.state.ClassicMembership.Profile;
 import io.quorumlog.coordinator.state.ClassicMembership.Protocol;
+import io.quorumlog.coordinator.state.HeapSizes;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ final class ClassicRoster implements Roster {
 
   private final MemberSessions sessions;
   private long metadataBytes;
+  private long profileHeapBytes;
 
   ClassicRoster(MemberSessions sessions) {
     this.sessions = sessions;
@@ -38,6 +40,11 @@ final class ClassicRoster implements Roster {
 
   Collection<ClassicMember> getMembers() {
     return membersById.values();
+  }
+
+  /** Returns the size of the members without their assignments. */
+  long getProfileHeapBytes() {
+    return profileHeapBytes;
   }
 
   boolean isEmpty() {
@@ -140,6 +147,7 @@ final class ClassicRoster implements Roster {
 
   private void countProfile(Profile profile, int increment) {
     metadataBytes += increment * computeSizeBytes(profile);
+    profileHeapBytes += increment * HeapSizes.estimateClassicProfile(profile);
     for (Protocol protocol : profile.protocols()) {
       supportCounts.merge(
           protocol.name(),

@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
  * no rebalance and are not stored.
  */
 final class PendingMemberIds {
+  private static final long ID_BYTES = 256;
+
   /** In order of issue. */
   private final LinkedHashMap<String, Long> deadlinesById = new LinkedHashMap<>();
 
@@ -24,6 +26,10 @@ final class PendingMemberIds {
 
   boolean removeId(String memberId) {
     return deadlinesById.remove(memberId) != null;
+  }
+
+  long estimateHeapBytes() {
+    return ID_BYTES * deadlinesById.size();
   }
 
   boolean isEmpty() {

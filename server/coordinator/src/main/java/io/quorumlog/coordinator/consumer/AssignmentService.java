@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.consumer;
 
+import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.coordinator.group.BackgroundWork;
 import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.state.ConsumerMembership;
@@ -25,6 +26,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Computes the target assignments of a broker's consumer groups: small ones on the event loop, and
@@ -33,6 +36,17 @@ import org.jspecify.annotations.Nullable;
 public final class AssignmentService {
   /** The most members, subscribed names and partitions of an assignment on the event loop. */
   private static final int MAX_INLINE_SIZE = 500;
+
+  private static final Logger LOG = LoggerFactory.getLogger(AssignmentService.class);
+
+  /**
+   * Limits a group's encoded targets, which are in one record. It admits 300,000 topics with one
+   * partition each.
+   */
+  private static final long MAX_ENCODED_TARGET_BYTES = 8 << 20;
+
+  private static final long ENCODED_TOPIC_BYTES = 23;
+  private static final long ENCODED_PARTITION_BYTES = 4;
 
   private final MetadataView metadata;
   private final Authorizer authorizer;
@@ -46,8 +60,14 @@ public final class AssignmentService {
    *
    * @param changedMembers the members whose target changes, with the new one
    * @param growthBytes how much more heap the new targets need than the old ones
+   * @param failure why the group must keep its targets, or null
    */
-  record Result(long fingerprint, List<Member> changedMembers, long growthBytes) {}
+  record Result(
+      long fingerprint, List<Member> changedMembers, long growthBytes, @Nullable String failure) {
+    static Result createFailure(String failure) {
+      return new Result(0, List.of(), 0, failure);
+    }
+  }
 
   public AssignmentService(
       MetadataView metadata, Authorizer authorizer, BackgroundWork background, GroupMemory memory) {
@@ -135,10 +155,19 @@ public final class AssignmentService {
     background
         .worker()
         .<Optional<Result>>computeResult(
-            () ->
-                resolution.runStep(image, version)
+            () -> {
+              try {
+                return resolution.runStep(image, version)
                     ? Optional.of(computation.get())
-                    : Optional.empty(),
+                    : Optional.empty();
+              } catch (InvariantViolationException e) {
+                throw e;
+              } catch (RuntimeException e) {
+                // The computation changes no group, and every successor would repeat it.
+                LOG.error("An assignment could not be computed", e);
+                return Optional.of(Result.createFailure(e.toString()));
+              }
+            },
             result ->
                 result.ifPresentOrElse(
                     callback, () -> submitStep(resolution, computation, callback)));
@@ -148,17 +177,33 @@ public final class AssignmentService {
       SubscribedTopics topics, Collection<Member> members, @Nullable Long assignedFingerprint) {
     long fingerprint = topics.computeFingerprint();
     if (assignedFingerprint != null && assignedFingerprint == fingerprint) {
-      return new Result(fingerprint, List.of(), 0);
+      return new Result(fingerprint, List.of(), 0, null);
     }
     List<Member> changedMembers = topics.computeChangedTargets(members);
     Set<String> changedIds =
         changedMembers.stream().map(Member::memberId).collect(Collectors.toSet());
+    long encodedBytes =
+        Stream.concat(
+                changedMembers.stream(),
+                members.stream().filter(member -> !changedIds.contains(member.memberId())))
+            .map(Member::target)
+            .mapToLong(
+                target ->
+                    ENCODED_TOPIC_BYTES * target.indexesByTopic().size()
+                        + ENCODED_PARTITION_BYTES * target.countPartitions())
+            .sum();
+    if (encodedBytes > MAX_ENCODED_TARGET_BYTES) {
+      return Result.createFailure(
+          "its assignment needs %d bytes, and the limit is %d: subscribe to fewer topics"
+              .formatted(encodedBytes, MAX_ENCODED_TARGET_BYTES));
+    }
     return new Result(
         fingerprint,
         changedMembers,
         sumTargetBytes(changedMembers.stream())
             - sumTargetBytes(
-                members.stream().filter(member -> changedIds.contains(member.memberId()))));
+                members.stream().filter(member -> changedIds.contains(member.memberId()))),
+        null);
   }
 
   private static long sumTargetBytes(Stream<Member> members) {

@@ -1,6 +1,7 @@
 package io.quorumlog.coordinator.consumer;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.coordinator.classic.ConsumerSubscriptions;
 import io.quorumlog.coordinator.state.ClassicMembership;
 import io.quorumlog.coordinator.state.ConsumerMembership;
 import io.quorumlog.coordinator.state.ConsumerMembership.Member;
@@ -11,7 +12,6 @@ import io.quorumlog.coordinator.state.MixedMembership;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.TopicImage;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,13 +20,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -50,22 +48,19 @@ final class ClassicFormats {
 
   /** Returns null if the member's metadata is not a consumer's subscription. */
   static @Nullable Join parseJoin(ClassicMembership.Profile classic, ClusterImage image) {
-    try {
-      ConsumerPartitionAssignor.Subscription parsed =
-          ConsumerProtocol.deserializeSubscription(
-              ByteBuffer.wrap(classic.protocols().getFirst().metadata()));
-      return new Join(
-          new Profile(
-              classic.instanceId(),
-              parsed.rackId().orElse(null),
-              classic.clientId(),
-              classic.clientHost(),
-              classic.rebalanceTimeoutMillis(),
-              new Subscription(List.copyOf(new TreeSet<>(parsed.topics())), "", null, null)),
-          resolvePartitions(parsed.ownedPartitions(), image));
-    } catch (SchemaException _) {
+    var parsed = ConsumerSubscriptions.parseMetadata(classic.protocols().getFirst().metadata());
+    if (parsed == null) {
       return null;
     }
+    return new Join(
+        new Profile(
+            classic.instanceId(),
+            parsed.rackId(),
+            classic.clientId(),
+            classic.clientHost(),
+            classic.rebalanceTimeoutMillis(),
+            new Subscription(parsed.topicNames().stream().sorted().toList(), "", null, null)),
+        resolvePartitions(parsed.ownedPartitions(), image));
   }
 
   /** Every client reads version 0, and later versions add nothing to an assignment. */
@@ -152,31 +147,25 @@ final class ClassicFormats {
 
   private static PartitionSet parseAssignment(
       byte[] bytes, String protocolName, ClusterImage image) {
-    if (bytes.length == 0) {
-      return PartitionSet.EMPTY;
-    }
-    try {
-      var assignment = ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(bytes));
-      if (assignment.userData() != null
-          && assignment.userData().hasRemaining()
-          && !STANDARD_ASSIGNORS.contains(protocolName)) {
-        throw createRefusal("use an assignor with user data, such as that of Kafka Streams");
-      }
-      return resolvePartitions(assignment.partitions(), image);
-    } catch (SchemaException _) {
+    var assignment = ConsumerSubscriptions.parseAssignment(bytes);
+    if (assignment == null) {
       throw createRefusal("have an assignment that is not a list of partitions");
     }
+    if (assignment.hasUserData() && !STANDARD_ASSIGNORS.contains(protocolName)) {
+      throw createRefusal("use an assignor with user data, such as that of Kafka Streams");
+    }
+    return resolvePartitions(assignment.partitions(), image);
   }
 
   private static PartitionSet resolvePartitions(
-      List<TopicPartition> partitions, ClusterImage image) {
+      List<ConsumerSubscriptions.TopicEntry> entries, ClusterImage image) {
     var builder = new PartitionSet.Builder();
-    for (TopicPartition partition : partitions) {
-      TopicImage topic = image.getTopic(partition.topic());
-      if (topic != null
-          && partition.partition() >= 0
-          && partition.partition() < topic.getPartitionCount()) {
-        builder.addPartition(topic.getId(), partition.partition());
+    for (ConsumerSubscriptions.TopicEntry entry : entries) {
+      TopicImage topic = image.getTopic(entry.topicName());
+      for (int partitionIndex : entry.partitionIndexes()) {
+        if (topic != null && partitionIndex >= 0 && partitionIndex < topic.getPartitionCount()) {
+          builder.addPartition(topic.getId(), partitionIndex);
+        }
       }
     }
     return builder.build();

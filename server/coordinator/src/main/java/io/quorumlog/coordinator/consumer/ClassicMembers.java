@@ -4,10 +4,12 @@ import io.quorumlog.coordinator.classic.ClassicProtocolHandler;
 import io.quorumlog.coordinator.classic.ClassicResponses;
 import io.quorumlog.coordinator.classic.MemberIds;
 import io.quorumlog.coordinator.group.GroupHost;
+import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.state.ClassicMembership;
 import io.quorumlog.coordinator.state.ConsumerMembership;
 import io.quorumlog.coordinator.state.ConsumerMembership.Member;
 import io.quorumlog.coordinator.state.ConsumerMembership.Progress;
+import io.quorumlog.coordinator.state.HeapSizes;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.protocol.RequestContext;
 import java.util.HashSet;
@@ -96,19 +98,20 @@ record ClassicMembers(
       String protocolType,
       ClassicMembership.Profile profile,
       RequestContext context) {
-    ClassicFormats.Join join =
-        protocolType.equals(ConsumerMembership.PROTOCOL_TYPE)
-            ? ClassicFormats.parseJoin(profile, host.getImage())
-            : null;
     String previousId =
         requestedId.isEmpty() ? roster.findStaticMemberId(profile.instanceId()) : requestedId;
     Member previous = previousId == null ? null : roster.getMember(previousId);
     Errors error =
-        join == null
-            ? Errors.INCONSISTENT_GROUP_PROTOCOL
-            : validateJoin(requestedId, profile, previous);
-    if (join == null || error != Errors.NONE) {
+        protocolType.equals(ConsumerMembership.PROTOCOL_TYPE)
+            ? validateJoin(requestedId, profile, previous)
+            : Errors.INCONSISTENT_GROUP_PROTOCOL;
+    if (error != Errors.NONE) {
       return ClassicResponses.createJoinError(error, requestedId);
+    }
+    // The metadata is now known to be within its size limit.
+    ClassicFormats.Join join = ClassicFormats.parseJoin(profile, host.getImage());
+    if (join == null) {
+      return ClassicResponses.createJoinError(Errors.INCONSISTENT_GROUP_PROTOCOL, requestedId);
     }
     String memberId = requestedId;
     if (requestedId.isEmpty()) {
@@ -117,17 +120,23 @@ record ClassicMembers(
         return ClassicResponses.createJoinError(Errors.MEMBER_ID_REQUIRED, memberId);
       }
     }
-    boolean isAdmitted =
+    ClassicMembership.Profile previousProfile =
+        previous == null ? null : roster.getClassicProfiles().get(previous.memberId());
+    if (!target.admitMemberGrowth(
+        HeapSizes.estimateClassicProfile(profile)
+            - (previousProfile == null ? 0 : HeapSizes.estimateClassicProfile(previousProfile)),
+        previous != null)) {
+      return ClassicResponses.createJoinError(GroupMemory.EXHAUSTED, requestedId);
+    }
+    error =
         (previous == null || requestedId.isEmpty())
             ? lifecycle.addMember(memberId, join.profile(), previous)
             : lifecycle.updateProfile(previous, join.profile());
-    if (!isAdmitted) {
-      return ClassicResponses.createJoinError(Errors.GROUP_MAX_SIZE_REACHED, requestedId);
+    if (error != Errors.NONE) {
+      return ClassicResponses.createJoinError(error, requestedId);
     }
     roster.putClassicProfile(memberId, profile);
-    // An eager member has given up its partitions before it joins, so it can take two steps.
     Member member = roster.getExistingMember(memberId);
-    member = lifecycle.setProgress(member, advanceProgress(member, join.owned()));
     member = lifecycle.setProgress(member, advanceProgress(member, join.owned()));
     return new JoinGroupResponseData()
         .setMemberId(memberId)

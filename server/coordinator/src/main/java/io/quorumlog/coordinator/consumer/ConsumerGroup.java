@@ -219,8 +219,10 @@ public final class ConsumerGroup extends Group {
   /** Writes the roster's changes, and reports once they and all earlier ones are committed. */
   void commitChanges(Consumer<Errors> callback) {
     GroupRecord record = roster.takeChanges(groupId, target.getGroupEpoch());
-    if (record != null) {
-      Runnable memoryRelease = target.reserveMemory();
+    Runnable memoryRelease = target.reserveMemory();
+    if (record == null) {
+      memoryRelease.run();
+    } else {
       writeRecord(record, _ -> memoryRelease.run());
     }
     // A classic group has one generation for all members, so they first have to reach it.

@@ -8,11 +8,13 @@ import static io.quorumlog.coordinator.consumer.ConsumerMessages.createError;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.group.GroupHost;
+import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.group.MemberSessions;
 import io.quorumlog.coordinator.state.ClassicMembership;
 import io.quorumlog.coordinator.state.ConsumerMembership.Member;
 import io.quorumlog.coordinator.state.ConsumerMembership.Profile;
 import io.quorumlog.coordinator.state.ConsumerMembership.Progress;
+import io.quorumlog.coordinator.state.HeapSizes;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.protocol.RequestContext;
 import java.util.HashMap;
@@ -118,23 +120,25 @@ final class MemberLifecycle {
             Errors.UNRELEASED_INSTANCE_ID, "another member uses this instance id and has not left");
       }
     }
-    return addMember(memberId, ConsumerMessages.createProfile(request, context), previous)
+    Errors error = addMember(memberId, ConsumerMessages.createProfile(request, context), previous);
+    return error == Errors.NONE
         ? reconcileMember(memberId, request, PartitionSet.EMPTY)
-        : createCapacityError();
+        : createCapacityError(error);
   }
 
   /**
    * Adds a member that consumes nothing yet, in the position of {@code previous} if there is one.
    *
-   * @return false if that would exceed the group's limits
+   * @return the error of {@link #admitProfile}
    */
-  boolean addMember(String memberId, Profile profile, @Nullable Member previous) {
+  Errors addMember(String memberId, Profile profile, @Nullable Member previous) {
     Member member =
         previous == null
             ? new Member(memberId, profile, Progress.INITIAL, PartitionSet.EMPTY)
             : new Member(memberId, profile, previous.progress(), previous.target());
-    if (!roster.hasCapacity(member, previous, host.getLimits())) {
-      return false;
+    Errors error = admitProfile(member, previous);
+    if (error != Errors.NONE) {
+      return error;
     }
     if (previous != null) {
       // A member that keeps its id also keeps its recorded silence, until this resets it.
@@ -151,15 +155,16 @@ final class MemberLifecycle {
     wasRemoved = false;
     member = roster.getExistingMember(memberId);
     roster.putMember(member.withProgress(Reconciliation.resetProgress(member, JOIN_EPOCH)));
-    return true;
+    return Errors.NONE;
   }
 
-  /** Returns false if {@code profile} would exceed the group's limits. */
-  boolean updateProfile(Member member, Profile profile) {
+  /** Returns the error of {@link #admitProfile}. */
+  Errors updateProfile(Member member, Profile profile) {
     if (!profile.equals(member.profile())) {
       Member updated = new Member(member.memberId(), profile, member.progress(), member.target());
-      if (!roster.hasCapacity(updated, member, host.getLimits())) {
-        return false;
+      Errors error = admitProfile(updated, member);
+      if (error != Errors.NONE) {
+        return error;
       }
       roster.putMember(updated);
     }
@@ -168,7 +173,7 @@ final class MemberLifecycle {
     } else {
       target.handleMemberChange("member " + member.memberId() + " changed its subscription");
     }
-    return true;
+    return Errors.NONE;
   }
 
   /** Stores a member's progress, and renews its session. */
@@ -218,9 +223,13 @@ final class MemberLifecycle {
           "memberEpoch=%d, expected %d"
               .formatted(request.memberEpoch(), member.progress().memberEpoch()));
     }
-    return updateProfile(member, ConsumerMessages.updateProfile(member.profile(), request, context))
-        ? reconcileMember(member.memberId(), request, owned)
-        : createCapacityError();
+    error =
+        updateProfile(member, ConsumerMessages.updateProfile(member.profile(), request, context));
+    if (error == Errors.NONE) {
+      return reconcileMember(member.memberId(), request, owned);
+    }
+    renewSession(member);
+    return createCapacityError(error);
   }
 
   private ConsumerGroupHeartbeatResponseData leaveMember(Member member, int requestEpoch) {
@@ -297,7 +306,28 @@ final class MemberLifecycle {
         : TimeUnit.MILLISECONDS.toNanos(classic.sessionTimeoutMillis());
   }
 
-  private ConsumerGroupHeartbeatResponseData createCapacityError() {
+  /**
+   * Returns GROUP_MAX_SIZE_REACHED beyond the group's limits, and {@link GroupMemory#EXHAUSTED}
+   * beyond the broker's.
+   */
+  private Errors admitProfile(Member candidate, @Nullable Member replaced) {
+    if (!roster.hasCapacity(candidate, replaced, host.getLimits())) {
+      return Errors.GROUP_MAX_SIZE_REACHED;
+    }
+    long growthBytes =
+        HeapSizes.estimateConsumerProfile(candidate.memberId(), candidate.profile())
+            - (replaced == null
+                ? 0
+                : HeapSizes.estimateConsumerProfile(replaced.memberId(), replaced.profile()));
+    return target.admitMemberGrowth(growthBytes, replaced != null)
+        ? Errors.NONE
+        : GroupMemory.EXHAUSTED;
+  }
+
+  private ConsumerGroupHeartbeatResponseData createCapacityError(Errors error) {
+    if (error == GroupMemory.EXHAUSTED) {
+      return createError(error, "the coordinator has no memory for this subscription");
+    }
     return createError(
         Errors.GROUP_MAX_SIZE_REACHED,
         "the group is limited to %d members and %d bytes of subscriptions"

@@ -62,9 +62,14 @@ final class Reconciliation {
       return progress;
     }
     int epoch = progress.memberEpoch();
-    int minCommitEpoch = wasRevoking ? epoch + 1 : Math.min(progress.minCommitEpoch(), groupEpoch);
     PartitionSet revoking = progress.assigned().subtract(member.target());
-    if (!revoking.isEmpty()) {
+    // A member that missed the response with these partitions would never report giving them up.
+    boolean startsRevocation =
+        !revoking.isEmpty() && (owned == null || !revoking.intersect(owned).isEmpty());
+    boolean releasesPartitions = wasRevoking || (!revoking.isEmpty() && !startsRevocation);
+    int minCommitEpoch =
+        releasesPartitions ? epoch + 1 : Math.min(progress.minCommitEpoch(), groupEpoch);
+    if (startsRevocation) {
       return new Progress(
           epoch,
           progress.previousEpoch(),

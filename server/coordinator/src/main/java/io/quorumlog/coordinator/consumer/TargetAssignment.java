@@ -47,7 +47,7 @@ final class TargetAssignment {
   /** The size of the targets of removed members, which the next targets may use again. */
   private long releasedBytes;
 
-  /** The growth by targets that have not been written yet. */
+  /** The growth by members and targets that have not been written yet. */
   private long uncommittedBytes;
 
   TargetAssignment(
@@ -82,7 +82,15 @@ final class TargetAssignment {
     groupEpoch++;
   }
 
-  /** Charges the unwritten targets, and returns the call that releases them after their write. */
+  /** Returns whether a member's profile may grow, and if so adds that to the next reservation. */
+  boolean admitMemberGrowth(long growthBytes, boolean isExistingMember) {
+    boolean isAdmitted =
+        service.getMemory().admitGrowth(group.getGroupId(), growthBytes, isExistingMember ? 1 : 0);
+    uncommittedBytes += isAdmitted ? Math.max(0, growthBytes) : 0;
+    return isAdmitted;
+  }
+
+  /** Charges the unwritten changes, and returns the call that releases them after their write. */
   Runnable reserveMemory() {
     long sizeBytes = uncommittedBytes;
     uncommittedBytes = 0;
@@ -170,6 +178,12 @@ final class TargetAssignment {
   }
 
   private void installResult(AssignmentService.Result result, String reason) {
+    if (result.failure() != null) {
+      // The next change of its members or of topics starts another computation.
+      LOG.warn("Group {} keeps its targets, because {}", group.getGroupId(), result.failure());
+      assignedFingerprint = null;
+      return;
+    }
     GroupMemory memory = service.getMemory();
     long growthBytes = result.growthBytes();
     if (!memory.admitGrowth(group.getGroupId(), growthBytes - releasedBytes)) {

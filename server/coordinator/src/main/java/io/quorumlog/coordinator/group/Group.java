@@ -29,6 +29,7 @@ public abstract class Group {
   private @Nullable Timer timer;
   private long timerDeadlineNanos = NO_DEADLINE;
   private boolean closed;
+  private long chargedBytes;
 
   /** The callbacks of each uncommitted write, in log order. */
   private final ArrayDeque<List<Consumer<Errors>>> callbacksByWrite = new ArrayDeque<>();
@@ -80,20 +81,38 @@ public abstract class Group {
     return hasMembers();
   }
 
+  /** Returns the size of a group that can be ahead of its records for long, or else 0. */
+  protected long estimateHeapBytes() {
+    return 0;
+  }
+
+  /** Charges what the group holds beyond its committed state. */
+  protected final void updateMemoryUsage() {
+    long sizeBytes = closed ? 0 : estimateHeapBytes();
+    long excessBytes = sizeBytes == 0 ? 0 : Math.max(0, sizeBytes - host.getStoredBytes(groupId));
+    host.getMemory().addUsage(excessBytes - chargedBytes);
+    chargedBytes = excessBytes;
+  }
+
   /** Stops the timer and completes parked requests with {@code error}. */
   public final void close(Errors error) {
     closed = true;
     cancelTimer();
+    updateMemoryUsage();
     failParkedRequests(error);
   }
 
-  /** Returns the group to its host if it has no members and no uncommitted change. */
+  /**
+   * Returns the group to its host if it has no members and no uncommitted change. It follows every
+   * change, and so also updates the memory usage.
+   */
   public final void releaseIfUnused() {
     if (callbacksByWrite.isEmpty() && !isInUse()) {
       closed = true;
       cancelTimer();
       host.releaseGroup(this);
     }
+    updateMemoryUsage();
   }
 
   /**

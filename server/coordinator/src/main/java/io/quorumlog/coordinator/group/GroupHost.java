@@ -19,6 +19,13 @@ public interface GroupHost {
 
   ClusterImage getImage();
 
+  GroupMemory getMemory();
+
+  /**
+   * Returns how much of {@link #getMemory} a group's committed state uses, apart from its offsets.
+   */
+  long getStoredBytes(String groupId);
+
   /**
    * Writes a membership change, and calls {@code callback} in a later task. Before it reports an
    * error, the host closes all its groups. They are then restored from the committed records, as

@@ -1,6 +1,7 @@
 package io.quorumlog.coordinator.group;
 
 import io.quorumlog.common.LogThrottle;
+import io.quorumlog.coordinator.state.HeapSizes;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
@@ -36,8 +37,19 @@ public final class GroupMemory {
 
   /** Returns whether {@code groupId} may grow by {@code growthBytes}, and reports a refusal. */
   public boolean admitGrowth(String groupId, long growthBytes) {
+    return admitGrowth(groupId, growthBytes, 0);
+  }
+
+  /**
+   * Like {@link #admitGrowth(String, long)}, for growth of {@code existingMemberCount} members. A
+   * little of it may exceed the limit by a quarter, because an ordinary rebalance changes the size
+   * of its members.
+   */
+  public boolean admitGrowth(String groupId, long growthBytes, int existingMemberCount) {
     long limitBytes = runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.GROUPS);
-    if (growthBytes <= 0 || usedBytes + growthBytes <= limitBytes) {
+    long marginBytes =
+        growthBytes <= HeapSizes.MEMBER_BYTES * existingMemberCount ? limitBytes / 4 : 0;
+    if (growthBytes <= 0 || usedBytes + growthBytes <= limitBytes + marginBytes) {
       return true;
     }
     runtime.countEvent("coordinator.memory_exhausted");

@@ -76,6 +76,10 @@ public final class MemberSessions {
     sessionsById.remove(memberId);
   }
 
+  public boolean hasSession(String memberId) {
+    return sessionsById.containsKey(memberId);
+  }
+
   public boolean hasExpired(String memberId, long nowNanos) {
     Session session = sessionsById.get(memberId);
     return session != null && session.getDeadlineNanos() <= nowNanos;

@@ -1,6 +1,7 @@
 package io.quorumlog.coordinator.log;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.coordinator.state.OffsetsLogRecord;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
@@ -11,8 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends records as the leader, and reports each once it is both committed and applied. */
 public final class OffsetsLogWriter {
-  /** Exceeds the largest membership record that the group limits allow. */
   private static final int MAX_BATCH_BYTES = 8 << 20;
+
+  /**
+   * Exceeds the largest membership record: twice group.max.metadata.bytes, and each member's
+   * target, assigned and revoked partitions, which {@code AssignmentService} limits. A refusal
+   * would revert all groups of the partition.
+   */
+  private static final int MAX_CHANGE_BATCH_BYTES = 32 << 20;
 
   /** Bounds the log's uncommitted suffix, which keeps growing after writes time out. */
   private static final int MAX_UNCOMMITTED_RECORDS = 10_000;
@@ -46,8 +53,13 @@ public final class OffsetsLogWriter {
    * @return false if the record was refused, and so is not in the log
    */
   public boolean writeRecord(OffsetsLogRecord record, Consumer<Errors> callback) {
+    return writeRecord(record, MAX_BATCH_BYTES, callback);
+  }
+
+  private boolean writeRecord(
+      OffsetsLogRecord record, int maxBatchBytes, Consumer<Errors> callback) {
     ByteBuf batch = LogEntry.encodeBatch(record, loop.getWallClockMillis());
-    Errors refusal = checkCapacity(batch);
+    Errors refusal = checkCapacity(batch, maxBatchBytes);
     if (refusal != Errors.NONE) {
       loop.execute(() -> callback.accept(refusal));
       return false;
@@ -57,7 +69,13 @@ public final class OffsetsLogWriter {
     pendingWrites.add(write);
     scheduleTimeout();
     appending = true;
-    replica.appendBatch(batch, write);
+    try {
+      replica.appendBatch(batch, write);
+    } catch (RuntimeException e) {
+      // The caller may be a request's handler, whose other failures only close its connection.
+      throw new InvariantViolationException(
+          "an append to offsets partition %s failed".formatted(replica.getPartitionId()), e);
+    }
     appending = false;
     return replica.getLog().getEndOffset() > endOffset;
   }
@@ -73,7 +91,7 @@ public final class OffsetsLogWriter {
               callback.accept(closed ? Errors.NOT_COORDINATOR : Errors.COORDINATOR_NOT_AVAILABLE));
       return;
     }
-    changeRefused = !writeRecord(record, callback);
+    changeRefused = !writeRecord(record, MAX_CHANGE_BATCH_BYTES, callback);
   }
 
   /** Reports the writes at the head of the queue that have failed or have been applied. */
@@ -101,11 +119,11 @@ public final class OffsetsLogWriter {
     }
   }
 
-  private Errors checkCapacity(ByteBuf batch) {
+  private Errors checkCapacity(ByteBuf batch, int maxBatchBytes) {
     if (closed) {
       return Errors.NOT_COORDINATOR;
     }
-    if (batch.readableBytes() > MAX_BATCH_BYTES) {
+    if (batch.readableBytes() > maxBatchBytes) {
       return Errors.INVALID_COMMIT_OFFSET_SIZE;
     }
     long uncommittedCount = replica.getLog().getEndOffset() - reader.getAppliedOffset();

@@ -1,7 +1,7 @@
 package io.quorumlog.coordinator.partition;
 
+import io.quorumlog.coordinator.state.CommittedOffset;
 import io.quorumlog.coordinator.state.GroupRecord;
-import io.quorumlog.coordinator.state.GroupStore;
 import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.coordinator.state.TopicOffsets;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -11,38 +11,61 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes an offset commit that was overtaken. A client whose request times out opens another
  * connection and commits again, and TCP can still deliver the first request. The protocol gives
  * commits no sequence number, but connections have an order.
  *
- * <p>A commit is overtaken if its connection is older than that of a partition's last commit, and
- * it either comes from the same committer or lowers the offset. A commit under an earlier
- * coordinator counts as one from an unknown committer, on a connection as old as this object.
+ * <p>Unless it follows a partition's last commit on the same connection, a commit may be overtaken
+ * if:
+ *
+ * <ul>
+ *   <li>its committer has used a newer connection for that commit, or for one that others have
+ *       replaced;
+ *   <li>its connection is older than this leadership, and an earlier leader stored an offset;
+ *   <li>it is not a member's, and another committer's commit arrived after its connection was
+ *       opened; or
+ *   <li>it is a member's, and may lower the offset that another committer sent on a newer
+ *       connection.
+ * </ul>
  *
  * <p>The rule can also match a live client. {@code OffsetCommitApi} decides what follows.
  */
 public final class CommitOrder {
-  private final GroupStore store;
-  private final Source earlierCoordinator;
+  private static final int MIN_PRUNED_COMMITTER_COUNT = 16;
+
+  private final Function<String, @Nullable StoredGroup> storedGroups;
+  private final LongSupplier clock;
+  private final long takeoverNanos;
   private final Map<String, GroupSources> sourcesByGroup = new HashMap<>();
 
-  /**
-   * The origin of a commit.
-   *
-   * @param memberId empty for a committer that is not a member
-   */
-  public record Source(
-      String memberId, String clientId, String clientHost, long connectionOpenNanos) {
-    boolean hasSameCommitter(Source other) {
-      return memberId.equals(other.memberId)
-          && (!memberId.isEmpty()
-              || (clientId.equals(other.clientId) && clientHost.equals(other.clientHost)));
+  /** The origin of a commit. */
+  public record Source(Committer committer, long connectionOpenNanos) {
+    /** {@code memberId} is empty for a committer that is not a member. */
+    public Source(String memberId, String clientId, String clientHost, long connectionOpenNanos) {
+      this(
+          memberId.isEmpty()
+              ? new Committer(false, Objects.hash(clientId, clientHost))
+              : Committer.identifyMember(memberId),
+          connectionOpenNanos);
     }
   }
 
-  /** Who made a commit on a newer connection that a commit would replace. */
+  /** Has a fixed size, whatever the client's id. Equal hash codes can only add a conflict. */
+  public record Committer(boolean isMember, int identityHash) {
+    static Committer identifyMember(String memberId) {
+      return new Committer(true, memberId.hashCode());
+    }
+  }
+
+  /** Who made a commit that a commit would replace, although it may be the later one. */
   public enum Conflict {
     NONE,
     OTHER_COMMITTER,
@@ -50,61 +73,116 @@ public final class CommitOrder {
     POSSIBLY_SAME_COMMITTER
   }
 
-  private static final class GroupSources {
-    final Map<UUID, Int2ObjectMap<Source>> sourcesByTopic = new HashMap<>();
-    int pendingCount;
+  /** A commit that was passed to the log. */
+  private static final class AcceptedCommit {
+    final Source source;
+    final long arrivalNanos;
+    boolean applied;
+
+    AcceptedCommit(Source source, long arrivalNanos) {
+      this.source = source;
+      this.arrivalNanos = arrivalNanos;
+    }
   }
 
-  CommitOrder(GroupStore store, long nowNanos) {
-    this.store = store;
-    earlierCoordinator = new Source("", "", "unknown", nowNanos + 1);
+  private static final class GroupSources {
+    final Map<UUID, Int2ObjectMap<AcceptedCommit>> commitsByTopic = new HashMap<>();
+
+    /** When each committer opened the newest connection among its replaced commits. */
+    final Map<Committer, Long> replacedConnectionsNanos = new HashMap<>();
+
+    /** The same for all committers that are unknown or have been forgotten. */
+    long unknownConnectionNanos = Long.MIN_VALUE;
+
+    int pruneThresholdCount = MIN_PRUNED_COMMITTER_COUNT;
+    int pendingCount;
+
+    boolean precedesReplacedCommit(Source source) {
+      return source.connectionOpenNanos
+          < Math.max(
+              unknownConnectionNanos,
+              replacedConnectionsNanos.getOrDefault(source.committer, Long.MIN_VALUE));
+    }
+  }
+
+  /**
+   * Must be created when the replica becomes the leader, from which on no other leader stores a
+   * commit.
+   */
+  CommitOrder(Function<String, @Nullable StoredGroup> storedGroups, LongSupplier clock) {
+    this.storedGroups = storedGroups;
+    this.clock = clock;
+    takeoverNanos = clock.getAsLong() + 1;
   }
 
   public Conflict findConflict(GroupRecord.CommitOffsets commit, Source source) {
     Conflict conflict = Conflict.NONE;
     GroupSources sources = sourcesByGroup.get(commit.groupId());
     for (TopicOffsets topic : commit.topics()) {
-      var lastSources = sources == null ? null : sources.sourcesByTopic.get(topic.topicId());
+      var lastCommits = sources == null ? null : sources.commitsByTopic.get(topic.topicId());
       for (int rowIndex = 0; rowIndex < topic.offsets().length; rowIndex++) {
-        int partitionIndex = topic.partitionIndexes()[rowIndex];
-        Source last =
-            lastSources == null
-                ? earlierCoordinator
-                : lastSources.getOrDefault(partitionIndex, earlierCoordinator);
-        if (source.connectionOpenNanos < last.connectionOpenNanos
-            && (source.hasSameCommitter(last) || lowersOffset(commit.groupId(), topic, rowIndex))) {
-          if (source.hasSameCommitter(last) || last.equals(earlierCoordinator)) {
+        AcceptedCommit last =
+            lastCommits == null ? null : lastCommits.get(topic.partitionIndexes()[rowIndex]);
+        if (sources == null || last == null) {
+          if (source.connectionOpenNanos < takeoverNanos
+              && hasStoredOffset(commit.groupId(), topic, rowIndex)) {
             return Conflict.POSSIBLY_SAME_COMMITTER;
           }
-          conflict = Conflict.OTHER_COMMITTER;
+        } else if (source.connectionOpenNanos != last.source.connectionOpenNanos) {
+          boolean isOlder = source.connectionOpenNanos < last.source.connectionOpenNanos;
+          boolean isSameCommitter = source.committer.equals(last.source.committer);
+          if ((isSameCommitter && isOlder) || sources.precedesReplacedCommit(source)) {
+            return Conflict.POSSIBLY_SAME_COMMITTER;
+          }
+          boolean mayBeLate =
+              source.committer.isMember
+                  ? isOlder && (!last.applied || lowersOffset(commit.groupId(), topic, rowIndex))
+                  : source.connectionOpenNanos < last.arrivalNanos;
+          if (!isSameCommitter && mayBeLate) {
+            conflict = Conflict.OTHER_COMMITTER;
+          }
         }
       }
     }
     return conflict;
   }
 
-  /** Notes a commit that is being written. {@link #finishCommit} must follow. */
-  void startCommit(GroupRecord.CommitOffsets commit, Source source) {
+  /**
+   * Notes a commit that is being written, and returns the callback for the outcome of the write.
+   */
+  Consumer<Errors> startCommit(GroupRecord.CommitOffsets commit, Source source) {
     GroupSources sources =
         sourcesByGroup.computeIfAbsent(commit.groupId(), _ -> new GroupSources());
     sources.pendingCount++;
+    var accepted = new AcceptedCommit(source, clock.getAsLong());
     for (TopicOffsets topic : commit.topics()) {
       int[] partitionIndexes = topic.partitionIndexes();
-      Int2ObjectMap<Source> lastSources =
-          sources.sourcesByTopic.computeIfAbsent(
+      Int2ObjectMap<AcceptedCommit> lastCommits =
+          sources.commitsByTopic.computeIfAbsent(
               topic.topicId(), _ -> new Int2ObjectOpenHashMap<>(partitionIndexes.length));
-      for (int partitionIndex : partitionIndexes) {
-        lastSources.put(partitionIndex, source);
+      for (int rowIndex = 0; rowIndex < partitionIndexes.length; rowIndex++) {
+        AcceptedCommit replaced = lastCommits.put(partitionIndexes[rowIndex], accepted);
+        if (replaced == null) {
+          if (hasStoredOffset(commit.groupId(), topic, rowIndex)) {
+            sources.unknownConnectionNanos =
+                Math.max(sources.unknownConnectionNanos, takeoverNanos);
+          }
+        } else if (!replaced.source.committer.equals(source.committer)
+            || replaced.source.connectionOpenNanos > source.connectionOpenNanos) {
+          sources.replacedConnectionsNanos.merge(
+              replaced.source.committer, replaced.source.connectionOpenNanos, Math::max);
+        }
       }
     }
-  }
-
-  void finishCommit(String groupId) {
-    GroupSources sources = Objects.requireNonNull(sourcesByGroup.get(groupId));
-    sources.pendingCount--;
-    if (sources.pendingCount == 0 && store.getGroup(groupId) == null) {
-      sourcesByGroup.remove(groupId);
+    if (sources.replacedConnectionsNanos.size() > sources.pruneThresholdCount) {
+      pruneCommitters(commit.groupId(), sources);
     }
+    return error -> {
+      accepted.applied = error == Errors.NONE;
+      if (--sources.pendingCount == 0 && storedGroups.apply(commit.groupId()) == null) {
+        sourcesByGroup.remove(commit.groupId());
+      }
+    };
   }
 
   /** Forgets the groups and topics that have no stored offset and no pending commit. */
@@ -114,20 +192,47 @@ public final class CommitOrder {
         .removeIf(entry -> removeObsoleteTopics(entry.getKey(), entry.getValue()));
   }
 
+  /** Keeps only the current members. The group refuses the commits of former ones. */
+  private void pruneCommitters(String groupId, GroupSources sources) {
+    StoredGroup group = storedGroups.apply(groupId);
+    Set<Committer> members =
+        group == null
+            ? Set.of()
+            : group.getMembership().collectMemberIds().stream()
+                .map(Committer::identifyMember)
+                .collect(Collectors.toSet());
+    sources.replacedConnectionsNanos.forEach(
+        (committer, openNanos) -> {
+          if (!committer.isMember) {
+            sources.unknownConnectionNanos = Math.max(sources.unknownConnectionNanos, openNanos);
+          }
+        });
+    sources.replacedConnectionsNanos.keySet().retainAll(members);
+    sources.pruneThresholdCount = Math.max(MIN_PRUNED_COMMITTER_COUNT, 2 * members.size());
+  }
+
   /** Returns whether nothing is left of the group. */
   private boolean removeObsoleteTopics(String groupId, GroupSources sources) {
     if (sources.pendingCount > 0) {
       return false;
     }
-    StoredGroup group = store.getGroup(groupId);
-    sources.sourcesByTopic.keySet().retainAll(group == null ? Set.of() : group.getTopicIds());
-    return sources.sourcesByTopic.isEmpty();
+    StoredGroup group = storedGroups.apply(groupId);
+    sources.commitsByTopic.keySet().retainAll(group == null ? Set.of() : group.getTopicIds());
+    return sources.commitsByTopic.isEmpty();
+  }
+
+  private boolean hasStoredOffset(String groupId, TopicOffsets topic, int rowIndex) {
+    return !getStoredOffset(groupId, topic, rowIndex).equals(CommittedOffset.NONE);
   }
 
   private boolean lowersOffset(String groupId, TopicOffsets topic, int rowIndex) {
-    StoredGroup group = store.getGroup(groupId);
-    return group != null
-        && topic.offsets()[rowIndex]
-            < group.getOffset(topic.topicId(), topic.partitionIndexes()[rowIndex]).offset();
+    return topic.offsets()[rowIndex] < getStoredOffset(groupId, topic, rowIndex).offset();
+  }
+
+  private CommittedOffset getStoredOffset(String groupId, TopicOffsets topic, int rowIndex) {
+    StoredGroup group = storedGroups.apply(groupId);
+    return group == null
+        ? CommittedOffset.NONE
+        : group.getOffset(topic.topicId(), topic.partitionIndexes()[rowIndex]);
   }
 }

@@ -35,7 +35,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinator of one offsets partition's groups, within one leader epoch. */
-public final class CoordinatorShard implements GroupHost {
+public final class CoordinatorShard implements GroupHost, CommittedGroups {
   /** The units of {@link SliceScheduler} that restoring a small group costs. */
   private static final int RESTORE_UNITS = 50;
 
@@ -63,6 +63,7 @@ public final class CoordinatorShard implements GroupHost {
       Replica replica,
       OffsetsLogReader reader,
       GroupStore store,
+      CommitOrder commitOrder,
       Consumer<Errors> failureHandler) {
     this.environment = environment;
     this.replica = replica;
@@ -70,7 +71,7 @@ public final class CoordinatorShard implements GroupHost {
     this.store = store;
     this.failureHandler = failureHandler;
     leaderEpoch = replica.getLeaderEpoch();
-    commitOrder = new CommitOrder(store, environment.loop().getNanos());
+    this.commitOrder = commitOrder;
     retention = new OffsetRetention(this, environment);
     writer = new OffsetsLogWriter(environment.loop(), replica, reader, environment.logLimits());
     trimmer =
@@ -94,9 +95,10 @@ public final class CoordinatorShard implements GroupHost {
       Replica replica,
       OffsetsLogReader reader,
       GroupStore store,
+      CommitOrder commitOrder,
       Consumer<Errors> failureHandler) {
     CoordinatorShard shard =
-        new CoordinatorShard(environment, replica, reader, store, failureHandler);
+        new CoordinatorShard(environment, replica, reader, store, commitOrder, failureHandler);
     for (StoredGroup stored : store.getGroups()) {
       if (stored.getMembership().hasMembers()) {
         shard.unrestoredGroupIds.add(stored.getGroupId());
@@ -117,6 +119,7 @@ public final class CoordinatorShard implements GroupHost {
   }
 
   /** Returns the committed state, which includes every acknowledged write. */
+  @Override
   public GroupStore getStore() {
     return store;
   }
@@ -221,14 +224,14 @@ public final class CoordinatorShard implements GroupHost {
       return;
     }
     environment.memory().addUsage(growthBytes);
-    commitOrder.startCommit(commit, source);
+    Consumer<Errors> orderCallback = commitOrder.startCommit(commit, source);
     writer.writeRecord(
         retentionMillis > 0
             ? new GroupRecord.CommitOffsetsWithRetention(commit, retentionMillis)
             : commit,
         error -> {
           environment.memory().addUsage(-growthBytes);
-          commitOrder.finishCommit(commit.groupId());
+          orderCallback.accept(error);
           callback.accept(error);
         });
   }
@@ -238,10 +241,7 @@ public final class CoordinatorShard implements GroupHost {
     writer.writeRecord(record, callback);
   }
 
-  /**
-   * Reports NONE if no other leader had acknowledged a write when this method was called, so that
-   * {@link #getStore} is up to date.
-   */
+  @Override
   public void confirmLeadership(Consumer<Errors> callback) {
     replica.confirmLeadership(
         confirmed -> callback.accept(confirmed && !closed ? Errors.NONE : Errors.NOT_COORDINATOR));
@@ -282,6 +282,17 @@ public final class CoordinatorShard implements GroupHost {
           }
           callback.accept(error);
         });
+  }
+
+  @Override
+  public GroupMemory getMemory() {
+    return environment.memory();
+  }
+
+  @Override
+  public long getStoredBytes(String groupId) {
+    StoredGroup stored = store.getGroup(groupId);
+    return stored == null ? 0 : stored.estimateBytesWithoutOffsets();
   }
 
   @Override
@@ -335,6 +346,13 @@ public final class CoordinatorShard implements GroupHost {
                   trimmer.trimLog();
                 }
               });
+    }
+  }
+
+  /** Makes the groups restart from their committed state. */
+  void revertGroups() {
+    if (!closed) {
+      failureHandler.accept(Errors.COORDINATOR_NOT_AVAILABLE);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.partition;
 
+import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.LogThrottle;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Timing;
@@ -59,10 +60,39 @@ public final class GroupRouter {
         : getShard(computePartitionIndex(groupId, offsetsTopic.getPartitionCount()));
   }
 
+  /**
+   * Returns null if this broker cannot read the offsets of {@code groupId} now. That needs less
+   * than {@link #findShard}.
+   */
+  public @Nullable CommittedGroups findCommittedGroups(String groupId) {
+    OffsetsPartition partition =
+        offsetsTopic == null
+            ? null
+            : partitionsByIndex.get(
+                computePartitionIndex(groupId, offsetsTopic.getPartitionCount()));
+    return partition == null ? null : partition.findCommittedGroups();
+  }
+
   /** Returns null if {@link #findShard} or {@link CoordinatorShard#getGroup} does. */
   public @Nullable Group findGroup(String groupId) {
     CoordinatorShard shard = findShard(groupId);
     return shard == null ? null : shard.getGroup(groupId);
+  }
+
+  /**
+   * Runs the part of a request that changes a group. Its failure only closes its connection, so the
+   * groups, which it may have left half changed, restart from their committed state.
+   */
+  public void runGroupChange(String groupId, Runnable change) {
+    CoordinatorShard shard = findShard(groupId);
+    try {
+      change.run();
+    } catch (RuntimeException e) {
+      if (shard != null && !(e instanceof InvariantViolationException)) {
+        shard.revertGroups();
+      }
+      throw e;
+    }
   }
 
   /** Returns whether {@code groupId} is new to {@code shard}, and the broker is at its limit. */

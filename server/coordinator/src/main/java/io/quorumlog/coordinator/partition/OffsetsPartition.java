@@ -4,8 +4,11 @@ import io.quorumlog.coordinator.log.LogLimits;
 import io.quorumlog.coordinator.log.OffsetsLogReader;
 import io.quorumlog.coordinator.log.OffsetsLogSalvage;
 import io.quorumlog.coordinator.state.GroupStore;
+import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.ReadableLog;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +27,11 @@ final class OffsetsPartition implements Replica.Listener {
   private Replica.@Nullable Subscription subscription;
   private @Nullable CoordinatorShard shard;
   private @Nullable OffsetsLogSalvage salvage;
+
+  /** Outlives shards and epochs for as long as no other replica can have led. */
+  private @Nullable CommitOrder commitOrder;
+
+  private int lastLedEpoch;
   private long chargedBytes;
   private int lastReportedEpoch = ReadableLog.NO_EPOCH;
 
@@ -52,6 +60,22 @@ final class OffsetsPartition implements Replica.Listener {
 
   @Nullable CoordinatorShard getShard() {
     return shard;
+  }
+
+  /**
+   * Returns null unless this replica leads and knows every acknowledged commit. Unlike a shard,
+   * that does not wait for the uncommitted end of the log, which stays so below the min ISR.
+   */
+  @Nullable CommittedGroups findCommittedGroups() {
+    if (shard != null) {
+      return shard;
+    }
+    GroupStore store = reader.getStore();
+    return store != null
+            && replica.isHighWatermarkCurrent()
+            && reader.getAppliedOffset() >= replica.getLog().getHighWatermark()
+        ? new StoreView(store, replica.getLeaderEpoch())
+        : null;
   }
 
   /**
@@ -96,6 +120,7 @@ final class OffsetsPartition implements Replica.Listener {
     if (subscription == null) {
       return;
     }
+    updateCommitOrder();
     reader.applyCommittedRecords();
     updateMemoryUsage();
     if (shard != null && !shard.isCurrent()) {
@@ -111,6 +136,24 @@ final class OffsetsPartition implements Replica.Listener {
     if (shard != null) {
       shard.handleAppliedRecords();
     }
+  }
+
+  private void updateCommitOrder() {
+    int leaderEpoch = replica.getLeaderEpoch();
+    if (leaderEpoch > lastLedEpoch + (replica.isLeader() ? 1 : 0)) {
+      commitOrder = null;
+    }
+    if (replica.isLeader()) {
+      lastLedEpoch = leaderEpoch;
+      if (commitOrder == null) {
+        commitOrder = new CommitOrder(this::findStoredGroup, environment.loop()::getNanos);
+      }
+    }
+  }
+
+  private @Nullable StoredGroup findStoredGroup(String groupId) {
+    GroupStore store = reader.getStore();
+    return store == null ? null : store.getGroup(groupId);
   }
 
   private void updateMemoryUsage() {
@@ -129,7 +172,12 @@ final class OffsetsPartition implements Replica.Listener {
       stopSalvage();
       shard =
           CoordinatorShard.openShard(
-              environment, replica, reader, store, this::handleMembershipWriteFailure);
+              environment,
+              replica,
+              reader,
+              store,
+              Objects.requireNonNull(commitOrder),
+              this::handleMembershipWriteFailure);
     } else if (environment.logLimits().salvagedLogs().contains(logStart) && !reader.isStopped()) {
       startSalvage();
     } else if (lastReportedEpoch != replica.getLeaderEpoch()) {
@@ -173,7 +221,7 @@ final class OffsetsPartition implements Replica.Listener {
   private void handleMembershipWriteFailure(Errors error) {
     environment.runtime().countEvent("coordinator.membership_write_failed");
     LOG.warn(
-        "Offsets partition {} reverts its groups to their committed state after a failed write: error={}, appliedOffset={}, endOffset={}",
+        "Offsets partition {} reverts its groups to their committed state after a failed change: error={}, appliedOffset={}, endOffset={}",
         replica.getPartitionId(),
         error,
         reader.getAppliedOffset(),
@@ -187,6 +235,32 @@ final class OffsetsPartition implements Replica.Listener {
     shard = null;
     if (closingShard != null) {
       closingShard.close(error);
+    }
+  }
+
+  /** The state of a leader without a shard. */
+  private final class StoreView implements CommittedGroups {
+    private final GroupStore store;
+    private final int leaderEpoch;
+
+    StoreView(GroupStore store, int leaderEpoch) {
+      this.store = store;
+      this.leaderEpoch = leaderEpoch;
+    }
+
+    @Override
+    public GroupStore getStore() {
+      return store;
+    }
+
+    @Override
+    public void confirmLeadership(Consumer<Errors> callback) {
+      replica.confirmLeadership(
+          confirmed ->
+              callback.accept(
+                  confirmed && replica.getLeaderEpoch() == leaderEpoch
+                      ? Errors.NONE
+                      : Errors.NOT_COORDINATOR));
     }
   }
 }

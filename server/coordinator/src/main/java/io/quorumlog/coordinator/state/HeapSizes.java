@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HeapSizes {
   public static final long MEMBER_BYTES = 1536;
-  static final long GROUP_BYTES = 512;
+  public static final long GROUP_BYTES = 512;
   static final long OFFSET_TOPIC_BYTES = 480;
   static final long OFFSET_BYTES = 28;
   private static final long STRING_BYTES = 48;
@@ -37,7 +37,9 @@ public final class HeapSizes {
   static long estimateMembership(Membership membership) {
     return switch (membership) {
       case ClassicMembership classic ->
-          classic.members().stream().mapToLong(HeapSizes::estimateClassicMember).sum();
+          classic.protocolType().length()
+              + classic.protocolName().length()
+              + classic.members().stream().mapToLong(HeapSizes::estimateClassicMember).sum();
       case ConsumerMembership consumer ->
           consumer.members().stream().mapToLong(HeapSizes::estimateConsumerMember).sum();
       case MixedMembership mixed ->
@@ -49,30 +51,47 @@ public final class HeapSizes {
   }
 
   static long estimateClassicMember(ClassicMembership.Member member) {
-    return estimateClassicProfile(member.profile()) + 2L * member.assignment().length;
+    return estimateClassicProfile(member.profile())
+        + estimateClassicAssignment(member.assignment());
+  }
+
+  public static long estimateClassicAssignment(byte[] assignment) {
+    return 2L * assignment.length;
   }
 
   static long estimateConsumerMember(ConsumerMembership.@Nullable Member member) {
     if (member == null) {
       return 0;
     }
-    ConsumerMembership.Subscription subscription = member.profile().subscription();
-    long stringBytes =
-        member.memberId().length()
-            + member.profile().clientId().length()
-            + subscription.topicRegex().length()
-            + subscription.topicNames().stream().mapToLong(HeapSizes::estimateString).sum();
-    return MEMBER_BYTES
-        + 2 * stringBytes
+    return estimateConsumerProfile(member.memberId(), member.profile())
         + Math.max(
             estimateAssignment(member.target()), estimateAssignment(member.progress().assigned()));
   }
 
-  private static long estimateClassicProfile(ClassicMembership.Profile profile) {
+  /** Returns the size of a member without partitions. */
+  public static long estimateConsumerProfile(String memberId, ConsumerMembership.Profile profile) {
+    ConsumerMembership.Subscription subscription = profile.subscription();
+    long stringBytes =
+        memberId.length()
+            + getLength(profile.instanceId())
+            + getLength(profile.rackId())
+            + profile.clientId().length()
+            + subscription.topicRegex().length()
+            + subscription.topicNames().stream().mapToLong(HeapSizes::estimateString).sum();
+    return MEMBER_BYTES + 2 * stringBytes;
+  }
+
+  /** Returns the size of a member without an assignment. */
+  public static long estimateClassicProfile(ClassicMembership.Profile profile) {
     long protocolBytes =
         profile.protocols().stream()
             .mapToLong(protocol -> estimateString(protocol.name()) + protocol.metadata().length)
             .sum();
-    return MEMBER_BYTES + 2 * (profile.clientId().length() + protocolBytes);
+    return MEMBER_BYTES
+        + 2 * (getLength(profile.instanceId()) + profile.clientId().length() + protocolBytes);
+  }
+
+  private static long getLength(@Nullable String text) {
+    return text == null ? 0 : text.length();
   }
 }

@@ -101,6 +101,11 @@ public final class StoredGroup {
     return membership;
   }
 
+  /** Returns the size of the group without its offsets, as {@link HeapSizes} estimates it. */
+  public long estimateBytesWithoutOffsets() {
+    return HeapSizes.GROUP_BYTES + groupId.length() + membershipBytes;
+  }
+
   /** Returns the age of each unused topic, as {@link GroupRecord.AgeOffsets} defines it. */
   public Map<UUID, Long> getAgesMillis() {
     return Collections.unmodifiableMap(agesMillis);
@@ -150,7 +155,7 @@ public final class StoredGroup {
   }
 
   long estimateHeapBytes() {
-    return HeapSizes.GROUP_BYTES + groupId.length() + membershipBytes + offsetBytes;
+    return estimateBytesWithoutOffsets() + offsetBytes;
   }
 
   long estimateGrowthBytes(List<TopicOffsets> topics) {

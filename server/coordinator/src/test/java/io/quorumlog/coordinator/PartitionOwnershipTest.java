@@ -1,0 +1,89 @@
+package io.quorumlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.coordinator.state.PartitionSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every partition of a live group gets an owner. */
+class PartitionOwnershipTest {
+  private final CoordinatorFixture fixture = new CoordinatorFixture();
+
+  @Test
+  void passesOnPartitionsWhoseAssignmentNeverReachedTheirOwner() {
+    ConsumerClient first = new ConsumerClient(fixture, "first");
+    ConsumerClient second = new ConsumerClient(fixture, "second");
+    ConsumerClient.convergeGroup(List.of(first, second));
+    PartitionSet ownedBefore = first.owned;
+    second.leaveGroup();
+    first.startHeartbeat().waitForResponse();
+
+    ConsumerClient successor = new ConsumerClient(fixture, "second");
+    successor.sendHeartbeat();
+    // The first member's assignment does not change, so it reports its partitions only this once.
+    assertThat(first.sendHeartbeat()).isEqualTo(Errors.NONE);
+    assertThat(first.owned).isEqualTo(ownedBefore);
+    successor.sendHeartbeat();
+
+    assertThat(successor.countPartitions()).isEqualTo(CoordinatorFixture.PARTITION_COUNT / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebalancesAfterStaticMemberCrashedDuringARevocation(boolean changesCoordinator) {
+    ClassicConsumer first = createStaticConsumer();
+    runSteps(first);
+    ClassicConsumer second = new ClassicConsumer(fixture, true);
+    while (first.ownedIndexes.size() == CoordinatorFixture.PARTITION_COUNT) {
+      second.takeStep();
+      first.takeStep();
+      fixture.runForMillis(10);
+    }
+    runSteps(second);
+    if (changesCoordinator) {
+      fixture.failOver();
+    }
+
+    ClassicConsumer restarted = createStaticConsumer();
+    runSteps(restarted, second);
+    assertThat(restarted.ownedIndexes.size() + second.ownedIndexes.size())
+        .isEqualTo(CoordinatorFixture.PARTITION_COUNT);
+
+    int generation = second.client.generation;
+    runSteps(createStaticConsumer(), second);
+    assertThat(second.client.generation)
+        .as("the generation after a restart without a revocation")
+        .isEqualTo(generation);
+  }
+
+  @Test
+  void countsSilenceFromTheEndOfAParkedRequestsConnection() {
+    GroupClient survivor = new GroupClient(fixture, "group");
+    GroupClient.rebalanceGroup(survivor);
+    new GroupClient(fixture, "group").startJoin().closeConnection("the client has closed");
+    survivor.sendHeartbeatsFor(GroupClient.SESSION_TIMEOUT_MILLIS - 2000);
+    GroupClient.rebalanceGroup(survivor);
+    assertThat(survivor.describeGroup().members()).hasSize(2);
+
+    survivor.sendHeartbeatsFor(3000);
+    assertThat(survivor.describeGroup().members()).hasSize(1);
+  }
+
+  private ClassicConsumer createStaticConsumer() {
+    ClassicConsumer consumer = new ClassicConsumer(fixture, true);
+    consumer.client.instanceId = "instance";
+    return consumer;
+  }
+
+  private void runSteps(ClassicConsumer... consumers) {
+    for (int round = 0; round < 50; round++) {
+      Stream.of(consumers).forEach(ClassicConsumer::takeStep);
+      fixture.runForMillis(20);
+    }
+  }
+}
