@@ -47,6 +47,28 @@ class DamageIsolationTest {
   }
 
   @Test
+  void rewriteAfterPatchReportsNoDamage() {
+    List<TestBatch> batches = harness.appendSynced(0, 3, 700);
+    harness.openLog(0).advanceHighWatermark(3);
+    harness.appendCheckpointed(1, 5, 2_000);
+    harness.disk.flipBit(harness.listPaths(FileNames.SEGMENT_PREFIX).getFirst(), 1_000);
+    harness.restartAfterPowerLoss();
+    assertThat(listUnreadableOffsets(0)).containsExactly(1L);
+    PartitionLog log = harness.openLog(0);
+    harness.<Boolean>waitForResult(
+        callback -> log.patchRange(1, batches.get(1).encode(), 0, callback));
+    log.markReadable();
+
+    harness.store.deleteLog(StoreHarness.getPartitionId(1));
+    harness.waitForCheckpoint();
+    harness.waitForCheckpoint();
+
+    assertThat(harness.simulator.getEventCount("storage.segments_rewritten")).isPositive();
+    harness.assertContents(0, batches);
+    assertThat(log.hasUnreadableRange()).isFalse();
+  }
+
+  @Test
   void checkpointKeepsNeighborsOfDamagedBatch() {
     harness.appendSynced(0, 3, 100);
     harness.waitForCheckpoint();

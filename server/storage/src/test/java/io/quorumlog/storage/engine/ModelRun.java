@@ -138,7 +138,7 @@ final class ModelRun {
     }
     TestBatch first = batches.getFirst();
     if (first.producerId() >= 0) {
-      assertThat(harness.checkSequence(log, first)).isEqualTo(ProducerHistory.ACCEPTED);
+      checkSequence(log, first, List.of(ProducerHistory.ACCEPTED));
     }
     log.appendBatches(TestBatch.encodeAll(batches));
     return model;
@@ -221,10 +221,7 @@ final class ModelRun {
     for (TestBatch batch : model.selectBatches(model.startOffset(), model.endOffset())) {
       assertThat(log.findEpochOfOffset(batch.getEndOffset() - 1)).isEqualTo(batch.leaderEpoch());
       if (batch.producerId() >= 0) {
-        SequenceCheck check = harness.checkSequence(log, batch);
-        if (!log.hasLostProducers() || !(check instanceof SequenceCheck.NotInMemory)) {
-          assertThat(check).isIn(model.listRetryAnswers(batch));
-        }
+        checkSequence(log, batch, model.listRetryAnswers(batch));
       }
     }
     checkUnlessUnreadable(
@@ -246,6 +243,17 @@ final class ModelRun {
         model.findMaxTimestamp());
     checkBoundedRead(log, model);
     assertThat(injectsDamage || log.getDamage() == Damage.NONE).isTrue();
+  }
+
+  /** A log that has lost both copies of a producer file may refuse to answer. */
+  private void checkSequence(
+      PartitionLog log, TestBatch batch, Iterable<? extends SequenceCheck> expectedAnswers) {
+    SequenceCheck check = harness.checkSequence(log, batch);
+    if (!injectsDamage
+        || !log.hasLostProducers()
+        || !(check instanceof SequenceCheck.NotInMemory)) {
+      assertThat(check).isIn(expectedAnswers);
+    }
   }
 
   private void checkBoundedRead(PartitionLog log, ModelLog model) {

@@ -20,6 +20,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More producers than fit in a pool of 512 KiB. */
 class ProducerSpillTest {
@@ -230,6 +231,36 @@ class ProducerSpillTest {
   }
 
   @Test
+  void compactionThatFindsLostProducersSucceedsAfterTheirRebuild() {
+    PartitionLog log = harness.openLog(0);
+    SimpleRecord record = new SimpleRecord(5, new byte[1], new byte[1]);
+    for (long producerId = 1; producerId <= 3; producerId++) {
+      log.appendBatches(
+          Unpooled.wrappedBuffer(
+              MemoryRecords.withIdempotentRecords(
+                      log.getEndOffset(), Compression.NONE, producerId, (short) 0, 0, 0, record)
+                  .buffer()));
+    }
+    runProducers(100);
+    harness.waitForCheckpoint();
+    harness
+        .listPaths(FileNames.PRODUCERS_PREFIX)
+        .forEach(path -> harness.disk.truncateFile(path, 0));
+    var policy = new CompactionPolicy(1, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 0);
+    log.requestCompaction(policy);
+    harness.waitForCheckpoint();
+    assertThat(log.hasLostProducers()).isTrue();
+
+    rebuildProducers(false);
+    log.requestCompaction(policy);
+    harness.waitForCheckpoint();
+
+    assertThat(harness.simulator.getEventCount("storage.log_compacted")).isOne();
+    harness.restartAfterPowerLoss();
+    assertThat(checkSequence(0, 1, 0)).isEqualTo(new SequenceCheck.Duplicate(0, 1, 5));
+  }
+
+  @Test
   void reportsAndRepairsEveryLossOfProducers() {
     for (int round = 0; round < 2; round++) {
       for (int index = 0; index < 3_000; index++) {
@@ -324,6 +355,29 @@ class ProducerSpillTest {
     assertThat(harness.simulator.getEventCount("storage.log_compacted")).isOne();
     assertThat(checkSequence(PARTITION_COUNT, 1, 0))
         .isEqualTo(new SequenceCheck.Duplicate(0, 1, 5));
+  }
+
+  @Test
+  @ExpectedToFail("a copy cannot tell compacted sequences from those that were never stored")
+  void copyOfCompactedLogRecognizesRetryBeforeTheLastFiveBatches() {
+    PartitionLog log = harness.openLog(0);
+    SimpleRecord record = new SimpleRecord(5, new byte[1], new byte[1]);
+    for (int sequence = 0; sequence < 8; sequence++) {
+      log.appendBatches(
+          Unpooled.wrappedBuffer(
+              MemoryRecords.withIdempotentRecords(
+                      sequence, Compression.NONE, 1, (short) 0, sequence, 0, record)
+                  .buffer()));
+    }
+    log.advanceHighWatermark(8);
+    harness.waitForCheckpoint();
+    log.requestCompaction(
+        new CompactionPolicy(1, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 0));
+    harness.waitForCheckpoint();
+
+    harness.openLog(1).appendBatches(harness.readAll(log));
+
+    assertThat(checkSequence(1, 1, 1)).isEqualTo(new SequenceCheck.OldDuplicate());
   }
 
   /** Truncates all producer files, and lets a retry to partition 0 find that. */

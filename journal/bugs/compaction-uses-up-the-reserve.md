@@ -1,0 +1,17 @@
+# Compaction of many partitions used up the disk reserve
+
+**Found by:** a model-run test of storage.
+
+**Symptom:** Compacting 2.5 GB in 32 partitions took 884 MiB. The cleaner then stopped, and the broker refused all writes.
+
+**Cause:** Each compaction freed 1/32 of every shared segment. Rewrites skipped the inputs of the running compaction, and compaction never waited for
+them.
+
+**Fix:** The cleaner counts what it has written and not yet freed. Above `log.segment.bytes`, rewrites include the compaction's inputs. Above a third
+of the space over the reserve, compaction waits, and any dead block justifies a rewrite. A rewrite prefers an output that stays out of the reserve. A
+fixed limit was rejected: it would copy the whole store once for each `log.segment.bytes` that is compacted.
+
+**Cost:** With little free space, such a compaction copies the store several times, and can exceed `max.compaction.lag.ms`. With ample space, replaced
+batches wait for the usual thresholds of a rewrite.
+
+**Test:** `CompactionScaleTest.keepsReserveWhilePartitionsThatShareSegmentsAreCompacted`.
