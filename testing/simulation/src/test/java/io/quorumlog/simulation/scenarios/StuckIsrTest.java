@@ -2,6 +2,7 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.simulated.SimulatedMachine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ class StuckIsrTest {
     // Without other replicated partitions, every proposal concerns this one.
     var scenario =
         new Scenario(Scenario.createBuilder().setting("offsets.topic.replication.factor", 1));
-    long lastBrokerEpoch = scenario.cluster.getImage().getLastBrokerEpoch();
+    List<Long> brokerEpochs = listBrokerEpochs(scenario);
     for (int delayMicros = 0; delayMicros <= 200; delayMicros += 100) {
       scenario.cutLink(1, 3);
       failControllerAfterEvent(scenario, "replication.shrink_proposed", delayMicros, fault);
@@ -50,7 +51,7 @@ class StuckIsrTest {
       scenario.runForMillis(2000);
     }
 
-    assertThat(scenario.cluster.getImage().getLastBrokerEpoch()).isEqualTo(lastBrokerEpoch);
+    assertThat(listBrokerEpochs(scenario)).isEqualTo(brokerEpochs);
     scenario.produceValues("after");
   }
 
@@ -101,6 +102,12 @@ class StuckIsrTest {
         acknowledgedValues.add(value);
       }
     }
+  }
+
+  private static List<Long> listBrokerEpochs(Scenario scenario) {
+    return scenario.cluster.getImage().getBrokers().stream()
+        .map(BrokerRegistration::brokerEpoch)
+        .toList();
   }
 
   private static void failControllerAfterEvent(
