@@ -73,6 +73,7 @@ final class Leadership {
         FeatureUpgrades.planInitialLevel(pipeline.getImage(), context.config().supportedLevels()));
     pipeline.appendRecords(
         EpochSkips.planTakeoverSkip(pipeline.getImage(), context.loop().getWallClockMillis()));
+    new RelocationCheck(context, pipeline).startChecks();
     new LeaderlessReport(context, pipeline, recovery).scheduleReport();
     this.witnesses = new WitnessMaintenance(context, pipeline);
     new MaintenanceTasks(context, pipeline, witnesses, spreadMeter).scheduleRound();

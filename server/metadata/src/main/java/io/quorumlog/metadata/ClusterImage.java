@@ -1,5 +1,6 @@
 package io.quorumlog.metadata;
 
+import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.PartitionId;
 import java.util.Collection;
 import java.util.List;
@@ -26,6 +27,9 @@ public interface ClusterImage {
   }
 
   CompletedRequests getCompletedRequests();
+
+  /** Returns the voters' addresses as an active controller last saw them, or none. */
+  List<Endpoint> getControllerEndpoints();
 
   @Nullable BrokerRegistration getBroker(int brokerId);
 

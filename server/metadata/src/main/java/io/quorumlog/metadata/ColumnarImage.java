@@ -1,5 +1,6 @@
 package io.quorumlog.metadata;
 
+import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.PartitionId;
 import java.util.Collection;
 import java.util.Collections;
@@ -25,6 +26,7 @@ final class ColumnarImage implements ClusterImage {
   private final long lastBrokerEpoch;
   private final int minLeaderEpoch;
   private final CompletedRequests completedRequests;
+  private final List<Endpoint> controllerEndpoints;
   private final int partitionCount;
   private final RecoveryStates recoveryStates;
   private final SortedSet<Integer> slowBrokerIds;
@@ -36,6 +38,7 @@ final class ColumnarImage implements ClusterImage {
       long lastBrokerEpoch,
       int minLeaderEpoch,
       CompletedRequests completedRequests,
+      List<Endpoint> controllerEndpoints,
       SortedMap<Integer, BrokerRegistration> brokers,
       BrokerConfigs brokerConfigs,
       TopicTable topics,
@@ -53,6 +56,7 @@ final class ColumnarImage implements ClusterImage {
     this.lastBrokerEpoch = lastBrokerEpoch;
     this.minLeaderEpoch = minLeaderEpoch;
     this.completedRequests = completedRequests;
+    this.controllerEndpoints = controllerEndpoints;
     this.brokers = brokers;
     this.brokerConfigs = brokerConfigs;
     this.topics = topics;
@@ -66,6 +70,7 @@ final class ColumnarImage implements ClusterImage {
         0,
         0,
         CompletedRequests.EMPTY,
+        List.of(),
         new TreeMap<>(),
         BrokerConfigs.EMPTY,
         TopicTable.EMPTY,
@@ -95,6 +100,11 @@ final class ColumnarImage implements ClusterImage {
   @Override
   public CompletedRequests getCompletedRequests() {
     return completedRequests;
+  }
+
+  @Override
+  public List<Endpoint> getControllerEndpoints() {
+    return controllerEndpoints;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.quorumlog.metadata;
 
+import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
@@ -42,6 +43,7 @@ final class ImageEditor {
   private long lastBrokerEpoch;
   private int minLeaderEpoch;
   private CompletedRequests completedRequests;
+  private List<Endpoint> controllerEndpoints;
   private RecoveryStates recoveryStates;
   private SortedSet<Integer> slowBrokerIds;
   private SecurityImage security;
@@ -71,6 +73,7 @@ final class ImageEditor {
     this.lastBrokerEpoch = previous.getLastBrokerEpoch();
     this.minLeaderEpoch = previous.getMinLeaderEpoch();
     this.completedRequests = previous.getCompletedRequests();
+    this.controllerEndpoints = previous.getControllerEndpoints();
   }
 
   void applyRecord(MetadataRecord record) {
@@ -96,6 +99,8 @@ final class ImageEditor {
       }
       case MetadataRecord.CompleteRequest request ->
           completedRequests = completedRequests.addRequest(request);
+      case MetadataRecord.SetControllerEndpoints(List<Endpoint> endpoints) ->
+          controllerEndpoints = endpoints;
       case MetadataRecord.SkipEpochs skip -> {
         minLeaderEpoch = Math.max(minLeaderEpoch, skip.minLeaderEpoch());
         lastBrokerEpoch = Math.max(lastBrokerEpoch, skip.lastBrokerEpoch());
@@ -183,6 +188,7 @@ final class ImageEditor {
             lastBrokerEpoch,
             minLeaderEpoch,
             completedRequests,
+            controllerEndpoints,
             buildBrokers(),
             brokerConfigs,
             recoveryStates,

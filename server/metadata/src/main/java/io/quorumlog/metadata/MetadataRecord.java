@@ -1,5 +1,6 @@
 package io.quorumlog.metadata;
 
+import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.common.wire.WireTag;
 import java.util.List;
@@ -99,6 +100,10 @@ public sealed interface MetadataRecord {
   /** Raises {@link ClusterImage#getMinLeaderEpoch} and {@link ClusterImage#getLastBrokerEpoch}. */
   @WireTag(63)
   record SkipEpochs(int minLeaderEpoch, long lastBrokerEpoch) implements MetadataRecord {}
+
+  /** Replaces {@link ClusterImage#getControllerEndpoints}. */
+  @WireTag(64)
+  record SetControllerEndpoints(List<Endpoint> endpoints) implements MetadataRecord {}
 
   /** A partition's initial state. */
   record NewPartition(int[] replicas, int leaderId, int isrMask) {}

@@ -1,5 +1,6 @@
 package io.quorumlog.metadata;
 
+import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
@@ -57,6 +58,7 @@ public final class MetadataSnapshots {
       long lastBrokerEpoch,
       int minLeaderEpoch,
       CompletedRequests completedRequests,
+      List<Endpoint> controllerEndpoints,
       List<BrokerRegistration> brokers,
       List<SetBrokerConfig> brokerConfigs,
       List<RecoveryState> recoveryStates,
@@ -146,6 +148,7 @@ public final class MetadataSnapshots {
         image.getLastBrokerEpoch(),
         image.getMinLeaderEpoch(),
         image.getCompletedRequests(),
+        image.getControllerEndpoints(),
         List.copyOf(image.getBrokers()),
         image.getBrokerConfigs().overridesByBrokerId().entrySet().stream()
             .map(entry -> new SetBrokerConfig(entry.getKey(), entry.getValue()))
@@ -195,6 +198,7 @@ public final class MetadataSnapshots {
         header.lastBrokerEpoch(),
         header.minLeaderEpoch(),
         header.completedRequests(),
+        header.controllerEndpoints(),
         brokers,
         brokerConfigs,
         RecoveryStates.EMPTY.replaceStates(header.recoveryStates()),
@@ -224,6 +228,7 @@ public final class MetadataSnapshots {
               old.lastBrokerEpoch(),
               /* minLeaderEpoch= */ 0,
               CompletedRequests.EMPTY,
+              /* controllerEndpoints= */ List.of(),
               old.brokers(),
               old.brokerConfigs(),
               old.recoveryStates(),

@@ -1,6 +1,8 @@
 package io.quorumlog.metadata;
 
+import io.quorumlog.common.Endpoint;
 import java.util.BitSet;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
 
@@ -49,6 +51,7 @@ final class TopicCollections {
       long lastBrokerEpoch,
       int minLeaderEpoch,
       CompletedRequests completedRequests,
+      List<Endpoint> controllerEndpoints,
       SortedMap<Integer, BrokerRegistration> brokers,
       BrokerConfigs brokerConfigs,
       RecoveryStates recoveryStates,
@@ -61,6 +64,7 @@ final class TopicCollections {
         lastBrokerEpoch,
         minLeaderEpoch,
         completedRequests,
+        controllerEndpoints,
         brokers,
         brokerConfigs,
         table,

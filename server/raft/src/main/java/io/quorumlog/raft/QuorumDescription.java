@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commitOffset the offset after the last committed entry
  * @param voterSetVersion the number of voter changes since the cluster was created
+ * @param advertisedEndpoints the voters' addresses, each as its voter gives it once it has
+ *     connected
  * @param nonVoters the controllers that copy the log without a vote: before their addition, or
  *     after their removal
  * @param witnessIds the last witness set in the log, committed or not
@@ -23,6 +25,7 @@ public record QuorumDescription(
     int leaderId,
     long commitOffset,
     int voterSetVersion,
+    List<Endpoint> advertisedEndpoints,
     List<VoterProgress> voters,
     List<VoterProgress> nonVoters,
     List<Integer> witnessIds,

@@ -73,9 +73,12 @@ public final class ClusterNode {
 
   /** Makes the next process act like a release whose highest feature level is {@code maxLevel}. */
   public void setMaxFeatureLevel(int maxLevel) {
-    settings =
-        settings.withValue(
-            NodeSettings.SIMULATED_MAX_FEATURE_LEVEL.key(), Integer.toString(maxLevel));
+    setSetting(NodeSettings.SIMULATED_MAX_FEATURE_LEVEL.key(), Integer.toString(maxLevel));
+  }
+
+  /** Changes a key for the next process. */
+  public void setSetting(String key, String value) {
+    settings = settings.withValue(key, value);
   }
 
   /** Starts a process over whatever the disk holds. */

@@ -124,7 +124,8 @@ class DashboardScaleTest {
     return new DashboardView(
         9001,
         nowMillis,
-        new QuorumDescription(7, 9001, nowMillis, 0, List.of(), List.of(), List.of(), Map.of()),
+        new QuorumDescription(
+            7, 9001, nowMillis, 0, List.of(), List.of(), List.of(), List.of(), Map.of()),
         createRows(
             5,
             index ->

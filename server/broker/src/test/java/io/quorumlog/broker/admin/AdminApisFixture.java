@@ -203,7 +203,8 @@ final class AdminApisFixture {
             100, new Endpoint("controller", 9093), new UUID(3, 100), null, 40, 1, 1);
     var status =
         new QuorumStatus(
-            new QuorumDescription(7, 100, 40, 0, List.of(voter), List.of(), List.of(), Map.of()),
+            new QuorumDescription(
+                7, 100, 40, 0, List.of(), List.of(voter), List.of(), List.of(), Map.of()),
             List.of(new QuorumStatus.ObserverProgress(2, new UUID(2, 2), 39, 1, 1)));
     return createStub(
         ControllerSession.class,

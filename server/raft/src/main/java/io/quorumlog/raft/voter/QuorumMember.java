@@ -152,6 +152,7 @@ public final class QuorumMember {
         election.getLeaderId(),
         log.getCommitOffset(),
         context.getVoters().version(),
+        List.copyOf(context.directory().collectAdvertisedEndpoints().values()),
         context.getVoters().getIds().stream().map(this::describeVoter).toList(),
         leadership == null ? List.of() : leadership.getFollowers().describeNonVoters(),
         context.getVoters().witnessIds(),

@@ -1,0 +1,63 @@
+package io.quorumlog.controller;
+
+import io.quorumlog.common.ChangeCause;
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.controller.leadership.BrokerTransitions;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.BrokerRegistration.State;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataRecord;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records the controllers' addresses, and fences every broker if no controller has kept its
+ * address. No registered process can then reach them. If the log is a restored copy, the
+ * registrations have the addresses of the original's brokers, which no client of the copy may be
+ * told.
+ */
+record RelocationCheck(ControllerContext context, DecisionPipeline pipeline) {
+  private static final Logger LOG = LoggerFactory.getLogger(RelocationCheck.class);
+
+  /** The voter answers in order, so the first check precedes every commit of this leadership. */
+  void startChecks() {
+    context
+        .voter()
+        .describeQuorum(
+            quorum -> {
+              if (!pipeline.isClosed()) {
+                recordEndpoints(quorum.advertisedEndpoints());
+                context.loop().schedule(MaintenanceTasks.INTERVAL_NANOS, this::startChecks);
+              }
+            });
+  }
+
+  private void recordEndpoints(List<Endpoint> endpoints) {
+    ClusterImage image = pipeline.getImage();
+    if (endpoints.equals(image.getControllerEndpoints())) {
+      return;
+    }
+    List<MetadataRecord> records = new ArrayList<>();
+    if (Collections.disjoint(endpoints, image.getControllerEndpoints())) {
+      records.addAll(planFencing(image));
+    }
+    records.add(new MetadataRecord.SetControllerEndpoints(endpoints));
+    pipeline.appendRecords(ChangeCause.FENCING, records);
+  }
+
+  private List<MetadataRecord> planFencing(ClusterImage image) {
+    var transitions = new BrokerTransitions(image, context.tracker()::getLeaderCount);
+    for (BrokerRegistration broker : image.getBrokers()) {
+      if (broker.state() != State.FENCED) {
+        LOG.info(
+            "Fencing broker {}, which did not register at the controllers' present addresses",
+            broker.brokerId());
+        transitions.changeState(broker, State.FENCED, broker.walPosition());
+      }
+    }
+    return transitions.buildRecords();
+  }
+}
