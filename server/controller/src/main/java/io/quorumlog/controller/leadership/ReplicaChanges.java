@@ -30,7 +30,7 @@ public final class ReplicaChanges {
     }
     int originalCount = state.getOriginalReplicaCount();
     // What an earlier target added is dropped at once, unless the partition relies on it.
-    int keptMask = ~state.getAddedMask() | getMemberMask(state) | state.computeMask(target);
+    int keptMask = ~state.getAddedMask() | getRequiredMask(state) | state.computeMask(target);
     int[] replicas =
         IntStream.concat(
                 Arrays.stream(state.selectReplicas(keptMask & state.computeMask(state.replicas()))),
@@ -47,7 +47,7 @@ public final class ReplicaChanges {
    * Returns whether the partition keeps its min ISR, or its candidates, without the added replicas.
    */
   public static boolean canCancel(PartitionState state, int minIsr) {
-    return (getMemberMask(state) & state.getAddedMask()) == 0
+    return (getRequiredMask(state) & state.getAddedMask()) == 0
         || Integer.bitCount(state.isrMask() & ~state.getAddedMask()) >= minIsr;
   }
 
@@ -73,8 +73,11 @@ public final class ReplicaChanges {
     return replaceReplicas(partitionId, state, state.getTargetReplicas(), null);
   }
 
-  private static int getMemberMask(PartitionState state) {
-    return state.isrMask() | state.elrMask() | state.unverifiedMask();
+  /** Without a leader, any replica may turn out to hold the last copy of acknowledged records. */
+  private static int getRequiredMask(PartitionState state) {
+    return state.leaderId() == PartitionState.NO_LEADER
+        ? state.computeMask(state.replicas())
+        : state.isrMask() | state.elrMask() | state.unverifiedMask();
   }
 
   /**

@@ -164,9 +164,7 @@ public final class PartitionReplica implements Replica {
       services.peers().addSharedReplica(newState.replicas());
       services.peers().removeSharedReplica(state.replicas());
     }
-    boolean followsLeaderlessEpoch =
-        state.leaderId() == PartitionState.NO_LEADER
-            && newState.leaderEpoch() == state.leaderEpoch() + 1;
+    boolean followsLeaderlessEpoch = state.leaderId() == PartitionState.NO_LEADER;
     state = newState;
     advanceKnownEpoch(state.leaderEpoch());
     if (leader != null) {

@@ -148,6 +148,11 @@ public final class LogState {
    * {@code position}.
    */
   public void applyBatch(ByteBuf batches, int batchIndex, long position, long nowMillis) {
+    long baseOffset = batches.getLong(batchIndex + BatchHeader.BASE_OFFSET);
+    if (baseOffset > endOffset) {
+      // Only compaction leaves a gap, and only among committed offsets.
+      highWatermark = baseOffset;
+    }
     epochs.addBatch(batches.getInt(batchIndex + BatchHeader.LEADER_EPOCH), endOffset);
     producers.addBatch(batches, batchIndex, highWatermark, nowMillis);
     endOffset = BatchHeader.getEndOffset(batches, batchIndex);
@@ -170,6 +175,7 @@ public final class LogState {
       case BATCH, HIGH_WATERMARK -> highWatermark = Math.max(highWatermark, value);
       case TRUNCATE -> {
         endOffset = value;
+        highWatermark = Math.min(highWatermark, value);
         tail.truncateToCount(tail.findBatch(value));
         epochs.truncateTo(value);
         producers.truncateTo(value);

@@ -22,6 +22,20 @@ import org.junit.jupiter.api.Test;
 class DurabilityTest {
   private final StoreHarness harness = new StoreHarness(1);
 
+  /** No follower accepts a gap above its leader's high watermark. */
+  @Test
+  void recoversHighWatermarkAboveCompactedGaps() {
+    harness.startStore();
+    List<TestBatch> batches =
+        List.of(TestBatch.createPlain(80, 0, 10), TestBatch.createPlain(95, 0, 10));
+    harness.openLog(0).appendBatches(TestBatch.encodeAll(batches));
+    harness.syncStore();
+
+    harness.restartAfterPowerLoss();
+
+    assertThat(harness.openLog(0).getHighWatermark()).isEqualTo(95);
+  }
+
   @Test
   void opensAbsentLogWithoutIo() {
     harness.startStore();

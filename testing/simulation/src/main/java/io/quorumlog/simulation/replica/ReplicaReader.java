@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.replication.DivergedFile;
 import io.quorumlog.replication.Replica;
+import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.Observation;
 import io.quorumlog.simulation.check.Observation.StoredRecord;
@@ -12,6 +14,7 @@ import io.quorumlog.simulation.client.RecordDecoder;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +77,26 @@ public final class ReplicaReader {
             || log.getDamage() != PartitionLog.Damage.NONE
         ? null
         : log;
+  }
+
+  /** Returns the values in all diverged files of a broker. */
+  public List<String> readDivergedValues(int brokerId) {
+    List<String> values = new ArrayList<>();
+    SimulatedDisk disk = cluster.getBroker(brokerId).getMachine().getDisk();
+    for (String path : disk.listPaths()) {
+      String prefix = DivergedFile.DIRECTORY + "/";
+      if (path.startsWith(prefix)
+          && DivergedFile.parseName(path.substring(prefix.length())) != null) {
+        ByteBuffer bytes = ByteBuffer.wrap(disk.readDurableBytes(path));
+        int version = bytes.getInt();
+        if (version != DivergedFile.FORMAT_VERSION) {
+          throw new AssertionError("%s has version=%d".formatted(path, version));
+        }
+        RecordDecoder.decodeRecords(MemoryRecords.readableRecords(bytes.slice()))
+            .forEach(stored -> values.add(stored.value()));
+      }
+    }
+    return values;
   }
 
   /** Returns null if a read fails or the start offset moves. */

@@ -51,7 +51,10 @@ final class SeededRun {
 
   /** Throws an {@link AssertionError} if a property is violated. */
   void execute() {
-
+    if (profile == FaultProfile.RECOVERY) {
+      new RecoveryRun(simulator, random).execute();
+      return;
+    }
     RunPlan plan = RunPlan.draw(random, size, profile);
     boolean cleansUp = random.nextBoolean();
     // The restarts would disturb the availability checks and the scripted sequences.

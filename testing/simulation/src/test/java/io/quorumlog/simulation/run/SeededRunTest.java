@@ -22,6 +22,15 @@ class SeededRunTest {
     assertThat(runSeed(seed).getEventCount("client.Produce.NONE")).isPositive();
   }
 
+  @ParameterizedTest(name = "bin/simulate --seed {0} --profile recovery")
+  @MethodSource("listSeeds")
+  void keepsAcknowledgedRecordsAcrossOutagesAndOperatorElections(long seed) {
+    Simulator simulator = new Simulator(seed);
+    new SeededRun(simulator, FaultProfile.RECOVERY, ClusterSize.SMALL).execute();
+
+    assertThat(simulator.getEventCount("client.Produce.NONE")).isPositive();
+  }
+
   @Test
   void replaysASeedExactly() {
     long traceHash = runSeed(2).getTraceHash();

@@ -141,6 +141,28 @@ class ReassignmentTest {
     produceValues(1);
   }
 
+  /** Broker 4 has acknowledged every record, and has long left the ISR when the others fail. */
+  @Test
+  void keepsAddedReplicaOfLeaderlessPartition() {
+    scenario.crashAndFence(5);
+    reassign(1, 4, 5);
+    scenario.waitForIsr(1, 2, 3, 4);
+    new RecoveryScenario(scenario).crashAndForget(4);
+    List.of(1, 2, 3).forEach(scenario::crashAndFence);
+    scenario.startBrokers(4, 5);
+    scenario.runForMillis(3000);
+
+    assertThat(sendReassignment(4, scenario.partition, null))
+        .isEqualTo(Errors.INVALID_REPLICA_ASSIGNMENT);
+    assertThat(sendReassignment(4, scenario.partition, List.of(1, 2, 5))).isEqualTo(Errors.NONE);
+
+    scenario.runForMillis(1000);
+    assertThat(scenario.readLog(4)).isEqualTo(values);
+    scenario.startBrokers(1, 2, 3);
+    waitForReplicas(1, 2, 5);
+    scenario.assertReplicasHold(values);
+  }
+
   @Test
   void reconcilesReplicaThatWasRemovedAndAddedWhileItsBrokerWasDown() {
     scenario.cutLink(1, 2);
@@ -290,7 +312,12 @@ class ReassignmentTest {
   }
 
   private Errors sendReassignment(TopicPartition partition, @Nullable List<Integer> replicaIds) {
-    var requests = new AdminRequests(scenario.client, scenario.waitForLeader());
+    return sendReassignment(scenario.waitForLeader(), partition, replicaIds);
+  }
+
+  private Errors sendReassignment(
+      int brokerId, TopicPartition partition, @Nullable List<Integer> replicaIds) {
+    var requests = new AdminRequests(scenario.client, brokerId);
     return scenario
         .<AlterPartitionReassignmentsResponseData>callClient(
             callback -> requests.reassignPartition(partition, replicaIds, callback))

@@ -3,13 +3,11 @@ package io.quorumlog.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.RecoveryState.CommitBound;
-import io.quorumlog.replication.DivergedFile;
-import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulation.ClusterBuilder;
 import io.quorumlog.simulation.check.Observation.StoredRecord;
 import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.Outcome;
-import java.nio.ByteBuffer;
+import io.quorumlog.simulation.replica.ReplicaReader;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,8 +18,6 @@ import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.message.UnregisterBrokerRequestData;
 import org.apache.kafka.common.message.UnregisterBrokerResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** The disk faults, operator requests and queries that tests of a partition's recovery share. */
@@ -141,18 +137,7 @@ record RecoveryScenario(Scenario scenario) {
   }
 
   List<String> readDivergedValues(int brokerId) {
-    List<String> divergedValues = new ArrayList<>();
-    SimulatedDisk disk = scenario.getDisk(brokerId);
-    for (String path : disk.listPaths()) {
-      if (path.startsWith(DivergedFile.DIRECTORY + "/")) {
-        ByteBuffer bytes = ByteBuffer.wrap(disk.readDurableBytes(path));
-        assertThat(bytes.getInt()).isEqualTo(DivergedFile.FORMAT_VERSION);
-        MemoryRecords.readableRecords(bytes.slice())
-            .records()
-            .forEach(stored -> divergedValues.add(Utils.utf8(stored.key())));
-      }
-    }
-    return divergedValues;
+    return new ReplicaReader(scenario.cluster).readDivergedValues(brokerId);
   }
 
   private List<String> listFilesWithValue(int brokerId, String filePrefix, String value) {

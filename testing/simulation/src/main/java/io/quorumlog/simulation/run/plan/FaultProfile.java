@@ -21,11 +21,13 @@ public enum FaultProfile {
   REPLICATION,
   /** Faults that stay, under which {@code AvailabilityMonitor} checks that writes succeed. */
   PERSISTENT,
+  /** The outages and operator elections of {@code RecoveryRun}. No seed selects it by default. */
+  RECOVERY,
   ALL;
 
   public List<Fault> listFaults() {
     return switch (this) {
-      case NONE, REPLICATION, PERSISTENT -> List.of();
+      case NONE, REPLICATION, PERSISTENT, RECOVERY -> List.of();
       case PROCESS -> List.copyOf(EnumSet.range(Fault.CRASH, Fault.CLOCK_DRIFT));
       case NETWORK -> List.copyOf(EnumSet.range(Fault.ISOLATION, Fault.DELAY_SPIKES));
       case POWER -> List.copyOf(EnumSet.range(Fault.POWER_LOSS, Fault.DISK_ERROR));
