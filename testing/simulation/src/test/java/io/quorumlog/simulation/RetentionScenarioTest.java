@@ -135,8 +135,8 @@ class RetentionScenarioTest {
     assertThat(cluster.readCommittedValues(partition)).containsExactly(tombstone);
 
     cluster
-        .getBrokers()
-        .forEach(broker -> broker.getMachine().getClock().jumpWallClock(Duration.ofDays(1)));
+        .getNodes()
+        .forEach(node -> node.getMachine().getClock().jumpWallClock(Duration.ofDays(1)));
     runForSeconds(5);
     assertThat(listLogs(partition)).allMatch(log -> log.getTombstoneHorizon() == 1);
   }

@@ -10,13 +10,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /**
- * The time by which records expire: this broker's wall clock, but no later than a second source
- * confirms. A clock that jumps forward on one broker therefore deletes nothing early.
+ * The time by which records expire: this broker's wall clock, but no later than both a connected
+ * replication peer and a controller confirm. A clock that jumps forward therefore deletes nothing
+ * early, even if the brokers of one machine share it.
  *
- * <p>The other sources are the connected replication peers. A broker without any has the
- * controllers, which may share its machine and its clock, and so needs the monotonic clock to agree
- * as well. That clock is measured from both this broker's and the controllers' time at start-up, so
- * one of the two may have been wrong and be corrected later.
+ * <p>The controllers may share this broker's machine too, so without a peer the monotonic clock
+ * must agree. It counts from both this broker's and the controllers' time at start-up, so one of
+ * the two may have been wrong and be corrected later.
  */
 public final class RetentionClock {
   /** The time if no other source has reported its clock. No record is older. */
@@ -65,9 +65,12 @@ public final class RetentionClock {
     }
   }
 
-  /** Returns the time that a second source confirms. */
+  /** Returns the time that a controller and either a peer or the monotonic clock confirm. */
   long getConfirmedMillis(Peers peers) {
-    long confirmedMillis = estimatePeerClocks(peers).max().orElseGet(this::getControllerLimit);
+    long confirmedMillis =
+        Math.min(
+            estimatePeerClocks(peers).max().orElseGet(this::getMonotonicLimit),
+            session.estimateControllerClocks().max().orElse(UNKNOWN));
     long ownMillis = loop.getWallClockMillis();
     if (ownMillis <= confirmedMillis) {
       var reading = new Reading(ownMillis, loop.getNanos());
@@ -120,11 +123,9 @@ public final class RetentionClock {
         .mapToLong(entry -> extrapolateMillis(entry.getValue()));
   }
 
-  /** Returns the latest time that both a controller and the monotonic clock confirm. */
-  private long getControllerLimit() {
-    return Math.min(
-        session.estimateControllerClocks().max().orElse(UNKNOWN),
-        extrapolateMillis(upperReading) + getElapsedMillis(upperReading) / MAX_DRIFT_DIVISOR);
+  /** Returns the latest time that the monotonic clock confirms. */
+  private long getMonotonicLimit() {
+    return extrapolateMillis(upperReading) + getElapsedMillis(upperReading) / MAX_DRIFT_DIVISOR;
   }
 
   /** Returns the time of {@code reading}, plus what the monotonic clock has counted since. */

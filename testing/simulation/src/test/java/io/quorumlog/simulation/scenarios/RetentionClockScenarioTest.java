@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The time by which broker 1 dates and removes records while none of its peers runs. */
+/** The time by which broker 1 dates and removes records, with and without connected peers. */
 class RetentionClockScenarioTest {
   private final CleanupScenario cleanup =
       new CleanupScenario(
@@ -92,6 +92,17 @@ class RetentionClockScenarioTest {
     scenario.runForMillis(5_000);
 
     assertThat(cleanup.countRecords(1)).isEqualTo(10);
+  }
+
+  @Test
+  void keepsRecordsWhenClocksOfLeaderAndPeerJumpTogether() {
+    cleanup.produceUpdates(1, 10);
+
+    jumpClock(1, Duration.ofDays(8));
+    jumpClock(2, Duration.ofDays(8));
+    scenario.runForMillis(5_000);
+
+    assertThat(cleanup.listRecordCounts()).containsOnly(10);
   }
 
   private void stopFollowers() {

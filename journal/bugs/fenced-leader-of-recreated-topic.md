@@ -1,0 +1,28 @@
+# A fenced leader acknowledged writes to a topic that had been created again
+
+**Found by** model-run tests of producers and of the core.
+
+**Symptom.** All replicas of a partition were cut off from the controllers and fenced. The operator deleted the topic and created it on other brokers. The old
+leader then acknowledged 1,000 records, which were lost.
+
+**Cause.** A leader that reaches its ISR and ELR is confirmed, because any successor is one of them. The leader of a new topic with the same name is not.
+
+**Fix.** A broker that applies a fencing sends its fenced peers a `FencingNotice`, with the metadata offset and all fenced brokers. A receiver whose image is older ends its
+leader epochs, and relays the notice to its own fenced peers. A broker that reaches a standby already fetched its fencing from there, even without a quorum.
+
+Stopping as soon as a peer reaches a quorum was rejected. Controllers that are cut off from most of the fleet fence nobody, so that would have stopped healthy leaders.
+
+**What remains impossible.** Take two runs. In the first, every node but the partition's replicas has crashed, and promise 5 requires that the leader acknowledges
+writes indefinitely. In the second, those nodes run behind a cut, and create the topic again. The replicas receive the same messages in both, so they acknowledge in both.
+The same holds until a notice or the deletion arrives, which takes up to the 3 s of a fencing. Only the other side could act:
+
+| Option | Why not |
+|---|---|
+| A lease | It ends promise 5 |
+| Refuse the name until an old replica has confirmed the deletion | Deleting and creating a topic is how an operator gives up replicas that are gone. The records would still be lost, with the deleted topic |
+
+So such a write belongs to the deleted topic. An operator avoids it by stopping the fenced brokers first, or by choosing another name.
+
+**Cost.** A partition whose replicas have all been fenced stops serving once they learn of it, even if the controllers fail afterwards. One message for each link to a fenced broker, at each fencing.
+
+**Test.** `FencedIsrTest`. Its last case, `refusesWritesWhenNoReachableNodeKnowsTheFencing`, is the impossible one and is expected to fail.
