@@ -10,7 +10,7 @@ expired. A model then read every other place that deletes, truncates or forgets 
 | `RetentionSweep` | Records below a new start offset | A [barrier](bugs/retention-under-stale-setting.md), a [confirmed time](bugs/peers-confirmed-shared-clock.md), and [only expired records](bugs/retention-passed-compacted-gap.md). By size it cuts at an extent's start, which may follow compacted offsets, but `retention.bytes` lie after those too |
 | `CompactionSweep`, `LogCompaction` | Superseded records and tombstones | The same [barrier](bugs/compaction-under-stale-policy.md) and time, and a [permit](bugs/compaction-outlived-its-policy.md) |
 | `DeleteRecordsHandler` | What a client names | A confirmed leader, and at most its high watermark. A stale `cleanup.policy` can admit a request that the current one would refuse, but it removes only what was asked for |
-| `FollowerState.applyOffsets`, `LeaderState` at a takeover, `RangeRepair` | Records below another replica's start offset | That offset came from one of the rows above. It counts only within one history: see the [returning replica](bugs/returning-replica-keeps-old-start-offset.md) and the [range repair](bugs/range-repair-adopts-diverged-start-offset.md) |
+| `FollowerState.applyOffsets`, `LeaderState.adoptOffsets`, `RangeRepair` | Records below another replica's start offset | That offset came from one of the rows above. It counts only within one history: see the [returning replica](bugs/returning-replica-keeps-old-start-offset.md) and the [range repair](bugs/range-repair-adopts-diverged-start-offset.md) |
 | `FollowerState.handleStart` | A diverged tail, or the whole log | Leader epochs and no setting. It refuses to go below the high watermark, and [saves the records](bugs/diverged-records-discarded-unsaved.md) after an unclean election |
 | `FollowerState.adoptTombstoneHorizon` | The whole log, to copy it again | The log ends below the leader's horizon, so the leader has all that it must keep |
 | `ReplicaLifecycle` | The log of a deleted topic or a moved replica | Both are committed facts about a topic id, which no later entry revokes. A replica that is added again cannot join the ISR before it has applied its removal. At start-up the image must contain the process's registration |

@@ -34,7 +34,9 @@ So every replication entry carries the leader's horizon, and a follower below it
 **Time needs a second source.** Limiting the wall clock by the monotonic one does not survive a restart with a wrong
 clock. Brokers therefore tell their peers the time once per sweep. A broker without peers has only the weaker limit.
 That gives a lower bound of the time. The start of a tombstone's retention needs an upper bound, the latest of all those clocks;
-using the lower one for both was a bug that one of 80,000 seeds found.
+using the lower one for both was a bug that one of 80,000 seeds found. The controllers [confirm the time too](bugs/peers-confirmed-shared-clock.md).
+
+**Settings need a quorum.** See [the review of all removals](data-removal.md).
 
 **A full follower refuses sessions instead of withholding acknowledgements.** Withholding filled the link's window, so
 by reasoning the follower could never have received the start offset that frees its disk. For the same reason
