@@ -9,6 +9,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CoordinatorFailoverTest {
   private final CoordinatorFixture fixture = new CoordinatorFixture();
@@ -156,5 +159,35 @@ class CoordinatorFailoverTest {
 
     assertThatThrownBy(third::leaveGroup).hasMessage("injected failure");
     assertThat(List.of(first.sendHeartbeat(), second.sendHeartbeat())).containsOnly(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newLeaderBelowMinIsrServesOnlyGroupsWithoutUndecidedRecords(boolean readsFromDisk) {
+    GroupClient other = new GroupClient(fixture, "other");
+    other.commitOffset(0, 7);
+    inheritUndecidedCommit(readsFromDisk);
+
+    assertThat(other.readOffset(0)).isEqualTo(7);
+    assertThat(first.fetchOffset(0).error()).isEqualTo(Errors.NOT_COORDINATOR);
+  }
+
+  @Test
+  @ExpectedToFail("the old offset may be stale, and a later leader may lack the new one")
+  void newLeaderBelowMinIsrServesGroupWithUndecidedCommit() {
+    inheritUndecidedCommit(false);
+
+    assertThat(first.readOffset(0)).isEqualTo(2);
+  }
+
+  private void inheritUndecidedCommit(boolean readsFromDisk) {
+    first.commitOffset(0, 1);
+    fixture.partition.setStalled(true);
+    first.startCommit(0, 2, "");
+    fixture.getReplica(fixture.getFollowerId()).cold = readsFromDisk;
+    fixture.changeLeader(1);
+    fixture.runForMillis(10);
+    first.fetchOffset(0);
+    fixture.runForMillis(100);
   }
 }

@@ -230,6 +230,11 @@ final class FakePartition {
     }
 
     @Override
+    public void confirmLeaderEpoch(Consumer<Boolean> callback) {
+      loop.schedule(1_000_000, () -> callback.accept(confirmsLeadership && isLeader()));
+    }
+
+    @Override
     public void deleteRecordsBefore(long newStartOffset, Consumer<Errors> callback) {
       assertThat(newStartOffset).isBetween(startOffset, highWatermark);
       startOffset = newStartOffset;

@@ -144,7 +144,7 @@ public final class OffsetsLogReader {
         });
   }
 
-  private static ByteBuf copyBatches(LogSlice slice) {
+  static ByteBuf copyBatches(LogSlice slice) {
     ByteBuf batches = Unpooled.buffer(slice.getSizeBytes());
     slice.writeTo(batches);
     return batches;

@@ -70,7 +70,7 @@ public final class GroupRouter {
             ? null
             : partitionsByIndex.get(
                 computePartitionIndex(groupId, offsetsTopic.getPartitionCount()));
-    return partition == null ? null : partition.findCommittedGroups();
+    return partition == null ? null : partition.findCommittedGroups(groupId);
   }
 
   /** Returns null if {@link #findShard} or {@link CoordinatorShard#getGroup} does. */

@@ -3,6 +3,7 @@ package io.quorumlog.coordinator.partition;
 import io.quorumlog.coordinator.log.LogLimits;
 import io.quorumlog.coordinator.log.OffsetsLogReader;
 import io.quorumlog.coordinator.log.OffsetsLogSalvage;
+import io.quorumlog.coordinator.log.UndecidedRecords;
 import io.quorumlog.coordinator.state.GroupStore;
 import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.replication.Replica;
@@ -27,6 +28,7 @@ final class OffsetsPartition implements Replica.Listener {
   private Replica.@Nullable Subscription subscription;
   private @Nullable CoordinatorShard shard;
   private @Nullable OffsetsLogSalvage salvage;
+  private @Nullable UndecidedRecords undecidedRecords;
 
   /** Outlives shards and epochs for as long as no other replica can have led. */
   private @Nullable CommitOrder commitOrder;
@@ -63,19 +65,31 @@ final class OffsetsPartition implements Replica.Listener {
   }
 
   /**
-   * Returns null unless this replica leads and knows every acknowledged commit. Unlike a shard,
-   * that does not wait for the uncommitted end of the log, which stays so below the min ISR.
+   * Returns null unless this replica leads and knows the last acknowledged commit of {@code
+   * groupId}. Unlike a shard, that does not wait for the uncommitted end of the log, which stays so
+   * below the min ISR.
    */
-  @Nullable CommittedGroups findCommittedGroups() {
+  @Nullable CommittedGroups findCommittedGroups(String groupId) {
     if (shard != null) {
       return shard;
     }
     GroupStore store = reader.getStore();
-    return store != null
-            && replica.isHighWatermarkCurrent()
-            && reader.getAppliedOffset() >= replica.getLog().getHighWatermark()
-        ? new StoreView(store, replica.getLeaderEpoch())
-        : null;
+    if (store == null
+        || !replica.isLeader()
+        || reader.getAppliedOffset() < replica.getLog().getHighWatermark()) {
+      return null;
+    }
+    if (!replica.isHighWatermarkCurrent()) {
+      if (undecidedRecords == null) {
+        undecidedRecords =
+            new UndecidedRecords(
+                environment.background().logWorker(), replica.getLog(), reader.getAppliedOffset());
+      }
+      if (undecidedRecords.mayChangeGroup(groupId)) {
+        return null;
+      }
+    }
+    return new StoreView(store, replica.getLeaderEpoch());
   }
 
   /**
@@ -97,6 +111,7 @@ final class OffsetsPartition implements Replica.Listener {
   @Override
   public void handleRoleChange(Replica changedReplica) {
     stopSalvage();
+    discardUndecidedRecords();
     if (shard != null && !shard.isCurrent()) {
       closeShard(Errors.NOT_COORDINATOR);
     }
@@ -112,6 +127,7 @@ final class OffsetsPartition implements Replica.Listener {
     }
     reader.stop();
     stopSalvage();
+    discardUndecidedRecords();
     updateMemoryUsage();
     closeShard(Errors.NOT_COORDINATOR);
   }
@@ -207,6 +223,13 @@ final class OffsetsPartition implements Replica.Listener {
     }
   }
 
+  private void discardUndecidedRecords() {
+    if (undecidedRecords != null) {
+      undecidedRecords.stopReading();
+      undecidedRecords = null;
+    }
+  }
+
   private void stopSalvage() {
     if (salvage != null) {
       salvage.cancelWrites();
@@ -255,7 +278,7 @@ final class OffsetsPartition implements Replica.Listener {
 
     @Override
     public void confirmLeadership(Consumer<Errors> callback) {
-      replica.confirmLeadership(
+      replica.confirmLeaderEpoch(
           confirmed ->
               callback.accept(
                   confirmed && replica.getLeaderEpoch() == leaderEpoch
