@@ -8,8 +8,9 @@
 by epoch at all, and saved only what lay beyond the leader's end. A half-copied log saved nothing.
 
 **Fix** The leader also names the offset up to which a common epoch proves the logs equal, for unreadable followers too. A log that predates an unclean election saves
-everything after it.
+everything after it. If the leader has deleted every epoch that the two logs share, the follower compares its log with the end of the elected one, which the metadata records.
+Otherwise a broker that returns after the retention time would copy all its records to `diverged/`.
 
-**Cost** If the leader has deleted every epoch that the two logs share, nothing is proven equal, and the follower saves its whole log.
+**Cost** That record, `SetRecoveryHistories`. After an unregistration, or two unclean elections, the end is not usable, and such a follower saves its whole log.
 
-**Test** `ReturningReplicaTest.savesItsRecordsAfterLeaderHasDeletedTheirOffsets` and `savesItsRecordsBeforeItsUnreadableLogIsCopiedAgain`
+**Test** `ReturningReplicaTest.savesItsRecordsAfterLeaderHasDeletedTheirOffsets`, `savesNothingThatElectedLogHad` and `savesItsRecordsBeforeItsUnreadableLogIsCopiedAgain`

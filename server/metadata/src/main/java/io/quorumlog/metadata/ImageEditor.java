@@ -119,6 +119,8 @@ final class ImageEditor {
       case ChangeBroker change -> changeBroker(change);
       case MetadataRecord.SetRecoveryStates(List<RecoveryState> states) ->
           recoveryStates = recoveryStates.replaceStates(states);
+      case MetadataRecord.SetRecoveryHistories(List<RecoveryHistory> histories) ->
+          recoveryStates = recoveryStates.replaceHistories(histories);
       case MetadataRecord.SetWalPositions(Map<Integer, Long> positionsByBrokerId) ->
           positionsByBrokerId.forEach(this::setWalPosition);
       case MetadataRecord.SetSlowBrokers(List<Integer> brokerIds) -> setSlowBrokers(brokerIds);
@@ -146,6 +148,10 @@ final class ImageEditor {
     TopicEdit edit = editTopic(record.topicId());
     for (PartitionChange change : record.changes()) {
       edit.editor.changePartition(change, minLeaderEpoch);
+      if (change.leaderId() != PartitionState.NO_LEADER) {
+        recoveryStates =
+            recoveryStates.dropReplacedDisks(record.topicId(), change.partitionIndex());
+      }
       if (recoveryStates.hasCommitBounds() && edit.editor.reachesMinIsr(change)) {
         recoveryStates = recoveryStates.dropCommitBound(record.topicId(), change.partitionIndex());
       }

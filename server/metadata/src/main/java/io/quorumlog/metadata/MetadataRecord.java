@@ -58,6 +58,10 @@ public sealed interface MetadataRecord {
   @WireTag(15)
   record SetRecoveryStates(List<RecoveryState> states) implements MetadataRecord {}
 
+  /** Replaces the recovery histories of existing partitions. */
+  @WireTag(17)
+  record SetRecoveryHistories(List<RecoveryHistory> histories) implements MetadataRecord {}
+
   /** Records the synced WAL positions of registered brokers. */
   @WireTag(16)
   record SetWalPositions(Map<Integer, Long> positionsByBrokerId) implements MetadataRecord {}

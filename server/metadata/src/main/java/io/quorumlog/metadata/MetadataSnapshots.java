@@ -59,6 +59,7 @@ public final class MetadataSnapshots {
       int minLeaderEpoch,
       CompletedRequests completedRequests,
       List<Endpoint> controllerEndpoints,
+      List<RecoveryHistory> recoveryHistories,
       List<BrokerRegistration> brokers,
       List<SetBrokerConfig> brokerConfigs,
       List<RecoveryState> recoveryStates,
@@ -149,6 +150,7 @@ public final class MetadataSnapshots {
         image.getMinLeaderEpoch(),
         image.getCompletedRequests(),
         image.getControllerEndpoints(),
+        image.getRecoveryStates().listHistories(),
         List.copyOf(image.getBrokers()),
         image.getBrokerConfigs().overridesByBrokerId().entrySet().stream()
             .map(entry -> new SetBrokerConfig(entry.getKey(), entry.getValue()))
@@ -201,7 +203,9 @@ public final class MetadataSnapshots {
         header.controllerEndpoints(),
         brokers,
         brokerConfigs,
-        RecoveryStates.EMPTY.replaceStates(header.recoveryStates()),
+        RecoveryStates.EMPTY
+            .replaceStates(header.recoveryStates())
+            .replaceHistories(header.recoveryHistories()),
         new TreeSet<>(header.slowBrokerIds()),
         security,
         header.features());
@@ -229,6 +233,7 @@ public final class MetadataSnapshots {
               /* minLeaderEpoch= */ 0,
               CompletedRequests.EMPTY,
               /* controllerEndpoints= */ List.of(),
+              /* recoveryHistories= */ List.of(),
               old.brokers(),
               old.brokerConfigs(),
               old.recoveryStates(),

@@ -4,18 +4,25 @@ import io.quorumlog.common.PartitionId;
 import java.util.List;
 import java.util.UUID;
 
-/** The {@link RecoveryState} of every partition. Immutable. */
+/** The {@link RecoveryState} and {@link RecoveryHistory} of every partition. Immutable. */
 public final class RecoveryStates {
   static final RecoveryStates EMPTY =
-      new RecoveryStates(new HashTrie<>(RecoveryState::partitionId), 0);
+      new RecoveryStates(
+          new HashTrie<>(RecoveryState::partitionId),
+          0,
+          new HashTrie<>(RecoveryHistory::partitionId));
 
   private final HashTrie<PartitionId, RecoveryState> nonEmptyStates;
   private final int commitBoundCount;
+  private final HashTrie<PartitionId, RecoveryHistory> nonEmptyHistories;
 
   private RecoveryStates(
-      HashTrie<PartitionId, RecoveryState> nonEmptyStates, int commitBoundCount) {
+      HashTrie<PartitionId, RecoveryState> nonEmptyStates,
+      int commitBoundCount,
+      HashTrie<PartitionId, RecoveryHistory> nonEmptyHistories) {
     this.nonEmptyStates = nonEmptyStates;
     this.commitBoundCount = commitBoundCount;
+    this.nonEmptyHistories = nonEmptyHistories;
   }
 
   public RecoveryState getState(PartitionId partitionId) {
@@ -26,6 +33,35 @@ public final class RecoveryStates {
   /** Returns the states that are not empty, in the same order on every node. */
   List<RecoveryState> listStates() {
     return List.copyOf(nonEmptyStates);
+  }
+
+  public RecoveryHistory getHistory(PartitionId partitionId) {
+    RecoveryHistory history = nonEmptyHistories.get(partitionId);
+    return history != null ? history : RecoveryHistory.createEmpty(partitionId);
+  }
+
+  /** Returns the histories that are not empty, in the same order on every node. */
+  List<RecoveryHistory> listHistories() {
+    return List.copyOf(nonEmptyHistories);
+  }
+
+  RecoveryStates replaceHistories(List<RecoveryHistory> histories) {
+    HashTrie<PartitionId, RecoveryHistory> result = nonEmptyHistories;
+    for (RecoveryHistory history : histories) {
+      result =
+          history.isEmpty() ? result.withoutKey(history.partitionId()) : result.withValue(history);
+    }
+    return new RecoveryStates(nonEmptyStates, commitBoundCount, result);
+  }
+
+  RecoveryStates dropReplacedDisks(UUID topicId, int partitionIndex) {
+    RecoveryHistory history =
+        nonEmptyHistories.isEmpty()
+            ? null
+            : nonEmptyHistories.get(new PartitionId(topicId, partitionIndex));
+    return history == null || history.replacedDisks().isEmpty()
+        ? this
+        : replaceHistories(List.of(history.withReplacedDisks(List.of())));
   }
 
   boolean hasCommitBounds() {
@@ -60,9 +96,14 @@ public final class RecoveryStates {
   RecoveryStates removeTopic(TopicImage topic) {
     RecoveryStates result = this;
     for (int index = 0;
-        index < topic.getPartitionCount() && !result.nonEmptyStates.isEmpty();
+        index < topic.getPartitionCount()
+            && !(result.nonEmptyStates.isEmpty() && result.nonEmptyHistories.isEmpty());
         index++) {
-      result = result.replaceState(createEmptyState(new PartitionId(topic.getId(), index)));
+      var partitionId = new PartitionId(topic.getId(), index);
+      result =
+          result
+              .replaceState(createEmptyState(partitionId))
+              .replaceHistories(List.of(RecoveryHistory.createEmpty(partitionId)));
     }
     return result;
   }
@@ -74,7 +115,8 @@ public final class RecoveryStates {
             : nonEmptyStates.withValue(state),
         commitBoundCount
             + (state.commitBound() == null ? 0 : 1)
-            - (getState(state.partitionId()).commitBound() == null ? 0 : 1));
+            - (getState(state.partitionId()).commitBound() == null ? 0 : 1),
+        nonEmptyHistories);
   }
 
   private static RecoveryState createEmptyState(PartitionId partitionId) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.MetadataRecord.PartitionChange;
+import io.quorumlog.metadata.RecoveryHistory.ReplacedDisk;
+import io.quorumlog.metadata.RecoveryHistory.UncleanElection;
 import io.quorumlog.metadata.RecoveryState.CommitBound;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,11 @@ class RecoveryStatesTest {
   private static final PartitionId PARTITION_ID = new PartitionId(TOPIC_ID, 0);
   private static final RecoveryState STATE =
       new RecoveryState(PARTITION_ID, 3, new CommitBound(4, 100));
+  private static final RecoveryHistory HISTORY =
+      new RecoveryHistory(
+          PARTITION_ID,
+          new UncleanElection(3, RecoveryState.NO_EPOCH, 1, 50),
+          List.of(new ReplacedDisk(1, new UUID(2, 2), new UUID(3, 3), 1000)));
 
   private ClusterImage image = ClusterImages.createEmpty();
 
@@ -61,10 +68,25 @@ class RecoveryStatesTest {
   }
 
   @Test
+  void keepsReplacedDisksAcrossSnapshotUntilPartitionHasLeader() {
+    changeIsr(PartitionState.NO_LEADER, 0, 0b110);
+    applyRecords(new MetadataRecord.SetRecoveryHistories(List.of(HISTORY)));
+    image = MetadataSnapshots.decode(3, MetadataSnapshots.encode(image), image);
+    assertThat(image.getRecoveryStates().getHistory(PARTITION_ID)).isEqualTo(HISTORY);
+
+    changeIsr(2, 0b010, 0b100);
+
+    assertThat(image.getRecoveryStates().getHistory(PARTITION_ID))
+        .isEqualTo(HISTORY.withReplacedDisks(List.of()));
+  }
+
+  @Test
   void dropsStateWithItsTopic() {
+    applyRecords(new MetadataRecord.SetRecoveryHistories(List.of(HISTORY)));
     applyRecords(new MetadataRecord.DeleteTopic(TOPIC_ID));
 
     assertThat(image.getRecoveryStates().listStates()).isEmpty();
+    assertThat(image.getRecoveryStates().listHistories()).isEmpty();
   }
 
   private RecoveryState getState() {

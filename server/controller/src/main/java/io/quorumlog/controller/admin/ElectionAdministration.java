@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.protocol.Errors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -134,6 +135,12 @@ final class ElectionAdministration {
         partitionId,
         positionsByBrokerId);
     return OperatorElections.planUncleanElections(
-        image, List.of(new Election(partitionId, leaderId, state.getReplicaBit(leaderId))));
+        image,
+        List.of(
+            new Election(
+                partitionId,
+                leaderId,
+                Objects.requireNonNull(positionsByBrokerId.get(leaderId)),
+                state.getReplicaBit(leaderId))));
   }
 }

@@ -8,6 +8,8 @@ import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.ChangeBroker;
 import io.quorumlog.metadata.MetadataRecord.PartitionChange;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.RecoveryHistory;
+import io.quorumlog.metadata.RecoveryHistory.ReplacedDisk;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -15,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans a change of brokers together with its consequences for their partitions, as one batch. The
@@ -32,6 +36,10 @@ public final class BrokerTransitions {
 
   private final List<Integer> restartedBrokerIds = new ArrayList<>();
   private final List<Integer> rolledBackBrokerIds = new ArrayList<>();
+  private final List<RecoveryHistory> changedHistories = new ArrayList<>();
+  private @Nullable DiskExchange diskExchange;
+
+  private record DiskExchange(ReplacedDisk previousDisk, Predicate<ReplacedDisk> isBack) {}
 
   /**
    * Successors are chosen by {@code leaderCounts}, which maps a broker id to the number of
@@ -80,6 +88,15 @@ public final class BrokerTransitions {
     batch.addBrokerRecord(new MetadataRecord.RegisterBroker(registration));
   }
 
+  /**
+   * Follows the registration of a broker that had another disk in {@code previous}. A leaderless
+   * partition commits nothing, so it remembers that disk, and takes it into its ELR again if it
+   * {@code isBack} before the partition has a leader.
+   */
+  void exchangeDisk(BrokerRegistration previous, Predicate<ReplacedDisk> isBack) {
+    diskExchange = new DiskExchange(ReplacedDisk.fromRegistration(previous), isBack);
+  }
+
   /** Returns the batch. Call it once. */
   public List<MetadataRecord> buildRecords() {
     IntSet visitedBrokerIds = new IntOpenHashSet();
@@ -91,6 +108,9 @@ public final class BrokerTransitions {
         }
       }
       visitedBrokerIds.add(brokerId);
+    }
+    if (!changedHistories.isEmpty()) {
+      batch.addBrokerRecord(new MetadataRecord.SetRecoveryHistories(changedHistories));
     }
     return batch.buildRecords();
   }
@@ -122,9 +142,34 @@ public final class BrokerTransitions {
     for (int brokerId : rolledBackBrokerIds) {
       change = PartitionTransitions.removeCandidates(change, state.getReplicaBit(brokerId));
     }
+    if (diskExchange != null && state.leaderId() == PartitionState.NO_LEADER) {
+      change = applyDiskExchange(diskExchange, partitionId, state, change);
+    }
     if (!PartitionTransitions.keepsState(change, state)) {
       batch.addChange(partitionId, change);
     }
+  }
+
+  private PartitionChange applyDiskExchange(
+      DiskExchange exchange,
+      PartitionId partitionId,
+      PartitionState state,
+      PartitionChange change) {
+    int replicaBit = state.getReplicaBit(exchange.previousDisk().brokerId());
+    RecoveryHistory history = image.getRecoveryStates().getHistory(partitionId);
+    List<ReplacedDisk> disks = new ArrayList<>(history.replacedDisks());
+    boolean isBack =
+        disks.removeIf(
+            disk ->
+                disk.brokerId() == exchange.previousDisk().brokerId()
+                    && exchange.isBack().test(disk));
+    if ((state.elrMask() & replicaBit) != 0) {
+      disks.add(exchange.previousDisk());
+    }
+    if (!disks.equals(history.replacedDisks())) {
+      changedHistories.add(history.withReplacedDisks(disks));
+    }
+    return isBack ? PartitionTransitions.addUnverifiedElrMember(change, replicaBit) : change;
   }
 
   private static int computeMask(PartitionState state, IntSet brokerIds) {

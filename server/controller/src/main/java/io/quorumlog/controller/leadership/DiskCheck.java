@@ -3,6 +3,7 @@ package io.quorumlog.controller.leadership;
 import io.quorumlog.controllerclient.EndedIncarnation;
 import io.quorumlog.controllerclient.message.ControllerRequest.Register;
 import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.RecoveryHistory.ReplacedDisk;
 
 /** Whether a restarted broker's disk still holds what its previous process acknowledged. */
 sealed interface DiskCheck {
@@ -17,6 +18,18 @@ sealed interface DiskCheck {
 
   /** Compares {@code request} with the registration that it replaces. */
   static DiskCheck checkDisk(BrokerRegistration previous, Register request) {
+    return checkDisk(ReplacedDisk.fromRegistration(previous), request);
+  }
+
+  /** Returns whether {@code request} comes from {@code disk}, and shows no rollback of it. */
+  static boolean isDiskBack(ReplacedDisk disk, Register request) {
+    // An older copy lacks this entry, and its WAL position may have grown since.
+    return request.predecessors().stream()
+            .anyMatch(predecessor -> predecessor.incarnationId().equals(disk.incarnationId()))
+        && !(checkDisk(disk, request) instanceof RolledBack);
+  }
+
+  private static DiskCheck checkDisk(ReplacedDisk previous, Register request) {
     if (!previous.directoryId().equals(request.directoryId())) {
       return new RolledBack(
           "its directoryId changed from %s to %s"

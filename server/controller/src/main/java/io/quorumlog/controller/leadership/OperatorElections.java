@@ -5,6 +5,7 @@ import io.quorumlog.controller.leadership.RecoveryRule.Election;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.RecoveryHistory;
 import io.quorumlog.metadata.RecoveryState;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,8 +66,23 @@ public final class OperatorElections {
               0,
               0));
     }
-    return addUncleanEpochs(
-        image, batch.buildRecords(), elections.stream().map(Election::partitionId).toList());
+    List<MetadataRecord> records = new ArrayList<>(batch.buildRecords());
+    records.add(
+        new MetadataRecord.SetRecoveryHistories(
+            elections.stream().map(election -> describeElection(image, election)).toList()));
+    return addUncleanEpochs(image, records, elections.stream().map(Election::partitionId).toList());
+  }
+
+  private static RecoveryHistory describeElection(ClusterImage image, Election election) {
+    PartitionId partitionId = election.partitionId();
+    return new RecoveryHistory(
+        partitionId,
+        new RecoveryHistory.UncleanElection(
+            image.getNextLeaderEpoch(Objects.requireNonNull(image.getPartition(partitionId))),
+            image.getRecoveryStates().getState(partitionId).uncleanLeaderEpoch(),
+            election.leaderPosition().lastEpoch(),
+            election.leaderPosition().endOffset()),
+        /* replacedDisks= */ List.of());
   }
 
   /** Returns {@code records} and one that marks the next leader epochs of {@code partitionIds}. */

@@ -67,6 +67,11 @@ final class PartitionTransitions {
         change, change.elrMask(), change.unverifiedMask() | (change.elrMask() & replicaBit));
   }
 
+  static PartitionChange addUnverifiedElrMember(PartitionChange change, int replicaBit) {
+    return withCandidates(
+        change, change.elrMask() | replicaBit, change.unverifiedMask() | replicaBit);
+  }
+
   /** Ends the candidacy of replicas outside the ISR that lack, or may lack, committed records. */
   static PartitionChange removeCandidates(PartitionChange change, int replicaMask) {
     return withCandidates(

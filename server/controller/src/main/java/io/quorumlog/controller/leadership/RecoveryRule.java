@@ -67,7 +67,8 @@ public final class RecoveryRule {
   }
 
   /** The chosen leader and ISR of a partition. */
-  public record Election(PartitionId partitionId, int leaderId, int isrMask) {}
+  public record Election(
+      PartitionId partitionId, int leaderId, ReplicaPosition leaderPosition, int isrMask) {}
 
   private RecoveryRule() {}
 
@@ -175,7 +176,7 @@ public final class RecoveryRule {
         isrMask |= state.getReplicaBit(brokerId);
       }
     }
-    return new Election(partitionId, leaderId, isrMask);
+    return new Election(partitionId, leaderId, leader, isrMask);
   }
 
   private static boolean reachesBound(ReplicaPosition position, @Nullable CommitBound bound) {

@@ -72,6 +72,9 @@ public final class Registrations {
     }
     BrokerTransitions transitions = new BrokerTransitions(image, leaderCounts);
     transitions.registerBroker(registration, diskCheck instanceof DiskCheck.Verified);
+    if (previous != null && !previous.directoryId().equals(request.directoryId())) {
+      transitions.exchangeDisk(previous, disk -> DiskCheck.isDiskBack(disk, request));
+    }
     List<MetadataRecord> records =
         new ArrayList<>(EpochSkips.planRegistrationSkip(image, request.lastLeaderEpoch()));
     records.addAll(transitions.buildRecords());

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.metadata.RecoveryHistory.UncleanElection;
 import io.quorumlog.metadata.RecoveryState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.replication.DivergedFile;
@@ -74,10 +75,13 @@ public final class DivergedRecords {
   }
 
   /**
-   * Returns whether the records of {@code log} from {@code offset} on are durable in a file.
+   * Returns whether the records of {@code log} that the leader may lack are durable in a file.
    * Otherwise starts to copy them, and the caller must leave them in the log and ask again later.
+   *
+   * @param matchOffset up to where the leader's log is known to be equal, or 0
    */
-  boolean saveRecords(PartitionId partitionId, PartitionLog log, long offset) {
+  boolean saveRecords(PartitionId partitionId, PartitionLog log, long matchOffset) {
+    long offset = matchOffset > 0 ? matchOffset : findElectedPrefixEnd(partitionId, log);
     var file =
         new DivergedFile(
             partitionId,
@@ -91,6 +95,25 @@ public final class DivergedRecords {
       startNextCopy();
     }
     return false;
+  }
+
+  /**
+   * Returns up to where the uncleanly elected log had the acknowledged records of {@code log}, or 0
+   * if that is unknown. The leader cannot tell once it has deleted the epochs that they share.
+   */
+  private long findElectedPrefixEnd(PartitionId partitionId, PartitionLog log) {
+    UncleanElection election =
+        metadata.getImage().getRecoveryStates().getHistory(partitionId).lastUncleanElection();
+    if (election == null
+        || !isUncleanEpoch(partitionId, election.leaderEpoch())
+        || Reconciliation.getLatestEpoch(log) < election.previousUncleanEpoch()) {
+      return 0;
+    }
+    // A log with a batch of some epoch has all committed records of the earlier ones.
+    PartitionLog.EpochEnd epochEnd = log.findEpochEnd(election.lastEpoch());
+    return epochEnd.leaderEpoch() == election.lastEpoch()
+        ? Math.min(epochEnd.endOffset(), election.endOffset())
+        : epochEnd.endOffset();
   }
 
   private int getUncleanLeaderEpoch(PartitionId partitionId) {

@@ -2,6 +2,7 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.simulated.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,6 +113,32 @@ class RecoveryProgressTest {
     scenario.runForMillis(5000);
 
     scenario.waitForIsr(1, 2);
+  }
+
+  /** The volumes are not mounted at the first start. An old copy of a disk does not count. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void electsReplicaWhoseOwnDiskIsPutBack(boolean isOldCopy) {
+    SimulatedDisk.Snapshot oldCopy = scenario.getDisk(2).takeSnapshot();
+    scenario.produceValues("last");
+    scenario.runForMillis(3000);
+    recovery.losePower(1, 2, 3);
+    scenario.waitForIsr();
+    SimulatedDisk.Snapshot ownDisk = scenario.getDisk(2).takeSnapshot();
+    List.of(1, 2, 3).forEach(brokerId -> scenario.getDisk(brokerId).wipe());
+    scenario.startBrokers(1, 2, 3);
+    scenario.assertStaysLeaderless();
+    scenario.crashAndFence(2);
+
+    scenario.getDisk(2).restoreSnapshot(isOldCopy ? oldCopy : ownDisk);
+    scenario.startBrokers(2);
+
+    if (isOldCopy) {
+      scenario.assertStaysLeaderless();
+    } else {
+      scenario.waitForIsr(1, 2, 3);
+      assertThat(recovery.fetchValues(0)).hasSize(VALUES.size() + 1).endsWith("last");
+    }
   }
 
   private void rebuildBroker2WithoutBroker3() {

@@ -7,6 +7,7 @@ import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The start offset and the high watermark across elections. */
 class ReplicatedOffsetsTest {
@@ -99,6 +100,20 @@ class ReplicatedOffsetsTest {
 
     assertThat(recovery.fetchValues(0)).isEqualTo(VALUES);
     assertThat(recovery.readEndOffset().getResult()).isEqualTo(VALUES.size());
+  }
+
+  @Test
+  @ExpectedToFail("a replica cannot know whether its last records were acknowledged")
+  void soleSurvivorServesRecordAcknowledgedJustBeforeCrash() {
+    scenario.produceValues("last");
+    List.of(1, 2, 3).forEach(brokerId -> scenario.getMachine(brokerId).crash());
+    scenario.runForMillis(3000);
+
+    scenario.startBrokers(2);
+    scenario.waitForIsr(2);
+    scenario.runForMillis(1000);
+
+    assertThat(recovery.fetchValues(0)).endsWith("last");
   }
 
   /** Broker 2 crashes before it learns of the last commit, which the controllers record. */

@@ -81,6 +81,25 @@ class ReturningReplicaTest {
         .isEqualTo(newValues.subList(newStartOffset - 10, newValues.size()));
   }
 
+  /** Broker 3 has nothing that the leader lacked, but they no longer have a common epoch. */
+  @Test
+  void savesNothingThatElectedLogHad() {
+    scenario.startBrokers(1, 2);
+    scenario.waitForIsr(1, 2, 3);
+    recovery.losePower(1, 2, 3);
+    scenario.waitForIsr();
+    scenario.startBrokers(1, 2);
+    scenario.assertStaysLeaderless();
+    scenario.electUncleanLeaders();
+    scenario.produceValues(Scenario.createValues("new", 10));
+    recovery.deleteRecordsBefore(35);
+
+    scenario.startBrokers(3);
+    scenario.waitForIsr(1, 2, 3);
+
+    assertThat(recovery.readDivergedValues(3)).isEmpty();
+  }
+
   @Test
   void savesItsRecordsBeforeItsUnreadableLogIsCopiedAgain() {
     replaceHistory(40);
