@@ -15,5 +15,8 @@ of overtaken commits relies.
 **Cost** A request behind one of another API waits for its completion, as in Kafka. A Metadata request between Produce requests therefore
 drains that pipeline once, pipelined admin requests take one round trip to the controller each, and a LeaveGroup waits behind a pending
 JoinGroup.
+On one broker over loopback (four shared cores, median of 7, from a Python client), 500 pipelined requests took 227 ms instead of 12 if they were
+Metadata, and 292 ms instead of 16 if Produce and Metadata alternated. Produce alone took 19 ms instead of 15, and ListOffsets 8 instead of 14.
+The earlier figures are those of 009053e4 with a heap of 2 GiB, and the later ones had 128 MiB and include other changes.
 
 **Test** `KafkaServerTest.startsRequestOfAnotherApiAfterAllEarlierOnesAreComplete` and the two tests after it

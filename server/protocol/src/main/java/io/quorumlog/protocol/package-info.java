@@ -3,10 +3,11 @@
  * responses. It knows no API's meaning except ApiVersions.
  *
  * <p>Start at {@code KafkaServer}. Each {@code ClientConnection} has its frames decoded by {@code
- * RequestDecoder}, calls the handler of an {@code ApiBinding}, and sends the responses in request
- * order. A handler sees its request as a {@code RequestContext}, and its client's rights as a
- * {@code ClientSession} and an {@code Access}. {@code ClientMemory}, {@code KeyCollisionGuard} and
- * {@code ResponseTables} bound the memory and time that clients can take.
+ * RequestDecoder}, calls the handler of an {@code ApiBinding} when {@code RequestOrder} permits,
+ * and sends the responses in request order. A handler sees its request as a {@code RequestContext},
+ * and its client's rights as a {@code ClientSession} and an {@code Access}. {@code ClientMemory},
+ * {@code KeyCollisionGuard} and {@code ResponseTables} bound the memory and time that clients can
+ * take.
  *
  * <p>Thread: confined to the broker's main event loop.
  *
