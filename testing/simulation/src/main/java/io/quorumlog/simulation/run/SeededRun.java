@@ -138,6 +138,9 @@ final class SeededRun {
     if (cleanupTopic != null && profile.listFaults().contains(Fault.DISK_ROLLBACK)) {
       cleanupTopic.rollBackPastTombstones(faults.getDataLossFaults());
     }
+    if (cleanupTopic != null && random.nextBoolean()) {
+      cleanupTopic.changeSettingsDuringCut();
+    }
     workloads.stop();
     partitions.forEach(cluster::readCommittedValues);
     widePartitions.forEach(cluster::readCommittedValues);

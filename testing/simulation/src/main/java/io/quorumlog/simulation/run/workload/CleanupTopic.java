@@ -1,5 +1,9 @@
 package io.quorumlog.simulation.run.workload;
 
+import org.apache.kafka.common.config.ConfigResource;
+import io.quorumlog.simulation.client.AdminRequests;
+import io.quorumlog.simulated.SimulatedNetwork;
+import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.Observation;
@@ -23,6 +27,16 @@ public final class CleanupTopic {
   private static final String NAME = "table";
   private static final Duration MAX_IMAGE_AGE = Duration.ofSeconds(4);
   private static final int MIN_MISSED_RECORD_COUNT = 20;
+  private static final Duration CUT_DURATION = Duration.ofSeconds(3);
+
+  /** After all of these, the topic keeps every record. */
+  private static final List<Map.Entry<String, String>> KEEPING_CHANGES =
+      List.of(
+          Map.entry("retention.ms", "-1"),
+          Map.entry("retention.bytes", "-1"),
+          Map.entry("cleanup.policy", "delete"),
+          Map.entry("min.compaction.lag.ms", "3600000"),
+          Map.entry("delete.retention.ms", "3600000"));
 
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
@@ -90,7 +104,7 @@ public final class CleanupTopic {
         workloads.add(new RecordDeletionWorkload(cluster, partition, producer));
       }
     }
-    if (random.nextInt(3) != 0) {
+    if (random.nextBoolean()) {
       workloads.add(new CleanupChangeWorkload(cluster, NAME, drawChanges()));
     }
     if (recreator != null) {
@@ -110,14 +124,7 @@ public final class CleanupTopic {
             Map.entry("retention.bytes", "5000"),
             Map.entry("min.compaction.lag.ms", "0"),
             Map.entry("delete.retention.ms", "0"));
-    List<Map.Entry<String, String>> keepingChanges =
-        new ArrayList<>(
-            List.of(
-                Map.entry("retention.ms", "-1"),
-                Map.entry("retention.bytes", "-1"),
-                Map.entry("cleanup.policy", "delete"),
-                Map.entry("min.compaction.lag.ms", "3600000"),
-                Map.entry("delete.retention.ms", "3600000")));
+    List<Map.Entry<String, String>> keepingChanges = new ArrayList<>(KEEPING_CHANGES);
     Collections.shuffle(keepingChanges, random);
     List<Map.Entry<String, String>> changes = new ArrayList<>();
     while (random.nextInt(3) == 0) {
@@ -152,6 +159,30 @@ public final class CleanupTopic {
       faults.restoreImageIfAllowed(follower);
       cluster.waitUntilConverged();
     }
+  }
+
+  /**
+   * Makes the topic keep its records while some brokers reach their peers but no controller. Random
+   * faults rarely cut just those links. The cluster must have converged, and does so again.
+   */
+  public void changeSettingsDuringCut() {
+    List<ClusterNode> brokers = new ArrayList<>(cluster.getBrokers());
+    Collections.shuffle(brokers, random);
+    List<SimulatedMachine> cutMachines =
+        brokers.subList(random.nextInt(1, brokers.size()), brokers.size()).stream()
+            .map(ClusterNode::getMachine)
+            .toList();
+    SimulatedNetwork network = cluster.getSimulator().getNetwork();
+    network.partition(
+        cutMachines, cluster.getControllers().stream().map(ClusterNode::getMachine).toList());
+    var admin = new AdminRequests(cluster.createClient(CUT_DURATION), brokers.getFirst().getId());
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, NAME);
+    // The checker learns the settings from the metadata, so a change may fail.
+    KEEPING_CHANGES.forEach(
+        change -> admin.changeConfig(topic, change.getKey(), change.getValue(), _ -> {}));
+    cluster.getSimulator().runFor(CUT_DURATION);
+    network.heal();
+    cluster.waitUntilConverged();
   }
 
   /** Checks every replica's records, and all earlier reads. The workloads must have stopped. */
