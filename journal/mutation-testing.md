@@ -148,6 +148,17 @@ Three of these first failures are weak evidence. `older-epoch-session` and `reas
 removes an in-sync replica, which catches it at seed 2. At d2bcc586, `raft-all-witnesses` failed only the takeover bound and `raft-snapshot-voters` only
 progress, which is weak evidence.
 
+## Settings that change
+
+Three mutants restore the removals [under stale settings](data-removal.md) and over a compacted gap. With random faults and setting changes alone, the first two were stopped
+uncaught after about 5 CPU-minutes each. The likely reasons: few faults cut a broker from the controllers only, and a replica that has expired too much is copied again. A scripted cut now ends a quarter of the runs.
+
+| Mutant | First seed | Caught by |
+|---|---|---|
+| `retention-barrier` | 3 | `CleanupChecker` |
+| `compaction-barrier` | 7 | `CleanupChecker` |
+| `retention-compacted-gap` | 24 | `CleanupChecker` |
+
 ## Wrong guesses
 
 - **`partition-epoch` survived a proposal delayed on every connection.** The leader's heartbeats were delayed too, so presumably it

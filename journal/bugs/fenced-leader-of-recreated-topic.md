@@ -9,12 +9,13 @@ leader then acknowledged 1,000 records, which were lost.
 
 **Fix.** A broker that applies a fencing sends its fenced peers a `FencingNotice`, with the metadata offset and all fenced brokers. A receiver whose image is older ends its
 leader epochs, and relays the notice to its own fenced peers. A broker that reaches a standby already fetched its fencing from there, even without a quorum.
+A fencing takes up to 3 s, so a broker that applies a deletion also sends the topic's leaders among its peers a `DeletionNotice`, which is not relayed.
 
 Stopping as soon as a peer reaches a quorum was rejected. Controllers that are cut off from most of the fleet fence nobody, so that would have stopped healthy leaders.
 
 **What remains impossible.** Take two runs. In the first, every node but the partition's replicas has crashed, and promise 5 requires that the leader acknowledges
 writes indefinitely. In the second, those nodes run behind a cut, and create the topic again. The replicas receive the same messages in both, so they acknowledge in both.
-The same holds until a notice or the deletion arrives, which takes up to the 3 s of a fencing. Only the other side could act:
+The same holds while a notice is on its way. Only the other side could act:
 
 | Option | Why not |
 |---|---|
@@ -23,6 +24,6 @@ The same holds until a notice or the deletion arrives, which takes up to the 3 s
 
 So such a write belongs to the deleted topic. An operator avoids it by stopping the fenced brokers first, or by choosing another name.
 
-**Cost.** A partition whose replicas have all been fenced stops serving once they learn of it, even if the controllers fail afterwards. One message for each link to a fenced broker, at each fencing.
+**Cost.** A partition whose replicas have all been fenced stops serving once they learn of it, even if the controllers fail afterwards. One message for each link to a fenced broker, at each fencing, and one for each link to a leader of a deleted topic.
 
 **Test.** `FencedIsrTest`. Its last case, `refusesWritesWhenNoReachableNodeKnowsTheFencing`, is the impossible one and is expected to fail.

@@ -4,6 +4,7 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,6 +147,10 @@ public sealed interface ControlMessage {
   /** From any peer, outside a session: the brokers that are fenced at {@code metadataOffset}. */
   @WireTag(20)
   record FencingNotice(long metadataOffset, List<Integer> brokerIds) implements ControlMessage {}
+
+  /** From any peer, outside a session: deleted topics in which the receiver has led a partition. */
+  @WireTag(21)
+  record DeletionNotice(List<UUID> topicIds) implements ControlMessage {}
 
   /** What is known about the follower's log below the offset of a {@link Start}. */
   enum Prefix {

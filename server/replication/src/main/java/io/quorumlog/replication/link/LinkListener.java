@@ -14,6 +14,8 @@ public interface LinkListener {
   /** Called when a peer reports a fencing of this broker that is later than the image. */
   void handleOwnFencing();
 
+  void handleDeletionNotice(ControlMessage.DeletionNotice notice);
+
   /** Called after each frame, which may have raised {@link Peer#getConfirmedRequestNumber}. */
   void handleFrame(Peer peer);
 }

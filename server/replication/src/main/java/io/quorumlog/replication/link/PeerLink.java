@@ -277,6 +277,7 @@ public final class PeerLink {
       case ControlMessage.RangeData data -> listener.handleRangeData(peer, data);
       case ControlMessage.ShutdownNotice _ -> peer.handleShutdownNotice();
       case ControlMessage.FencingNotice notice -> peer.handleFencingNotice(notice);
+      case ControlMessage.DeletionNotice notice -> listener.handleDeletionNotice(notice);
       case ControlMessage.Cancel cancel -> receiveStream.handleCancel(cancel);
       case ControlMessage.Position position -> pushStream.handlePosition(position);
       case ControlMessage.Accept accept -> pushStream.handleAccept(accept);

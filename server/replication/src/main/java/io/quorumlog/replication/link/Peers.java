@@ -46,6 +46,7 @@ public final class Peers {
     this.removals = new RemovalProposer(environment.session());
     this.fencingNotices = new FencingNotices(environment, this, listener);
     environment.metadata().addListener(fencingNotices::handleDelta);
+    environment.metadata().addListener(delta -> DeletionNotices.notifyLeaders(this, delta));
   }
 
   /** Returns the handler of a live connection that a peer has opened. */

@@ -1,6 +1,7 @@
 package io.quorumlog.replication.manager;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.isr.LeadershipConfirmations;
 import io.quorumlog.replication.link.ControlMessage;
@@ -12,6 +13,7 @@ import io.quorumlog.replication.partition.PartitionReplica;
 import io.quorumlog.replication.partition.RangeRepair;
 import io.quorumlog.replication.retention.RetentionClock;
 import java.util.Map;
+import java.util.UUID;
 
 /** Passes what arrives on a link outside a session to the component that it concerns. */
 record LinkDispatcher(
@@ -48,6 +50,19 @@ record LinkDispatcher(
   @Override
   public void handleOwnFencing() {
     FencedLeaders.deposeLeaders(environment, replicas.values());
+  }
+
+  @Override
+  public void handleDeletionNotice(ControlMessage.DeletionNotice notice) {
+    for (UUID topicId : notice.topicIds()) {
+      TopicImage topic = environment.metadata().getImage().getTopic(topicId);
+      for (int index = 0; topic != null && index < topic.getPartitionCount(); index++) {
+        PartitionReplica replica = replicas.get(new PartitionId(topicId, index));
+        if (replica != null && FencedLeaders.deposeLeader(replica)) {
+          environment.runtime().countEvent("replication.deletion_reported");
+        }
+      }
+    }
   }
 
   @Override

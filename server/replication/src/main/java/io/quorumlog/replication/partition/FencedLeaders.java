@@ -2,11 +2,10 @@ package io.quorumlog.replication.partition;
 
 import io.quorumlog.replication.ReplicationEnvironment;
 import java.util.Collection;
-import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Ends the leaderships of a broker that has learned of its fencing ahead of its image. */
+/** Ends leaderships that the image still shows, but that a peer knows to have ended. */
 public final class FencedLeaders {
   private static final Logger LOG = LoggerFactory.getLogger(FencedLeaders.class);
 
@@ -18,14 +17,22 @@ public final class FencedLeaders {
    */
   public static void deposeLeaders(
       ReplicationEnvironment environment, Collection<PartitionReplica> replicas) {
-    List<PartitionReplica> leaders =
-        replicas.stream()
-            .filter(replica -> replica.isLeader() || replica.isUnconfirmedLeader())
-            .toList();
-    if (!leaders.isEmpty()) {
-      LOG.info("A peer reports that this broker is fenced: ending {} leaderships", leaders.size());
-      environment.runtime().countEvent("replication.fencing_reported");
-      leaders.forEach(replica -> replica.observeLeaderEpoch(replica.getLeaderEpoch() + 1));
+    int leaderCount = 0;
+    for (PartitionReplica replica : replicas) {
+      leaderCount += deposeLeader(replica) ? 1 : 0;
     }
+    if (leaderCount > 0) {
+      LOG.info("A peer reports that this broker is fenced: ended {} leaderships", leaderCount);
+      environment.runtime().countEvent("replication.fencing_reported");
+    }
+  }
+
+  /** Ends the epoch of the image if {@code replica} leads in it, and returns whether it did. */
+  public static boolean deposeLeader(PartitionReplica replica) {
+    boolean isLeader = replica.isLeader() || replica.isUnconfirmedLeader();
+    if (isLeader) {
+      replica.observeLeaderEpoch(replica.getLeaderEpoch() + 1);
+    }
+    return isLeader;
   }
 }

@@ -94,6 +94,19 @@ class FencedIsrTest {
   }
 
   @Test
+  void refusesWritesBeforeItsFencingOnceAPeerReportsTheDeletion() {
+    scenario.cluster.createPartition("shared", List.of(4, 1));
+    scenario.runForMillis(3_000);
+    cutFromControllers(1, 2, 3);
+
+    deleteTopic();
+    scenario.runForMillis(200);
+
+    assertOldLeaderRefusesRequests();
+    assertThat(scenario.getEventCount("replication.fencing_reported")).isZero();
+  }
+
+  @Test
   @ExpectedToFail(
       "the replicas observe the same as in a controller outage, in which they must serve")
   void refusesWritesWhenNoReachableNodeKnowsTheFencing() {

@@ -1,12 +1,11 @@
 package io.quorumlog.simulation.run.workload;
 
-import org.apache.kafka.common.config.ConfigResource;
-import io.quorumlog.simulation.client.AdminRequests;
-import io.quorumlog.simulated.SimulatedNetwork;
 import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulated.SimulatedNetwork;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.Observation;
+import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.replica.ReplicaReader;
 import io.quorumlog.simulation.run.fault.DataLossFaults;
 import io.quorumlog.simulation.run.plan.RunPlan;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.jspecify.annotations.Nullable;
