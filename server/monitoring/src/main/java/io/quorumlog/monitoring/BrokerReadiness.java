@@ -62,7 +62,7 @@ final class BrokerReadiness {
     return problem;
   }
 
-  /** A partition without a leader, or a replica that a move is adding, makes no stop safer. */
+  /** A replica that a move is adding makes no stop safer. */
   static @Nullable String findCatchUpProblem(
       ClusterImage image, List<PeerObservation> peers, int brokerId) {
     List<Integer> unlinkedIds =
@@ -75,17 +75,22 @@ final class BrokerReadiness {
       return "the broker has no replication link to brokers " + unlinkedIds;
     }
     int laggingCount = 0;
+    int leaderlessCount = 0;
     for (PartitionId partitionId : image.listPartitionsOfBroker(brokerId)) {
       PartitionState partition = Objects.requireNonNull(image.getPartition(partitionId));
-      if (partition.leaderId() != PartitionState.NO_LEADER
-          && !partition.isInSync(brokerId)
+      if (partition.leaderId() == PartitionState.NO_LEADER) {
+        leaderlessCount++;
+      } else if (!partition.isInSync(brokerId)
           && Arrays.stream(partition.getOriginalReplicas()).anyMatch(id -> id == brokerId)) {
         laggingCount++;
       }
     }
-    return laggingCount == 0
+    if (laggingCount > 0) {
+      return "the broker is not yet in the ISR of %d partitions".formatted(laggingCount);
+    }
+    return leaderlessCount == 0
         ? null
-        : "the broker is not yet in the ISR of %d partitions".formatted(laggingCount);
+        : "%s %d partitions".formatted(NodeMonitor.LEADERLESS_PROBLEM, leaderlessCount);
   }
 
   /** A broker that has lost the controllers is still ready, because its leaders keep serving. */

@@ -374,6 +374,27 @@ class ElectionTest {
   }
 
   @Test
+  void describesAgeOfDeadVoterDespiteClockStep() {
+    var quorum = startQuorum(12, 3, 3);
+    SimulatedNode leader = quorum.waitForLeader();
+    SimulatedNode dead = quorum.getFollowers(leader).getFirst();
+    dead.machine.losePower();
+    leader.machine.getClock().jumpWallClock(Duration.ofMinutes(-10));
+    quorum.runForMillis(2000);
+
+    List<QuorumDescription> descriptions = new ArrayList<>();
+    leader.execute(() -> leader.voter.describeQuorum(descriptions::add));
+    quorum.runForMillis(5);
+
+    long nowMillis = leader.machine.getClock().getWallClockMillis();
+    assertThat(descriptions.getFirst().voters())
+        .filteredOn(voter -> voter.lastContactMillis() > nowMillis - 500)
+        .extracting(QuorumDescription.VoterProgress::nodeId)
+        .hasSize(2)
+        .doesNotContain(dead.nodeId);
+  }
+
+  @Test
   void confirmsAndDescribesHealthyLeadership() {
     var quorum = startQuorum(12, 3, 0);
     SimulatedNode leader = quorum.waitForLeader();

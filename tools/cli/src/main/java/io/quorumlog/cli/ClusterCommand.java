@@ -107,7 +107,7 @@ final class ClusterCommand {
                   "A broker's rack (default: the one with the fewest brokers on this machine).")
           @Nullable String rack)
       throws IOException, InterruptedException {
-    try (Admin admin = connection.createAdmin()) {
+    try (Admin admin = connection.createAdminOfDirectory()) {
       NodeEntry node =
           createMembership(connection, admin)
               .addNode(new ClusterMembership.NewNode(role, nodeId, null, port, rack));
@@ -124,7 +124,7 @@ final class ClusterCommand {
       @Parameters(paramLabel = "NODE_ID", description = "A node of this machine, or any voter.")
           int nodeId)
       throws IOException, InterruptedException {
-    try (Admin admin = connection.createAdmin()) {
+    try (Admin admin = connection.createAdminOfDirectory()) {
       createMembership(connection, admin).removeNode(nodeId);
     }
     System.out.printf("Removed node %d.%n", nodeId);

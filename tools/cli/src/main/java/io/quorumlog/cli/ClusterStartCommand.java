@@ -13,6 +13,7 @@ import io.quorumlog.launcher.Topology;
 import io.quorumlog.node.NodeRole;
 import io.quorumlog.node.config.NodeConfigFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -105,7 +106,9 @@ final class ClusterStartCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = directoryOption.getDirectory();
     Map<String, String> values = NodeConfigFiles.mergeValues(configFile, overrides);
-    if (secretFile != null) {
+    // Running nodes reload the secret, so an existing one is replaced only after every check.
+    boolean hasSecret = Files.exists(ClusterSecrets.getSecretFile(directory));
+    if (secretFile != null && !hasSecret) {
       ClusterSecrets.importSecretFile(directory, secretFile);
     }
     if (directory.containsCluster()) {
@@ -123,6 +126,9 @@ final class ClusterStartCommand implements Callable<Integer> {
                   Objects.requireNonNullElse(rackCount, DEFAULT_NODE_COUNT)),
               this::isLocal,
               values);
+    }
+    if (secretFile != null && hasSecret) {
+      ClusterSecrets.importSecretFile(directory, secretFile);
     }
     ClusterProcesses processes = new ClusterProcesses(directory);
     Thread abortHook = new Thread(processes::abortSpawnedNodes, "abort-start");

@@ -1,5 +1,6 @@
 package io.quorumlog.launcher;
 
+import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -52,6 +54,13 @@ public record ClusterDirectory(Path path) {
 
   Settings readSettings(int nodeId) {
     return new Settings(PropertiesReader.readValues(getConfigFile(nodeId)));
+  }
+
+  /** Returns the controllers' addresses in the configurations of this directory's nodes. */
+  public Set<Endpoint> readVoterEndpoints() {
+    return readManifest().nodes().stream()
+        .flatMap(node -> readSettings(node.id()).get(NodeSettings.VOTERS).values().stream())
+        .collect(Collectors.toSet());
   }
 
   public Path getLogFile(int nodeId) {

@@ -1,6 +1,5 @@
 package io.quorumlog.launcher;
 
-import io.quorumlog.broker.security.SecuritySettings;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.NodeSettings;
@@ -89,13 +88,10 @@ public final class ClusterMembership {
           "node %d is neither a voter nor a node of this machine".formatted(nodeId));
     }
     if (node != null && node.role() == NodeRole.BROKER) {
-      long replicaCount = countReplicas(node);
-      if (replicaCount > 0) {
-        throw new StartupException(
-            "broker %d still has %d replicas: move them first with 'quorumlog decommission'"
-                .formatted(nodeId, replicaCount));
-      }
+      checkEmpty(nodeId, "move them first with 'quorumlog decommission'");
       processes.stopNodes(List.of(node));
+      // A topic may have been created on it meanwhile.
+      checkEmpty(nodeId, "start it again, and move them with 'quorumlog decommission'");
       client.unregisterBroker(nodeId);
     } else {
       client.removeVoter(nodeId);
@@ -107,16 +103,12 @@ public final class ClusterMembership {
     }
   }
 
-  private long countReplicas(NodeEntry broker) throws InterruptedException {
-    boolean enforcesAcls = SecuritySettings.enforcesAcls(directory.readSettings(broker.id()));
-    if (enforcesAcls && !processes.isRunning(broker)) {
+  private void checkEmpty(int brokerId, String remedy) throws InterruptedException {
+    long replicaCount = client.countAssignedReplicas(brokerId);
+    if (replicaCount > 0) {
       throw new StartupException(
-          "start broker %d first: ACLs may hide the topics of its replicas from other brokers' answers"
-              .formatted(broker.id()));
+          "broker %d still has %d replicas: %s".formatted(brokerId, replicaCount, remedy));
     }
-    return Math.max(
-        client.countAssignedReplicas(broker.id()),
-        enforcesAcls ? client.countStoredReplicas(broker.id()) : 0);
   }
 
   private Optional<NodeEntry> findLocalNode(@Nullable Integer nodeId) {

@@ -3,9 +3,12 @@ package io.quorumlog.launcher;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.node.NodeRole;
+import io.quorumlog.runtime.system.DataDirectoryLock;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,8 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Starts and stops the node processes of a {@link ClusterDirectory}. */
 public final class ClusterProcesses {
@@ -30,6 +33,10 @@ public final class ClusterProcesses {
    * it. See journal/broker-failover.md.
    */
   private static final String SETSID = "setsid";
+
+  /** Protects a node that stays in the caller's session. The JVM keeps these signals ignored. */
+  private static final List<String> IGNORE_TERMINAL_SIGNALS =
+      List.of("sh", "-c", "trap '' HUP INT TSTP; exec \"$@\"", "sh");
 
   private final ClusterDirectory directory;
   private final Function<NodeEntry, List<String>> commandPrefix;
@@ -137,10 +144,33 @@ public final class ClusterProcesses {
     stopNodes(manifest.listNodes(NodeRole.CONTROLLER));
   }
 
-  /** Sends SIGTERM and waits, then kills any node that has not exited in time. */
+  /**
+   * Sends SIGTERM and waits, then kills any node that has not exited in time.
+   *
+   * @throws StartupException if any process still uses the data of one of {@code nodes}
+   */
   public void stopNodes(List<NodeEntry> nodes) throws InterruptedException {
     signalAndWait(nodes, ProcessHandle::destroy);
     killNodes(nodes);
+    nodes.forEach(this::checkUnlocked);
+  }
+
+  /**
+   * Stops and starts {@code nodes}. Until each has started, {@link #listInterruptedRestarts} lists
+   * it.
+   */
+  public void restartNodes(List<NodeEntry> nodes) throws IOException, InterruptedException {
+    for (NodeEntry node : nodes) {
+      Files.writeString(getRestartMarker(node), "");
+    }
+    stopNodes(nodes);
+    spawnNodes(nodes);
+  }
+
+  public List<NodeEntry> listInterruptedRestarts() {
+    return directory.readManifest().nodes().stream()
+        .filter(node -> Files.exists(getRestartMarker(node)))
+        .toList();
   }
 
   /** Sends SIGKILL and waits until the ports and locks are released. */
@@ -163,6 +193,25 @@ public final class ClusterProcesses {
     return findProcess(node).isPresent();
   }
 
+  private Path getRestartMarker(NodeEntry node) {
+    return directory.getNodeDirectory(node.id()).resolve("restarting");
+  }
+
+  /** The manifest does not know a process that was started by other means. */
+  private void checkUnlocked(NodeEntry node) {
+    Path dataDirectory = directory.getDataDirectory(node.id());
+    try {
+      if (DataDirectoryLock.isLocked(dataDirectory)) {
+        throw new StartupException(
+            "node %d is not stopped: %s is locked by a process that the launcher did not start"
+                .formatted(node.id(), dataDirectory));
+      }
+    } catch (IOException e) {
+      throw new StartupException(
+          "cannot check that node %d is stopped: %s".formatted(node.id(), e), e);
+    }
+  }
+
   private static boolean isDenseHost(ClusterManifest manifest) {
     return manifest.listNodes(NodeRole.BROKER).size()
         > DENSE_BROKERS_PER_CORE * Runtime.getRuntime().availableProcessors();
@@ -174,9 +223,8 @@ public final class ClusterProcesses {
     }
     List<String> command = new ArrayList<>();
     // The brokers of a dense host have a lower priority, which counts only within a session.
-    if (!isDenseHost || node.role() != NodeRole.BROKER) {
-      command.add(SETSID);
-    }
+    command.addAll(
+        isDenseHost && node.role() == NodeRole.BROKER ? IGNORE_TERMINAL_SIGNALS : List.of(SETSID));
     command.addAll(commandPrefix.apply(node));
     command.addAll(nodeCommand.apply(node));
     command.add(directory.getConfigFile(node.id()).toRealPath().toString());
@@ -192,12 +240,13 @@ public final class ClusterProcesses {
     Process process = builder.start();
     spawnedProcesses.put(node.id(), process);
     process.getOutputStream().close();
+    Files.deleteIfExists(getRestartMarker(node));
     return node.withProcess(process.pid(), directory.getDataDirectory(node.id()));
   }
 
   /**
    * A pid can be reused, so a process counts only if its arguments name the node's configuration
-   * file.
+   * file. If the directory has been renamed since, its working directory has followed.
    */
   private Optional<ProcessHandle> findProcess(NodeEntry node) {
     String configPath;
@@ -212,14 +261,35 @@ public final class ClusterProcesses {
     return ProcessHandle.of(node.pid())
         .filter(
             process ->
-                isChild(process) || process.info().commandLine().orElse("").endsWith(configPath));
+                isChild(process)
+                    || process.info().commandLine().orElse("").endsWith(configPath)
+                    || runsInNodeDirectory(process, node));
   }
 
-  private void signalAndWait(List<NodeEntry> nodes, Consumer<ProcessHandle> signal)
+  private boolean runsInNodeDirectory(ProcessHandle process, NodeEntry node) {
+    String relativeConfigPath =
+        directory.path().relativize(directory.getConfigFile(node.id())).toString();
+    try {
+      return process.info().commandLine().orElse("").endsWith(relativeConfigPath)
+          && Files.isSameFile(
+              Path.of("/proc/" + process.pid() + "/cwd"), directory.getNodeDirectory(node.id()));
+    } catch (IOException _) {
+      // It has exited, or belongs to another user.
+      return false;
+    }
+  }
+
+  private void signalAndWait(List<NodeEntry> nodes, Predicate<ProcessHandle> signal)
       throws InterruptedException {
     List<ProcessHandle> processes =
         nodes.stream().flatMap(node -> findProcess(node).stream()).toList();
-    processes.forEach(signal);
+    for (ProcessHandle process : processes) {
+      if (!signal.test(process) && !hasExited(process)) {
+        throw new StartupException(
+            "cannot signal the node with pid %d: run the command as the user that started it"
+                .formatted(process.pid()));
+      }
+    }
     long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
     while (!processes.stream().allMatch(ClusterProcesses::hasExited)
         && System.nanoTime() - deadlineNanos < 0) {

@@ -13,12 +13,13 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.clients.admin.ListConfigResourcesOptions;
 import org.apache.kafka.clients.admin.QuorumInfo;
 import org.apache.kafka.clients.admin.RaftVoterEndpoint;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -41,7 +42,9 @@ final class MembershipClient {
     SortedMap<Integer, Endpoint> voters = new TreeMap<>();
     for (QuorumInfo.Node node : fetchQuorum().nodes().values()) {
       RaftVoterEndpoint listener = node.endpoints().getFirst();
-      voters.put(node.nodeId(), new Endpoint(listener.host(), listener.port()));
+      if (listener.listener().equals(NodeSettings.CONTROLLER_LISTENER)) {
+        voters.put(node.nodeId(), new Endpoint(listener.host(), listener.port()));
+      }
     }
     return voters;
   }
@@ -54,28 +57,23 @@ final class MembershipClient {
         .toList();
   }
 
-  /**
-   * Counts the replicas that the metadata assigns to a broker, in the topics that the client may
-   * describe.
-   */
+  /** Counts the replicas that the metadata assigns to a broker. Fails if an ACL hides a topic. */
   long countAssignedReplicas(int brokerId) throws InterruptedException {
-    Set<String> names =
-        repeatRequest(() -> admin.listTopics(new ListTopicsOptions().listInternal(true)).names());
+    List<String> names =
+        repeatRequest(
+                () ->
+                    admin
+                        .listConfigResources(
+                            Set.of(ConfigResource.Type.TOPIC), new ListConfigResourcesOptions())
+                        .all())
+            .stream()
+            .map(ConfigResource::name)
+            .toList();
     return repeatRequest(() -> admin.describeTopics(names).allTopicNames()).values().stream()
         .flatMap(topic -> topic.partitions().stream())
         .flatMap(partition -> partition.replicas().stream())
         .filter(replica -> replica.id() == brokerId)
         .count();
-  }
-
-  /** Counts the replicas that a running broker stores, whatever the ACLs of their topics. */
-  long countStoredReplicas(int brokerId) throws InterruptedException {
-    return repeatRequest(() -> admin.describeLogDirs(List.of(brokerId)).allDescriptions())
-        .values()
-        .stream()
-        .flatMap(directories -> directories.values().stream())
-        .mapToLong(directory -> directory.replicaInfos().size())
-        .sum();
   }
 
   boolean enforcesAcls() throws InterruptedException {

@@ -6,25 +6,28 @@ import io.quorumlog.common.config.SecurityProtocol;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.monitoring.NodeMonitor;
 import io.quorumlog.node.NodeRole;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Asks one node whether it serves. A controller does if it listens. */
+/** Asks one node whether it serves. */
 public final class NodeProbe {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private NodeProbe() {}
 
   /**
-   * A broker must list all local brokers, and a leader for every partition of the offsets topic.
+   * A broker must list all local brokers, and a leader for every partition of the offsets topic. A
+   * controller must listen.
    */
   static boolean isServing(ClusterDirectory directory, NodeEntry node, ClusterManifest manifest) {
     return isSecuredBroker(directory, node)
@@ -47,9 +50,14 @@ public final class NodeProbe {
     return probeNode(node, metadata -> metadata.brokers().find(node.id()) != null);
   }
 
-  /** Like {@link #isAnswering(NodeEntry)}, for a node that may refuse anonymous clients. */
+  /**
+   * Like {@link #isAnswering(NodeEntry)}, for a node that may refuse anonymous clients. A
+   * controller must be ready, because the kernel accepts connections for a frozen one.
+   */
   public static boolean isAnswering(ClusterDirectory directory, NodeEntry node) {
-    return isSecuredBroker(directory, node) ? reportsReadiness(directory, node) : isAnswering(node);
+    return node.role() == NodeRole.CONTROLLER || isSecuredBroker(directory, node)
+        ? reportsReadiness(directory, node)
+        : isAnswering(node);
   }
 
   /** The launcher has no client credentials, so it cannot read such a broker's metadata. */
@@ -75,7 +83,11 @@ public final class NodeProbe {
       try {
         connection.setConnectTimeout(Math.toIntExact(TIMEOUT.toMillis()));
         connection.setReadTimeout(Math.toIntExact(TIMEOUT.toMillis()));
-        return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+        // An operator needs running brokers to recover a partition.
+        return connection.getResponseCode() == HttpURLConnection.HTTP_OK
+            || (connection.getResponseCode() == HttpURLConnection.HTTP_UNAVAILABLE
+                && new String(connection.getErrorStream().readAllBytes(), StandardCharsets.UTF_8)
+                    .startsWith(NodeMonitor.LEADERLESS_PROBLEM));
       } finally {
         connection.disconnect();
       }

@@ -1,6 +1,8 @@
 package io.quorumlog.operations;
 
 import io.quorumlog.common.StartupException;
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.placement.BrokerLocation;
 import io.quorumlog.controller.placement.ClusterModel;
 import io.quorumlog.controller.placement.PartitionRates;
@@ -20,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
@@ -165,24 +168,38 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
             admin
                 .describeConfigs(
                     brokersById.keySet().stream()
-                        .filter(id -> isRunning(id) && !excludedIds.contains(id))
+                        .filter(this::isRunning)
                         .map(ClusterState::getBrokerResource)
                         .toList())
                 .all());
     List<BrokerLocation> locations = new ArrayList<>();
     for (Node broker : brokersById.values()) {
       Config config = configs.get(getBrokerResource(broker.id()));
+      boolean isExcluded = excludedIds.contains(broker.id());
       locations.add(
           new BrokerLocation(
               broker.id(),
               Objects.requireNonNullElse(broker.rack(), ""),
-              broker.host(),
-              config == null
+              config == null ? broker.host() : getInternalHost(config),
+              config == null || isExcluded
                   ? BrokerConfigs.NO_CELL
                   : Integer.parseInt(config.get(BrokerConfigs.CELL.key()).value()),
-              config != null && config.get(BrokerConfigs.CORDONED.key()).value().isEmpty()));
+              config != null
+                  && !isExcluded
+                  && config.get(BrokerConfigs.CORDONED.key()).value().isEmpty()));
     }
     return locations;
+  }
+
+  /**
+   * Identifies a broker's machine as the controllers do. Clients may reach all through one host.
+   */
+  private static String getInternalHost(Config config) {
+    var settings =
+        new Settings(
+            Stream.of(NodeSettings.LISTENERS.key(), NodeSettings.ADVERTISED_LISTENERS.key())
+                .collect(Collectors.toMap(key -> key, key -> config.get(key).value())));
+    return NodeSettings.getAdvertisedEndpoint(settings, NodeSettings.INTERNAL_LISTENER).host();
   }
 
   /**

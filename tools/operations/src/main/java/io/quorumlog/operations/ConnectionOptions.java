@@ -1,6 +1,8 @@
 package io.quorumlog.operations;
 
+import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
+import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.launcher.ClusterDirectory;
 import io.quorumlog.node.config.PropertiesReader;
 import io.quorumlog.protocol.admin.AdminRequest;
@@ -9,6 +11,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.KafkaException;
@@ -58,6 +61,31 @@ public final class ConnectionOptions {
     try {
       BootstrapCheck.checkServers(
           admin, String.valueOf(properties.get(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG)));
+      return admin;
+    } catch (StartupException e) {
+      admin.close(Duration.ZERO);
+      throw e;
+    }
+  }
+
+  /**
+   * Like {@link #createAdmin}, for a command that asks the cluster and then stops or deletes nodes
+   * of {@link #getDirectory}. It refuses if those belong to another cluster.
+   */
+  public Admin createAdminOfDirectory() throws InterruptedException {
+    ClusterDirectory directory = getDirectory();
+    Set<Endpoint> configuredVoters = directory.readVoterEndpoints();
+    Admin admin = createAdmin();
+    try {
+      if (StopCheck.readQuorum(admin).nodes().values().stream()
+          .flatMap(node -> node.endpoints().stream())
+          .filter(endpoint -> endpoint.listener().equals(NodeSettings.CONTROLLER_LISTENER))
+          .noneMatch(
+              voter -> configuredVoters.contains(new Endpoint(voter.host(), voter.port())))) {
+        throw new StartupException(
+            "the nodes of %s belong to another cluster than the bootstrap servers, which have none of the controllers %s: check --dir and controller.quorum.voters"
+                .formatted(directory.path(), configuredVoters));
+      }
       return admin;
     } catch (StartupException e) {
       admin.close(Duration.ZERO);

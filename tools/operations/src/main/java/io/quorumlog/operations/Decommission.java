@@ -47,12 +47,14 @@ public record Decommission(
   /** Executes {@code plan}, and then moves what was placed on the brokers since it was made. */
   public void drainBrokers(MovePlan plan, MoveExecutor executor) throws InterruptedException {
     ClusterState state = ClusterState.readBrokers(admin);
-    changeCordons(state, AlterConfigOp.OpType.SET);
     for (MovePlan next = plan; ; next = planMoves(state)) {
+      List<Integer> cordonedIds = changeCordons(state, AlterConfigOp.OpType.SET);
       executor.executePlan(next);
       state = ClusterState.readState(admin);
-      if (state.partitions().stream()
-          .allMatch(partition -> Collections.disjoint(partition.replicaIds(), brokerIds))) {
+      // A broker that has returned meanwhile has no cordon yet.
+      if (brokerIds.stream().filter(state::isRunning).allMatch(cordonedIds::contains)
+          && state.partitions().stream()
+              .allMatch(partition -> Collections.disjoint(partition.replicaIds(), brokerIds))) {
         break;
       }
     }
@@ -85,10 +87,12 @@ public record Decommission(
 
   /**
    * The admin client sends a broker's configuration to that broker, so one that is down is skipped.
+   * Returns the others.
    */
-  private void changeCordons(ClusterState state, AlterConfigOp.OpType operation)
+  private List<Integer> changeCordons(ClusterState state, AlterConfigOp.OpType operation)
       throws InterruptedException {
-    for (int brokerId : brokerIds.stream().filter(state::isRunning).toList()) {
+    List<Integer> runningIds = brokerIds.stream().filter(state::isRunning).toList();
+    for (int brokerId : runningIds) {
       AdminCalls.getResult(
           "change the cordon of broker " + brokerId,
           admin
@@ -100,6 +104,7 @@ public record Decommission(
                               new ConfigEntry(BrokerConfigs.CORDONED.key(), "*"), operation))))
               .all());
     }
+    return runningIds;
   }
 
   private MovePlan planMoves(ClusterState state) throws InterruptedException {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -98,9 +99,13 @@ public record RollingRestart(
   }
 
   private void waitForVoter(int voterId) throws InterruptedException {
-    long restartMillis = StopCheck.getLeaderMillis(StopCheck.readQuorum(check.admin()));
-    while (!StopCheck.listCurrentVoters(StopCheck.readQuorum(check.admin()), restartMillis + 1)
-        .contains(voterId)) {
+    long restartNanos = System.nanoTime();
+    while (true) {
+      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - restartNanos);
+      if (StopCheck.listCurrentVoters(StopCheck.readQuorum(check.admin()), elapsedMillis)
+          .contains(voterId)) {
+        return;
+      }
       progress.waitForNextPoll("controller %d has not caught up".formatted(voterId));
     }
   }

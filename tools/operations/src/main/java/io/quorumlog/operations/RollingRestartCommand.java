@@ -2,7 +2,6 @@ package io.quorumlog.operations;
 
 import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterDirectory;
-import io.quorumlog.launcher.ClusterManifest;
 import io.quorumlog.launcher.ClusterProcesses;
 import java.io.IOException;
 import java.time.Duration;
@@ -59,12 +58,9 @@ public final class RollingRestartCommand implements Callable<Integer> {
   /** Returns a restarter that performs a controlled shutdown of the nodes of {@code directory}. */
   public static RollingRestart.Restarter createLocalRestarter(
       ClusterDirectory directory, ClusterProcesses processes) {
-    return restartedIds -> {
-      List<ClusterManifest.NodeEntry> nodes =
-          restartedIds.stream().map(directory.readManifest()::getNode).toList();
-      processes.stopNodes(nodes);
-      processes.spawnNodes(nodes);
-    };
+    return restartedIds ->
+        processes.restartNodes(
+            restartedIds.stream().map(directory.readManifest()::getNode).toList());
   }
 
   @Override
@@ -78,7 +74,13 @@ public final class RollingRestartCommand implements Callable<Integer> {
             ? createLocalRestarter(
                 connection.getDirectory(), new ClusterProcesses(connection.getDirectory()))
             : restartedIds -> runCommands(command, restartedIds);
-    try (Admin admin = connection.createAdmin()) {
+    if (command == null) {
+      // Before any request, because the cluster may not answer without these nodes.
+      var processes = new ClusterProcesses(connection.getDirectory());
+      processes.restartNodes(processes.listInterruptedRestarts());
+    }
+    try (Admin admin =
+        command == null ? connection.createAdminOfDirectory() : connection.createAdmin()) {
       new RollingRestart(
               new StopCheck(admin, ignoresUnreplicated),
               restarter,

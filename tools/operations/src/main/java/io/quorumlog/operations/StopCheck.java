@@ -1,6 +1,7 @@
 package io.quorumlog.operations;
 
 import io.quorumlog.common.StartupException;
+import io.quorumlog.common.config.NodeSettings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether nodes can stop together while every partition stays writable and the controllers
- * keep their majority.
+ * keep a quorum.
  *
  * @param ignoresUnreplicated whether to pass over the partitions that become unwritable even when
  *     all their replicas are in sync, because of their replication factor and min ISR
@@ -41,8 +42,7 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
       }
     }
     List<String> reasons = findPartitionReasons(state, nodeIds);
-    Set<Integer> remainingIds =
-        listCurrentVoters(quorum, getLeaderMillis(quorum) - MAX_VOTER_LAG_MILLIS);
+    Set<Integer> remainingIds = listCurrentVoters(quorum, MAX_VOTER_LAG_MILLIS);
     int majorityCount = voterIds.size() / 2 + 1;
     if (remainingIds.removeAll(nodeIds)
         && remainingIds.size() < majorityCount
@@ -50,6 +50,12 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
       reasons.add(
           "the controllers would lose their majority: it takes %d of %s, and only %s would be up and caught up"
               .formatted(majorityCount, voterIds, remainingIds));
+    }
+    String witnessReason = findWitnessReason(quorum, state, nodeIds);
+    if (remainingIds.size() == majorityCount
+        && majorityCount < voterIds.size()
+        && witnessReason != null) {
+      reasons.add(witnessReason);
     }
     return reasons;
   }
@@ -60,20 +66,40 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
         "reach an active controller", admin.describeMetadataQuorum().quorumInfo());
   }
 
-  /** Returns the time of the description, by the clock of its timestamps. */
-  static long getLeaderMillis(QuorumInfo quorum) {
+  /** Returns the voters that have been verified and caught up less than {@code ageMillis} ago. */
+  static Set<Integer> listCurrentVoters(QuorumInfo quorum, long ageMillis) {
+    // The leader's own timestamp is the time of the description.
+    long leaderMillis =
+        quorum.voters().stream()
+            .filter(voter -> voter.replicaId() == quorum.leaderId())
+            .mapToLong(voter -> voter.lastFetchTimestamp().orElseThrow())
+            .findAny()
+            .orElse(Long.MAX_VALUE);
     return quorum.voters().stream()
-        .mapToLong(voter -> voter.lastFetchTimestamp().orElse(0))
-        .max()
-        .orElse(0);
-  }
-
-  /** Returns the voters that have been verified and caught up at or after {@code sinceMillis}. */
-  static Set<Integer> listCurrentVoters(QuorumInfo quorum, long sinceMillis) {
-    return quorum.voters().stream()
-        .filter(voter -> voter.lastCaughtUpTimestamp().orElse(Long.MIN_VALUE) >= sinceMillis)
+        .filter(
+            voter ->
+                voter.lastCaughtUpTimestamp().orElse(Long.MIN_VALUE) > leaderMillis - ageMillis)
         .map(QuorumInfo.ReplicaState::replicaId)
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** A bare majority of the controllers is a quorum only with most of the witness brokers. */
+  private static @Nullable String findWitnessReason(
+      QuorumInfo quorum, ClusterState state, Set<Integer> nodeIds) {
+    List<Integer> witnessIds =
+        quorum.nodes().values().stream()
+            .filter(
+                node ->
+                    node.endpoints().getFirst().listener().equals(NodeSettings.INTERNAL_LISTENER))
+            .map(QuorumInfo.Node::nodeId)
+            .sorted()
+            .toList();
+    List<Integer> remainingIds =
+        witnessIds.stream().filter(id -> state.isRunning(id) && !nodeIds.contains(id)).toList();
+    return witnessIds.isEmpty() || 2 * remainingIds.size() > witnessIds.size()
+        ? null
+        : "a bare majority of the controllers would remain, which needs most of the witness brokers %s, and only %s would be up"
+            .formatted(witnessIds, remainingIds);
   }
 
   private List<String> findPartitionReasons(ClusterState state, Set<Integer> nodeIds)

@@ -52,6 +52,11 @@ final class ReplicaRepair {
   }
 
   void applyDelta(MetadataDelta delta, long nowNanos) {
+    // Standbys plan nothing, so this is where they learn that an outage has lasted until now.
+    if (downSinceNanos.size() > 1
+        && listDownBrokers(delta.previousImage()).size() > getMaxDownCount(delta.previousImage())) {
+      downSinceNanos.replaceAll((_, _) -> nowNanos);
+    }
     for (int brokerId : delta.changedBrokerIds()) {
       if (isDown(delta.image(), brokerId)) {
         downSinceNanos.putIfAbsent(brokerId, nowNanos);
@@ -68,19 +73,10 @@ final class ReplicaRepair {
       return List.of();
     }
     lastCheckNanos = nowNanos;
-    List<Integer> downIds =
-        image.listReplicaHolders().stream()
-            .filter(
-                brokerId ->
-                    isDown(image, brokerId)
-                        && image
-                            .getBrokerConfigs()
-                            .getValue(brokerId, BrokerConfigs.REPAIR_ENABLED))
-            .toList();
+    List<Integer> downIds = listDownBrokers(image);
     // A snapshot does not tell of brokers that were unregistered before it.
     downIds.forEach(brokerId -> downSinceNanos.putIfAbsent(brokerId, nowNanos));
-    int maxDownCount = Math.max(1, image.getBrokers().size() * maxDownPercent / 100);
-    updateSuspension(downIds, maxDownCount, nowNanos);
+    updateSuspension(downIds, getMaxDownCount(image), nowNanos);
     for (int brokerId : isSuspended ? List.<Integer>of() : downIds) {
       if (nowNanos - downSinceNanos.getOrDefault(brokerId, nowNanos) >= delayNanos) {
         List<MetadataRecord> records = planRepair(image, placer, brokerId);
@@ -108,9 +104,19 @@ final class ReplicaRepair {
           maxDownCount);
     }
     isSuspended = downIds.size() > maxDownCount;
-    if (isSuspended) {
-      downSinceNanos.replaceAll((_, _) -> nowNanos);
-    }
+  }
+
+  private int getMaxDownCount(ClusterImage image) {
+    return Math.max(1, image.getBrokers().size() * maxDownPercent / 100);
+  }
+
+  private static List<Integer> listDownBrokers(ClusterImage image) {
+    return image.listReplicaHolders().stream()
+        .filter(
+            brokerId ->
+                isDown(image, brokerId)
+                    && image.getBrokerConfigs().getValue(brokerId, BrokerConfigs.REPAIR_ENABLED))
+        .toList();
   }
 
   private static List<MetadataRecord> planRepair(

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,8 @@ final class Followers {
   /** Non-voters copy the log, but count toward no quorum. */
   private final Map<Integer, Replicator> nonVoters = new TreeMap<>();
 
-  private final Map<Integer, Long> lastContactMillis = new TreeMap<>();
-  private final Map<Integer, Long> lastCaughtUpMillis = new TreeMap<>();
+  private final Map<Integer, Long> lastContactNanos = new TreeMap<>();
+  private final Map<Integer, Long> lastCaughtUpNanos = new TreeMap<>();
 
   /** Counts the requests of this leadership to all followers. */
   private long sequence;
@@ -104,10 +105,10 @@ final class Followers {
 
   void recordResponse(Replicator replicator, AppendResponse response) {
     replicator.handleResponse(response);
-    long nowMillis = context.loop().getWallClockMillis();
-    lastContactMillis.put(replicator.getPeerId(), nowMillis);
+    long nowNanos = context.loop().getNanos();
+    lastContactNanos.put(replicator.getPeerId(), nowNanos);
     if (replicator.getMatchedEndOffset() >= context.log().getCommitOffset()) {
-      lastCaughtUpMillis.put(replicator.getPeerId(), nowMillis);
+      lastCaughtUpNanos.put(replicator.getPeerId(), nowNanos);
     }
   }
 
@@ -137,9 +138,17 @@ final class Followers {
         context.transport().getDirectoryId(peerId),
         context.transport().findSupportedLevels(peerId),
         replicator.getLastResponseNanos() == 0 ? -1 : replicator.getMatchedEndOffset(),
-        lastContactMillis.getOrDefault(peerId, -1L),
+        convertToWallClock(lastContactNanos.get(peerId)),
         // Operators' tools must not count on a voter that is still unverified.
-        replicator.isVerified() ? lastCaughtUpMillis.getOrDefault(peerId, -1L) : -1);
+        replicator.isVerified() ? convertToWallClock(lastCaughtUpNanos.get(peerId)) : -1);
+  }
+
+  /** Counts back from now, so that a step of the wall clock changes no age. Returns -1 for null. */
+  private long convertToWallClock(@Nullable Long nanos) {
+    return nanos == null
+        ? -1
+        : context.loop().getWallClockMillis()
+            - TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos() - nanos);
   }
 
   private Replicator createReplicator(int peerId) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.slf4j.Logger;
@@ -14,9 +15,19 @@ import org.slf4j.LoggerFactory;
  * Keeps a second process out of a data directory. The operating system releases the lock when its
  * holder dies.
  */
-record DataDirectoryLock(FileChannel channel) {
+public record DataDirectoryLock(FileChannel channel) {
   static final String FILE_NAME = ".lock";
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectoryLock.class);
+
+  /** Returns whether another process holds the lock. The check itself holds it for an instant. */
+  public static boolean isLocked(Path directory) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(directory.resolve(FILE_NAME), StandardOpenOption.WRITE)) {
+      return !tryLock(channel);
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
 
   /**
    * Creates {@code directory} if it is absent, and locks it.

@@ -60,6 +60,22 @@ class ReplicaRepairTest {
   }
 
   @Test
+  void startsTheDelayAgainAfterMassOutageOnStandbysToo() {
+    scenario.crashAndFence(1);
+    scenario.crashAndFence(2);
+    scenario.runForMillis(30_000);
+    scenario.startBrokers(2);
+    scenario.runForMillis(1000);
+
+    scenario.waitForActiveController().getMachine().crash();
+
+    scenario.runForMillis(6000);
+    assertThat(scenario.getState().replicas()).containsExactly(1, 2, 3);
+    scenario.runForMillis(8000);
+    assertThat(scenario.getState().replicas()).hasSize(3).doesNotContain(1);
+  }
+
+  @Test
   void leavesBrokerAloneThatIsUnderMaintenance() {
     scenario.<IncrementalAlterConfigsResponseData>callClient(
         callback ->

@@ -1,0 +1,146 @@
+package io.quorumlog.systemtests;
+
+import static io.quorumlog.systemtests.Commands.runQuorumlog;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.launcher.ClusterDirectory;
+import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import io.quorumlog.launcher.ClusterProcesses;
+import io.quorumlog.launcher.ClusterSecrets;
+import io.quorumlog.launcher.FreePorts;
+import io.quorumlog.launcher.Signal;
+import io.quorumlog.launcher.TemporaryCluster;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the {@code cluster} commands report is true, and what they refuse changes nothing. */
+class LauncherReportsTest {
+  @TempDir private Path parentDirectory;
+
+  @Test
+  void stopsRenamedClusterAndReportsProcessThatItCannotStop() throws Exception {
+    Path original = parentDirectory.resolve("original");
+    var renamed = new ClusterDirectory(parentDirectory.resolve("renamed"));
+    runQuorumlog(
+            "cluster",
+            "start",
+            "--dir",
+            original,
+            "--controllers=1",
+            "--brokers=1",
+            "--base-port",
+            FreePorts.findBasePort(3))
+        .getSuccessfulOutput();
+    List<ProcessHandle> processes = listProcesses(new ClusterDirectory(original));
+    try {
+      Files.move(original, renamed.path());
+
+      runQuorumlog("cluster", "stop", "--dir", renamed.path()).getSuccessfulOutput();
+
+      assertThat(processes).allMatch(process -> process.info().commandLine().isEmpty());
+    } finally {
+      processes.forEach(ProcessHandle::destroyForcibly);
+    }
+    try (var channel =
+            FileChannel.open(
+                renamed.getDataDirectory(1).resolve(".lock"), StandardOpenOption.WRITE);
+        var _ = channel.lock()) {
+      runQuorumlog("cluster", "stop", "--dir", renamed.path())
+          .assertFailsWith("node 1", "is locked");
+    }
+  }
+
+  @Test
+  void keepsBrokersOfDenseHostThroughHangupAndInterrupt() throws Exception {
+    var directory = new ClusterDirectory(parentDirectory.resolve("dense"));
+    try {
+      Commands.runProgram(
+              "",
+              List.of(
+                  "env",
+                  "QUORUMLOG_JAVA_OPTS=-XX:ActiveProcessorCount=1",
+                  System.getProperty("quorumlog.launcher")),
+              "cluster",
+              "start",
+              "--dir",
+              directory.path(),
+              "--controllers=1",
+              "--brokers=5",
+              "--base-port",
+              FreePorts.findBasePort(11))
+          .getSuccessfulOutput();
+      long pid = directory.readManifest().getNode(1).pid();
+
+      // The kernel discards an ignored signal, so the mask decides without any waiting.
+      long ignoredMask =
+          Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
+              .filter(line -> line.startsWith("SigIgn:"))
+              .mapToLong(
+                  line -> Long.parseUnsignedLong(line.substring("SigIgn:".length()).strip(), 16))
+              .sum();
+      assertThat(ignoredMask & 0b11).as("the bits of SIGHUP and SIGINT").isEqualTo(0b11);
+    } finally {
+      new ClusterProcesses(directory).killNodes(directory.readManifest().nodes());
+    }
+  }
+
+  @Test
+  void showsFrozenControllerAsNotServing() throws Exception {
+    try (var cluster = TemporaryCluster.start(3, 1, Map.of())) {
+      cluster.getProcesses().signalNodes(List.of(cluster.getNode(9002)), Signal.STOP);
+
+      Commands.Result status =
+          runQuorumlog("cluster", "status", "--dir", cluster.getDirectory().path());
+
+      assertThat(status.output()).containsPattern("9002 +controller +running");
+      assertThat(status.exitStatus()).isOne();
+    }
+  }
+
+  @Test
+  void refusedCommandsChangeNothing() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 1, Map.of());
+        var other = TemporaryCluster.start(1, 1, Map.of())) {
+      ClusterDirectory directory = cluster.getDirectory();
+      String secret = Files.readString(ClusterSecrets.getSecretFile(directory));
+      List<NodeEntry> nodes = directory.readManifest().nodes();
+      String directoryOption = "--dir=" + directory.path();
+      String otherOption = "--bootstrap-server=" + other.getBootstrapServers();
+
+      runQuorumlog(
+              "cluster",
+              "start",
+              directoryOption,
+              "--brokers=2",
+              "--secret-file",
+              ClusterSecrets.getSecretFile(other.getDirectory()))
+          .assertFailsWith("holds a different cluster");
+      runQuorumlog(
+              "rolling-restart",
+              directoryOption,
+              otherOption,
+              "--ignore-unreplicated",
+              "--timeout=10")
+          .assertFailsWith("another cluster");
+      runQuorumlog("cluster", "remove-node", directoryOption, otherOption, 1)
+          .assertFailsWith("another cluster");
+
+      assertThat(ClusterSecrets.getSecretFile(directory)).hasContent(secret);
+      assertThat(directory.readManifest().nodes()).isEqualTo(nodes);
+    }
+  }
+
+  private static List<ProcessHandle> listProcesses(ClusterDirectory directory) {
+    return directory.readManifest().nodes().stream()
+        .map(node -> ProcessHandle.of(node.pid()))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+}

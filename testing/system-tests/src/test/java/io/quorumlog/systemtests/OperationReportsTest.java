@@ -1,0 +1,161 @@
+package io.quorumlog.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorumlog.launcher.ClusterDirectory;
+import io.quorumlog.launcher.ClusterProcesses;
+import io.quorumlog.launcher.PropertiesFiles;
+import io.quorumlog.launcher.TemporaryCluster;
+import io.quorumlog.node.config.PropertiesReader;
+import io.quorumlog.operations.ClusterState;
+import io.quorumlog.operations.ConnectionOptions;
+import io.quorumlog.operations.Decommission;
+import io.quorumlog.operations.MoveExecutor;
+import io.quorumlog.operations.MovePlan;
+import io.quorumlog.operations.Progress;
+import io.quorumlog.operations.RebalanceCommand;
+import io.quorumlog.operations.RollingRestartCommand;
+import io.quorumlog.operations.StopCheck;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Test;
+
+/** An operator acts on "safe", "cordoned" and "complete", so each must be true. */
+class OperationReportsTest {
+  private static final Map<String, String> SETTINGS =
+      Map.of("offsets.topic.num.partitions", "1", "min.insync.replicas", "1");
+
+  @Test
+  void refusesStopThatLeavesBareMajorityWithoutWitnesses() throws Exception {
+    try (var cluster = TemporaryCluster.start(3, 3, SETTINGS);
+        Admin admin = ConnectionOptions.connectTo(cluster.getBootstrapServers())) {
+      var check = new StopCheck(admin, false);
+      Clients.waitUntil(
+          "one broker may stop with a controller",
+          () ->
+              check.findUnsafeReasons(Set.of(1, 9003)).isEmpty()
+                  && check.findUnsafeReasons(Set.of(2, 9003)).isEmpty());
+
+      assertThat(check.findUnsafeReasons(Set.of(1, 2))).isEmpty();
+      assertThat(check.findUnsafeReasons(Set.of(1, 2, 9003)))
+          .singleElement()
+          .asString()
+          .contains("witness");
+    }
+  }
+
+  @Test
+  void cordonsBrokerThatReturnsDuringItsDecommission() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 4, SETTINGS);
+        Admin admin = Clients.createAdmin(cluster)) {
+      admin.createTopics(List.of(new NewTopic("orders", Map.of(0, List.of(1, 4))))).all().get();
+      cluster.killNode(4);
+      Clients.waitUntil("broker 4 is fenced", () -> !ClusterState.readState(admin).isRunning(4));
+      var decommission = new Decommission(admin, Set.of(4), 0.1, true);
+      InvocationHandler startBeforeMoves =
+          (_, method, arguments) -> {
+            if (method.getName().equals("alterPartitionReassignments")) {
+              cluster.startStoppedNodes();
+            }
+            return method.invoke(admin, arguments);
+          };
+      var mover =
+          (Admin)
+              Proxy.newProxyInstance(
+                  Admin.class.getClassLoader(), new Class<?>[] {Admin.class}, startBeforeMoves);
+      var progress = new Progress(_ -> {}, Duration.ofMinutes(2));
+
+      decommission.drainBrokers(decommission.planMoves(), new MoveExecutor(mover, 1, progress));
+
+      var broker = new ConfigResource(ConfigResource.Type.BROKER, "4");
+      assertThat(
+              admin
+                  .describeConfigs(List.of(broker))
+                  .all()
+                  .get()
+                  .get(broker)
+                  .get("cordoned.log.dirs")
+                  .value())
+          .isEqualTo("*");
+    }
+  }
+
+  @Test
+  void completesInterruptedRestartWhenRepeated() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 3, Map.of("offsets.topic.num.partitions", "1"))) {
+      var interruptedProcesses = new ClusterProcesses(cluster.getDirectory());
+      interruptedProcesses.abortSpawnedNodes();
+      assertThatThrownBy(
+              () ->
+                  RollingRestartCommand.createLocalRestarter(
+                          cluster.getDirectory(), interruptedProcesses)
+                      .restartNodes(Set.of(1)))
+          .hasMessageContaining("aborted");
+
+      Commands.runQuorumlog(
+              "rolling-restart", "--dir", cluster.getDirectory().path(), "--timeout=60", 2)
+          .getSuccessfulOutput();
+
+      assertThat(cluster.getProcesses().isRunning(cluster.getNode(1))).isTrue();
+    }
+  }
+
+  /** Brokers 1 and 2 are on one machine, and 3 and 4 on another. Clients reach all at one host. */
+  @Test
+  void keepsReplicasOnSeparateMachinesBehindOneClientHost() throws Exception {
+    try (var cluster =
+        TemporaryCluster.start(
+            1,
+            4,
+            Map.of("offsets.topic.num.partitions", "1", "offsets.topic.replication.factor", "1"))) {
+      ClusterDirectory directory = cluster.getDirectory();
+      cluster.getProcesses().stopCluster();
+      for (int brokerId = 1; brokerId <= 4; brokerId++) {
+        Map<String, String> values =
+            new TreeMap<>(PropertiesReader.readValues(directory.getConfigFile(brokerId)));
+        values.remove("broker.rack");
+        values.put(
+            "listeners",
+            values
+                .get("listeners")
+                .replace(
+                    "INTERNAL://127.0.0.1", "INTERNAL://127.0.0." + getMachineNumber(brokerId)));
+        PropertiesFiles.writeValues(directory.getConfigFile(brokerId), values);
+      }
+      cluster.startStoppedNodes();
+      try (Admin admin = Clients.createAdmin(cluster)) {
+        Map<Integer, List<Integer>> assignments =
+            IntStream.range(0, 24)
+                .boxed()
+                .collect(Collectors.toMap(index -> index, _ -> List.of(1, 3)));
+        admin.createTopics(List.of(new NewTopic("orders", assignments))).all().get();
+
+        MovePlan plan = RebalanceCommand.planMoves(admin, 0.1);
+
+        assertThat(plan.partitions())
+            .filteredOn(move -> move.topic().equals("orders"))
+            .isNotEmpty()
+            .allSatisfy(
+                move ->
+                    assertThat(move.replicas())
+                        .map(OperationReportsTest::getMachineNumber)
+                        .doesNotHaveDuplicates());
+      }
+    }
+  }
+
+  private static int getMachineNumber(int brokerId) {
+    return (brokerId + 1) / 2;
+  }
+}
