@@ -105,6 +105,19 @@ class RetentionClockScenarioTest {
     assertThat(cleanup.listRecordCounts()).containsOnly(10);
   }
 
+  @Test
+  void keepsRecordsWhenClockJumpsAfterThatOfAStoppedPeer() {
+    jumpClock(3, Duration.ofDays(30));
+    scenario.runForMillis(2_000);
+    scenario.crashAndFence(3);
+    cleanup.produceUpdates(1, 10);
+
+    jumpClock(1, Duration.ofDays(30));
+    scenario.runForMillis(5_000);
+
+    assertThat(cleanup.countRecords(1)).isEqualTo(10);
+  }
+
   private void stopFollowers() {
     cleanup.changeConfig("min.insync.replicas", 1);
     scenario.crashAndFence(2);
