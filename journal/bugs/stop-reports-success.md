@@ -8,6 +8,7 @@
 
 **Fix.** A process is also recognized by its working directory, which follows a rename. A refused signal is an error. After the stop, each data directory must
 be unlocked, which covers every process that the launcher does not know. `stop-node` and `remove-node` share the code.
+That check exposed a race: a process counted as exited once its arguments were gone, which precedes the closing of its files. It must now be a zombie.
 
 **Cost.** None.
 

@@ -137,6 +137,29 @@ class LauncherReportsTest {
     }
   }
 
+  @Test
+  void refusesTopologyWithFurtherControllers() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 1, Map.of())) {
+      Path topology =
+          Files.writeString(
+              parentDirectory.resolve("topology.json"),
+              """
+          {"hosts": [{"name": "127.0.0.1", "controllers": 1, "brokers": 1},
+                     {"name": "127.0.0.2", "controllers": 2}]}
+          """);
+
+      runQuorumlog(
+              "cluster",
+              "start",
+              "--dir",
+              cluster.getDirectory().path(),
+              "--topology",
+              topology,
+              "--host=127.0.0.1")
+          .assertFailsWith("makes no controller a voter");
+    }
+  }
+
   private static List<ProcessHandle> listProcesses(ClusterDirectory directory) {
     return directory.readManifest().nodes().stream()
         .map(node -> ProcessHandle.of(node.pid()))

@@ -1,5 +1,6 @@
 package io.quorumlog.cli;
 
+import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterConfigurator;
 import io.quorumlog.launcher.ClusterDirectory;
@@ -20,7 +21,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -188,13 +191,12 @@ final class ClusterStartCommand implements Callable<Integer> {
     int existingRackCount =
         Math.max(1, (int) brokers.stream().map(NodeEntry::rack).distinct().count());
     Topology topology = createTopology(existingControllerCount, brokers.size());
-    ClusterManifest requested =
-        directory.planManifest(
-            topology.planNodes(
-                Objects.requireNonNullElse(basePort, existingBasePort),
-                Objects.requireNonNullElse(
-                    rackCount, topologyFile == null ? existingRackCount : DEFAULT_NODE_COUNT)),
-            this::isLocal);
+    List<NodePlan> plans =
+        topology.planNodes(
+            Objects.requireNonNullElse(basePort, existingBasePort),
+            Objects.requireNonNullElse(
+                rackCount, topologyFile == null ? existingRackCount : DEFAULT_NODE_COUNT));
+    ClusterManifest requested = directory.planManifest(plans, this::isLocal);
     if (!requested
         .nodes()
         .equals(
@@ -209,6 +211,17 @@ final class ClusterStartCommand implements Callable<Integer> {
                   brokers.size(),
                   existingRackCount,
                   existingBasePort));
+    }
+    Set<Endpoint> voters = directory.readVoterEndpoints();
+    if (topologyFile != null
+        && !voters.equals(
+            plans.stream()
+                .filter(plan -> plan.role() == NodeRole.CONTROLLER)
+                .map(NodePlan::getEndpoint)
+                .collect(Collectors.toSet()))) {
+      throw new StartupException(
+          "%s holds a different cluster, whose controllers are %s. Editing the topology makes no controller a voter: see docs/controllers.md"
+              .formatted(directory.path(), voters));
     }
   }
 }

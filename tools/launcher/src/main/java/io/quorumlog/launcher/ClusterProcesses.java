@@ -5,7 +5,6 @@ import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.node.NodeRole;
 import io.quorumlog.runtime.system.DataDirectoryLock;
 import java.io.Closeable;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -298,16 +297,21 @@ public final class ClusterProcesses {
   }
 
   /**
-   * In a container without an init process, nothing reaps an exited node. It remains as a single
-   * thread without arguments. A child of this process is reaped, and counts as running until then.
+   * In a container without an init process, nothing reaps an exited node. It remains as a zombie
+   * with a single thread, and only then are its files closed. A child of this process is reaped,
+   * and counts as running until then.
    */
   private static boolean hasExited(ProcessHandle process) {
-    String[] threadIds = new File("/proc/" + process.pid() + "/task").list();
-    return !process.isAlive()
-        || (!isChild(process)
-            && threadIds != null
-            && threadIds.length == 1
-            && process.info().commandLine().isEmpty());
+    if (!process.isAlive()) {
+      return true;
+    }
+    try {
+      return !isChild(process)
+          && Files.readAllLines(Path.of("/proc/" + process.pid() + "/status"))
+              .containsAll(List.of("State:\tZ (zombie)", "Threads:\t1"));
+    } catch (IOException _) {
+      return !process.isAlive();
+    }
   }
 
   private static boolean isChild(ProcessHandle process) {
