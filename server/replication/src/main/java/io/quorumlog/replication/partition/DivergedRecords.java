@@ -15,6 +15,7 @@ import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Worker;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.storage.ReadableLog;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -110,7 +111,7 @@ public final class DivergedRecords {
       return 0;
     }
     // A log with a batch of some epoch has all committed records of the earlier ones.
-    PartitionLog.EpochEnd epochEnd = log.findEpochEnd(election.lastEpoch());
+    ReadableLog.EpochEnd epochEnd = log.findEpochEnd(election.lastEpoch());
     return epochEnd.leaderEpoch() == election.lastEpoch()
         ? Math.min(epochEnd.endOffset(), election.endOffset())
         : epochEnd.endOffset();

@@ -44,6 +44,11 @@ final class FollowerProgress implements Follower, PeerReplica {
 
   private boolean hasHadSession;
 
+  /**
+   * Whether the leader has read its whole log, so that this follower may discard a diverged one.
+   */
+  private boolean isLeaderLogVerified;
+
   /** Whether writes have waited too long for a session that is not live. */
   private boolean stalled;
 
@@ -257,6 +262,16 @@ final class FollowerProgress implements Follower, PeerReplica {
   @Override
   public boolean hasReportedIntactLog() {
     return reportedIntact;
+  }
+
+  boolean isLeaderLogVerified() {
+    return isLeaderLogVerified;
+  }
+
+  /** Reconciles again, because the leader's offsets may have moved during the verification. */
+  void handleLeaderLogVerified() {
+    isLeaderLogVerified = true;
+    openSession();
   }
 
   void markFaulty() {

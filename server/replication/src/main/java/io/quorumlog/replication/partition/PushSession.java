@@ -220,6 +220,9 @@ final class PushSession implements SendSession, CatchUpSession {
       state = State.AWAITING_REPAIR;
       repairMatchOffset = start.matchOffset();
       follower.markFaulty();
+    } else if (Reconciliation.discardsSharedRecords(position, start)
+        && (leader.isDamaged() || !follower.isLeaderLogVerified())) {
+      verifyLog(follower::handleLeaderLogVerified);
     } else {
       startSending(start, position.leaderEpoch() == ReadableLog.NO_EPOCH);
     }
@@ -232,12 +235,8 @@ final class PushSession implements SendSession, CatchUpSession {
     if (state != State.AWAITING_REPAIR) {
       return;
     }
-    state = State.VERIFYING;
-    LogVerification.verifyLog(
-        log,
-        () -> state == State.VERIFYING && leader.isReplicating(),
-        readable -> {
-          if (readable && !leader.isDamaged()) {
+    verifyLog(
+        () ->
             startSending(
                 new ControlMessage.Start(
                     id,
@@ -246,7 +245,24 @@ final class PushSession implements SendSession, CatchUpSession {
                     log.getEndOffset(),
                     log.getStartOffset(),
                     repairMatchOffset),
-                true);
+                true));
+  }
+
+  /**
+   * Runs {@code onReadable} if the leader can read its whole log, and otherwise ends the session.
+   */
+  private void verifyLog(Runnable onReadable) {
+    if (leader.isDamaged()) {
+      abort();
+      return;
+    }
+    state = State.VERIFYING;
+    LogVerification.verifyLog(
+        log,
+        () -> state == State.VERIFYING && leader.isReplicating(),
+        readable -> {
+          if (readable && !leader.isDamaged()) {
+            onReadable.run();
           } else {
             abort();
           }

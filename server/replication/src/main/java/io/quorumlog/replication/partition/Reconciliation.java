@@ -68,6 +68,16 @@ final class Reconciliation {
   }
 
   /**
+   * Returns whether the follower must empty its log to obey {@code start}, although it holds
+   * records that the leader still keeps.
+   */
+  static boolean discardsSharedRecords(
+      ControlMessage.Position position, ControlMessage.Start start) {
+    return start.offset() < position.highWatermark()
+        && start.matchOffset() > Math.max(start.startOffset(), position.startOffset());
+  }
+
+  /**
    * Returns whether a leader whose log ends at {@code leaderEnd} would answer {@code position} with
    * a matching start at that end.
    */

@@ -54,7 +54,11 @@ final class RecoveryRun {
   private final RandomGenerator random;
   private final SimulatedCluster cluster;
   private final ReplicaReader reader;
-  private final boolean injectsDiskFaults;
+  private final int minIsr;
+
+  /** The brokers up to this id get disk faults. */
+  private final int maxFaultyBrokerId;
+
   private final boolean electsDuringOutages;
   private final Map<TopicPartition, RecoveryLedger> ledgers = new LinkedHashMap<>();
   private final Map<Integer, SimulatedDisk.Snapshot> imagesByBrokerId = new HashMap<>();
@@ -63,13 +67,14 @@ final class RecoveryRun {
   RecoveryRun(Simulator simulator, RandomGenerator random) {
     this.simulator = simulator;
     this.random = random;
-    this.injectsDiskFaults = random.nextInt(3) > 0;
+    this.minIsr = 1 + random.nextInt(2);
+    this.maxFaultyBrokerId = random.nextInt(REPLICA_IDS.size() + 1);
     this.electsDuringOutages = random.nextBoolean();
     this.cluster =
         SimulatedCluster.builder()
             .brokerCount(OPERATOR_BROKER_ID)
             .setting("offsets.topic.replication.factor", OPERATOR_BROKER_ID)
-            .setting("min.insync.replicas", 1 + random.nextInt(2))
+            .setting("min.insync.replicas", minIsr)
             .setting("replica.slice.partitions", 2)
             .setting("replica.chunk.bytes", 512)
             .setting("replica.window.bytes", 8192)
@@ -84,7 +89,10 @@ final class RecoveryRun {
   /** Throws an {@link AssertionError} if a property is violated. */
   void execute() {
     LOG.info(
-        "injectsDiskFaults={}, electsDuringOutages={}", injectsDiskFaults, electsDuringOutages);
+        "minIsr={}, maxFaultyBrokerId={}, electsDuringOutages={}",
+        minIsr,
+        maxFaultyBrokerId,
+        electsDuringOutages);
     cluster.stopCheckingHistory();
     for (int index = 0; index < PARTITION_COUNT; index++) {
       List<Integer> replicaIds = new ArrayList<>(REPLICA_IDS);
@@ -177,7 +185,7 @@ final class RecoveryRun {
       }
     }
     for (int brokerId : REPLICA_IDS) {
-      while (injectsDiskFaults
+      while (brokerId <= maxFaultyBrokerId
           && !cluster.getBroker(brokerId).getMachine().isRunning()
           && random.nextInt(4) == 0) {
         injectDiskFault(brokerId);
@@ -252,20 +260,23 @@ final class RecoveryRun {
     cluster.waitUntil("the election request has ended", () -> !outcomes.isEmpty());
   }
 
-  /** With intact disks and no operator so far, every partition must recover by itself. */
+  /** With fewer faulty disks than the min ISR, every partition must recover by itself. */
   private void recoverCluster() {
     LOG.info("The faults have ended");
     cluster.getNodes().stream()
         .filter(node -> !node.getMachine().isRunning())
         .forEach(ClusterNode::start);
     simulator.runFor(Duration.ofSeconds(10));
-    if ((injectsDiskFaults || electsDuringOutages) && !waitForFullIsrs()) {
+    boolean mayLoseAllCopies = maxFaultyBrokerId >= minIsr;
+    if ((mayLoseAllCopies || electsDuringOutages) && !waitForFullIsrs()) {
       electLeaders(/* unregistersBrokers= */ false);
     }
     // A range that no replica can read, or records that several faults took from the leader, end
     // with the replacement of that disk.
     for (int count = 0;
-        injectsDiskFaults && count < REPLICA_IDS.size() && !waitForFullIsrs();
+        (mayLoseAllCopies || (electsDuringOutages && maxFaultyBrokerId > 0))
+            && count < REPLICA_IDS.size()
+            && !waitForFullIsrs();
         count++) {
       int brokerId = findBlockingBrokerId();
       simulator.countEvent("workload.operator_replaced_disk");
@@ -289,7 +300,7 @@ final class RecoveryRun {
   private int findBlockingBrokerId() {
     return Collections.max(
         REPLICA_IDS,
-        Comparator.comparing(this::hasUnreadableLog).thenComparing(this::countStuckReplicas));
+        Comparator.comparing(this::hasUnreadableLog).thenComparingLong(this::countStuckReplicas));
   }
 
   private boolean hasUnreadableLog(int brokerId) {

@@ -81,6 +81,19 @@ class ReturningReplicaTest {
         .isEqualTo(newValues.subList(newStartOffset - 10, newValues.size()));
   }
 
+  /** Its log must be copied again, but it has the only readable copy of the shared records. */
+  @Test
+  void keepsItsLogUntilLeaderCanReplaceIt() {
+    replaceHistory(5);
+    List.of(1, 2).forEach(id -> recovery.truncateSegment(id, SHARED_VALUES.getFirst()));
+    scenario.runForMillis(10_500);
+
+    scenario.startBrokers(3);
+    scenario.waitForIsr(1, 2, 3);
+
+    assertThat(scenario.readLog(3)).startsWith(SHARED_VALUES.toArray(String[]::new));
+  }
+
   /** Broker 3 has nothing that the leader lacked, but they no longer have a common epoch. */
   @Test
   void savesNothingThatElectedLogHad() {
