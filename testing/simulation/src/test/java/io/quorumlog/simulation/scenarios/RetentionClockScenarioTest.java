@@ -118,6 +118,20 @@ class RetentionClockScenarioTest {
     assertThat(cleanup.countRecords(1)).isEqualTo(10);
   }
 
+  @Test
+  void refusesFutureTimestampAfterWrongClockOfStartIsCorrected() {
+    stopFollowers();
+    restartLeader(Duration.ofDays(30));
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+    jumpClock(1, Duration.ofDays(-30));
+
+    scenario.cluster.getClientMachine().getClock().jumpWallClock(Duration.ofDays(20));
+
+    assertThat(scenario.startProduce(1, "future").waitForResult().error())
+        .isEqualTo(Errors.INVALID_TIMESTAMP);
+  }
+
   private void stopFollowers() {
     cleanup.changeConfig("min.insync.replicas", 1);
     scenario.crashAndFence(2);
