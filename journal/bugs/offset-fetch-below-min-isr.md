@@ -7,9 +7,9 @@
 **Cause.** OffsetFetch needed a shard, which opens only once the whole log is committed. One commit in flight prevented that.
 
 **Fix.** OffsetFetch needs only a confirmed leader that has applied the records below a current high watermark (`CommittedGroups`). The uncommitted commits were never acknowledged.
-A new leader's high watermark cannot become current below the min ISR. It reads the records above it (`UndecidedRecords`), and answers for every group that has none there.
+A new leader's high watermark cannot become current below the min ISR. It reads the records above it (`UndecidedRecords`), and answers for every group whose offsets they do not change.
 
-Still open: a group that has such a record waits for a second replica. The previous leader may have acknowledged it, so the older offset could be stale. An ELR member
+Still open: a group whose offsets such a record changes waits for a second replica. The previous leader may have acknowledged it, so the older offset could be stale. An ELR member
 may lack it, so after the newer offset a later read could return the older one. The promise on OffsetFetch allows that, but `CommittedOffsetChecker` does not, and it was kept as strict.
 
 **Cost.** None.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * librdkafka repeats its offset reset if its assignment changes while that reset is in progress.
@@ -41,5 +42,18 @@ class AssignmentHoldTest {
     ConsumerClient.convergeGroup(List.of(first, second));
 
     assertThat(List.of(first.countPartitions(), second.countPartitions())).containsOnly(3L);
+  }
+
+  /** The coordinator cannot see the end of the lookup, which goes to the partitions' leaders. */
+  @Test
+  @ExpectedToFail("the hold has a fixed duration")
+  void revokesNothingDuringASlowOffsetLookup() {
+    first.sendHeartbeat();
+    first.sendHeartbeat();
+    second.sendHeartbeat();
+
+    fixture.runForMillis(2000);
+    first.sendHeartbeat();
+    assertThat(first.countPartitions()).isEqualTo(6);
   }
 }

@@ -163,9 +163,12 @@ class CoordinatorFailoverTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void newLeaderBelowMinIsrServesOnlyGroupsWithoutUndecidedRecords(boolean readsFromDisk) {
+  void newLeaderBelowMinIsrServesOnlyGroupsWithoutUndecidedOffsets(boolean readsFromDisk) {
     GroupClient other = new GroupClient(fixture, "other");
     other.commitOffset(0, 7);
+    first.commitOffset(0, 1);
+    fixture.partition.setStalled(true);
+    other.startCommit(0, 7, "");
     inheritUndecidedCommit(readsFromDisk);
 
     assertThat(other.readOffset(0)).isEqualTo(7);
@@ -175,17 +178,17 @@ class CoordinatorFailoverTest {
   @Test
   @ExpectedToFail("the old offset may be stale, and a later leader may lack the new one")
   void newLeaderBelowMinIsrServesGroupWithUndecidedCommit() {
+    first.commitOffset(0, 1);
+    fixture.partition.setStalled(true);
     inheritUndecidedCommit(false);
 
     assertThat(first.readOffset(0)).isEqualTo(2);
   }
 
   private void inheritUndecidedCommit(boolean readsFromDisk) {
-    first.commitOffset(0, 1);
-    fixture.partition.setStalled(true);
     first.startCommit(0, 2, "");
     fixture.getReplica(fixture.getFollowerId()).cold = readsFromDisk;
-    fixture.changeLeader(1);
+    fixture.changeLeader(fixture.partition.getUncommittedCount());
     fixture.runForMillis(10);
     first.fetchOffset(0);
     fixture.runForMillis(100);

@@ -3,22 +3,24 @@ package io.quorumlog.coordinator.log;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.coordinator.state.GroupRecord;
+import io.quorumlog.coordinator.state.GroupStore;
 import io.quorumlog.coordinator.state.OffsetsLogRecord;
+import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.runtime.Worker;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The groups that have records above a new leader's high watermark. Its predecessor may have
- * acknowledged these records, and a successor may lack them, so neither the state before them nor
- * the one after them is a safe answer. Below the min ISR that lasts, and the other groups need not
- * wait.
+ * The records above a new leader's high watermark. Its predecessor may have acknowledged these
+ * records, and a successor may lack them, so neither the state before them nor the one after them
+ * is a safe answer. Below the min ISR that lasts, and the groups whose offsets they do not change
+ * need not wait.
  */
 public final class UndecidedRecords {
   private static final int MAX_READ_BYTES = 1 << 20;
@@ -26,7 +28,7 @@ public final class UndecidedRecords {
   private final Worker worker;
   private final ReadableLog log;
   private final long endOffset;
-  private final Set<String> groupIds = new HashSet<>();
+  private final Map<String, List<GroupRecord>> recordsByGroup = new HashMap<>();
   private long readOffset;
   private boolean readPending;
   private boolean stopped;
@@ -40,13 +42,39 @@ public final class UndecidedRecords {
   }
 
   /** Returns true until all records have been read, which this call starts or resumes. */
-  public boolean mayChangeGroup(String groupId) {
+  public boolean mayChangeOffsets(String groupId, GroupStore store) {
     readNextSlice();
-    return stopped || readOffset < endOffset || groupIds.contains(groupId);
+    return stopped
+        || readOffset < endOffset
+        || recordsByGroup.getOrDefault(groupId, List.of()).stream()
+            .anyMatch(record -> mayChangeOffsets(record, store.getGroup(groupId)));
   }
 
   public void stopReading() {
     stopped = true;
+  }
+
+  private static boolean mayChangeOffsets(GroupRecord record, @Nullable StoredGroup group) {
+    return switch (record) {
+      case GroupRecord.CommitOffsets commit ->
+          group == null || !commit.topics().stream().allMatch(group::holdsOffsets);
+      case GroupRecord.CommitOffsetsWithRetention retained ->
+          mayChangeOffsets(retained.commit(), group);
+      case GroupRecord.SetMembership _,
+          GroupRecord.RemoveClassicMembers _,
+          GroupRecord.ChangeConsumerMembers _,
+          GroupRecord.ChangeMixedMembers _,
+          GroupRecord.SetSilences _,
+          GroupRecord.ResetAges _ ->
+          false;
+      default -> true;
+    };
+  }
+
+  private void addRecords(List<GroupRecord> records) {
+    records.forEach(
+        record ->
+            recordsByGroup.computeIfAbsent(record.groupId(), _ -> new ArrayList<>()).add(record));
   }
 
   private void readNextSlice() {
@@ -70,22 +98,22 @@ public final class UndecidedRecords {
     ByteBuf batches = OffsetsLogReader.copyBatches(slice);
     long sliceEndOffset = slice.getEndOffset();
     worker.computeResult(
-        () -> listGroupIds(batches),
+        () -> decodeGroupRecords(batches),
         result -> {
           readPending = false;
           readOffset = sliceEndOffset;
-          result.ifPresentOrElse(groupIds::addAll, this::stopReading);
+          result.ifPresentOrElse(this::addRecords, this::stopReading);
           readNextSlice();
         });
   }
 
   /** Returns nothing if a record may change any group. */
-  private static Optional<List<String>> listGroupIds(ByteBuf batches) {
-    List<String> groupIds = new ArrayList<>();
+  private static Optional<List<GroupRecord>> decodeGroupRecords(ByteBuf batches) {
+    List<GroupRecord> records = new ArrayList<>();
     try {
       for (LogEntry entry : LogEntry.decodeEntries(batches)) {
         switch (entry.record()) {
-          case GroupRecord record -> groupIds.add(record.groupId());
+          case GroupRecord record -> records.add(record);
           case OffsetsLogRecord.CheckpointChunk _ -> {}
           case OffsetsLogRecord.ReplacementChunk _ -> {
             return Optional.empty();
@@ -95,6 +123,6 @@ public final class UndecidedRecords {
     } catch (MalformedMessageException _) {
       return Optional.empty();
     }
-    return Optional.of(groupIds);
+    return Optional.of(records);
   }
 }

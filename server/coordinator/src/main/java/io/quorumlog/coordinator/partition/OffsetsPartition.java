@@ -85,7 +85,7 @@ final class OffsetsPartition implements Replica.Listener {
             new UndecidedRecords(
                 environment.background().logWorker(), replica.getLog(), reader.getAppliedOffset());
       }
-      if (undecidedRecords.mayChangeGroup(groupId)) {
+      if (undecidedRecords.mayChangeOffsets(groupId, store)) {
         return null;
       }
     }

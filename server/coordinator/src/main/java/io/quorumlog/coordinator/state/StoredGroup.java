@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -148,6 +149,16 @@ public final class StoredGroup {
               OffsetTable offsets = offsetsByTopic.get(topic.getKey());
               return offsets != null && offsets.hasOffsets(topic.getValue());
             });
+  }
+
+  /** Returns whether committing {@code update} would change no offset. */
+  public boolean holdsOffsets(TopicOffsets update) {
+    return IntStream.range(0, update.offsets().length)
+        .allMatch(
+            rowIndex ->
+                update
+                    .getOffset(rowIndex)
+                    .equals(getOffset(update.topicId(), update.partitionIndexes()[rowIndex])));
   }
 
   public int countOffsets() {

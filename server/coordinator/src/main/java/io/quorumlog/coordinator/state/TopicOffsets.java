@@ -42,7 +42,7 @@ public record TopicOffsets(
     return isAtOwnIndex ? partitionIndex : Arrays.binarySearch(partitionIndexes, partitionIndex);
   }
 
-  private CommittedOffset getOffset(int rowIndex) {
+  CommittedOffset getOffset(int rowIndex) {
     return new CommittedOffset(
         offsets[rowIndex],
         leaderEpochs[rowIndex],
