@@ -45,6 +45,12 @@ public final class WalLogStore implements LogStore {
   /** A compaction that frees less than this share of its log is not worth its copy. */
   private static final double MIN_DIRTY_RATIO = 0.02;
 
+  /**
+   * Kept on a nearly full disk until a write fails. Other writers cannot take this space, so the
+   * checkpoint of a deletion fits.
+   */
+  private static final int RESERVED_WAL_FILE_COUNT = 1;
+
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final RunningClock clock;
@@ -129,7 +135,7 @@ public final class WalLogStore implements LogStore {
             readWorker,
             wal::getDiskBytesSinceCheckpoint,
             this::handleDiskSpace);
-    wal.setDiskFullListener(diskSpace::handleFailedWrite);
+    wal.setDiskFullListener(this::handleFailedWrite);
     recovered
         .state()
         .logs
@@ -396,10 +402,15 @@ public final class WalLogStore implements LogStore {
     notifySyncListeners();
   }
 
+  private void handleFailedWrite() {
+    wal.deleteSpareFiles(0);
+    diskSpace.handleFailedWrite();
+  }
+
   private void handleDiskSpace() {
     if (diskSpace.isNearlyFull()) {
-      // With these gone, a checkpoint frees as much WAL as it copies.
-      wal.deleteSpareFiles();
+      // Without spare files, a checkpoint frees as much WAL as it copies.
+      wal.deleteSpareFiles(RESERVED_WAL_FILE_COUNT);
       // Only a checkpoint frees the space of deleted batches.
       checkpointer.requestCheckpoint();
       checkpointer.requestCleaning();
@@ -496,7 +507,7 @@ public final class WalLogStore implements LogStore {
 
     @Override
     public void handleFullDisk() {
-      diskSpace.handleFailedWrite();
+      handleFailedWrite();
     }
 
     /** Starts at a random log, so that the same partitions do not always lose their producers. */

@@ -100,9 +100,9 @@ public final class WalFileWriter implements Closeable {
     return surplusNames;
   }
 
-  /** Deletes the files that were kept for reuse. */
-  public void deleteSpareFiles() throws IOException {
-    while (!spareGenerations.isEmpty()) {
+  /** Deletes all but {@code keptCount} of the files that wait for reuse. */
+  public void deleteSpareFiles(int keptCount) throws IOException {
+    while (spareGenerations.size() > keptCount) {
       disk.deleteFile(FileNames.getFrameFileName(spareGenerations.remove()));
     }
   }

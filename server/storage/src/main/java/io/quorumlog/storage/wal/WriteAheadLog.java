@@ -161,11 +161,11 @@ public final class WriteAheadLog {
     return List.copyOf(frames);
   }
 
-  /** Frees the disk space of the files that wait for reuse. */
-  public void deleteSpareFiles() {
+  /** Frees the disk space of all but {@code keptCount} of the files that wait for reuse. */
+  public void deleteSpareFiles(int keptCount) {
     syncWorker.submit(
         () -> {
-          fileWriter.deleteSpareFiles();
+          fileWriter.deleteSpareFiles(keptCount);
           return true;
         },
         _ -> {},

@@ -79,6 +79,23 @@ class FullDiskTest {
     assertRecovery();
   }
 
+  @Test
+  void deletionFreesSpaceAfterAnotherWriterHasTakenAll() {
+    for (int index = 0; index < 20; index++) {
+      harness.appendCheckpointed(1, 1, 100_000);
+    }
+    retainedBatches.addAll(harness.appendCheckpointed(0, 1, 100));
+    harness.disk.setCapacityBytes(harness.sumFileBytes("") + RESERVE_BYTES / 32);
+    retainedBatches.addAll(harness.appendCheckpointed(0, 1, 100));
+    harness.disk.setCapacityBytes(harness.sumFileBytes(""));
+
+    harness.store.deleteLog(StoreHarness.getPartitionId(1));
+    harness.waitForCheckpoint();
+
+    assertThat(harness.simulator.getEventCount("storage.checkpoint_failed")).isPositive();
+    assertRecovery();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"WRITE", "SYNC"})
   void repeatsRewriteAfterIoError(SimulatedDisk.Operation operation) {
