@@ -76,7 +76,7 @@ final class ReplicaRepair {
     List<Integer> downIds = listDownBrokers(image);
     // A snapshot does not tell of brokers that were unregistered before it.
     downIds.forEach(brokerId -> downSinceNanos.putIfAbsent(brokerId, nowNanos));
-    updateSuspension(downIds, getMaxDownCount(image), nowNanos);
+    updateSuspension(downIds, getMaxDownCount(image));
     for (int brokerId : isSuspended ? List.<Integer>of() : downIds) {
       if (nowNanos - downSinceNanos.getOrDefault(brokerId, nowNanos) >= delayNanos) {
         List<MetadataRecord> records = planRepair(image, placer, brokerId);
@@ -94,7 +94,7 @@ final class ReplicaRepair {
     return List.of();
   }
 
-  private void updateSuspension(List<Integer> downIds, int maxDownCount, long nowNanos) {
+  private void updateSuspension(List<Integer> downIds, int maxDownCount) {
     if (downIds.size() > maxDownCount && !isSuspended) {
       LOG.info(
           "Replica repair is suspended: {} brokers are down, and {}={} allows {}",
