@@ -13,6 +13,6 @@ unreadable batches only if the partition has no other replica. Each scrub pass m
 **Cost:** Batches that memory cannot classify are refused, retriably, until the log has been read at the cleaner's rate. Of the producers whose
 batches are deleted, only the latest that the old files still hold remain.
 
-**Test:** `SpilledProducerTest.recognizesRetriesAfterAllReplicasLostTheirProducerFiles`; in `ProducerSpillTest`,
+**Test:** `SpilledProducerTest.leaderAloneInItsIsrRebuildsLostProducers`; in `ProducerSpillTest`,
 `rebuildsProducersAroundUnreadableBatchesOnlyOnRequest`, `compactionThatFindsLostProducersSucceedsAfterTheirRebuild` and
 `scrubReplacesDamagedCopyBeforeTheOtherFails`.

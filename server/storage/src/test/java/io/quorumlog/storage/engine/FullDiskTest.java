@@ -129,10 +129,11 @@ class FullDiskTest {
   }
 
   private void appendToBothLogs() {
-    for (int index = 0; index < 20; index++) {
+    // Each round is too small to start a checkpoint early, so the logs share every segment.
+    for (int index = 0; index < 50; index++) {
       retainedBatches.addAll(harness.appendSynced(0, 1, 100));
       harness.openLog(0).advanceHighWatermark(Long.MAX_VALUE);
-      harness.appendCheckpointed(1, 1, 100_000);
+      harness.appendCheckpointed(1, 1, 40_000);
     }
     // No WAL file is left for reuse, so only the cleaner can free space.
     harness.machine.losePower();

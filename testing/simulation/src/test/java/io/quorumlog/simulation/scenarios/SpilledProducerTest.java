@@ -81,10 +81,19 @@ class SpilledProducerTest {
   }
 
   @Test
-  void recognizesRetriesAfterAllReplicasLostTheirProducerFiles() {
+  void leaderAloneInItsIsrRebuildsLostProducers() {
     List<ProducerBatch> batches = produceFirstBatches(0, PRODUCER_COUNT);
-    List.of(1, 2, 3).forEach(this::truncateProducerFiles);
+    List.of(2, 3).forEach(scenario::crashAndFence);
+    scenario.waitForIsr(1);
+    truncateProducerFiles(1);
+    var store = scenario.cluster.getBroker(1).findBrokerNode().getLogStore();
+    store.openLog(scenario.partitionId).checkSequenceOnDisk(0, (short) 0, 0, 0, _ -> {});
+    scenario.runForMillis(10_000);
 
+    scenario.startBrokers(2, 3);
+    scenario.waitForIsr(1, 2, 3);
+
+    assertThat(scenario.cluster.getLeaderId(scenario.partition)).isEqualTo(1);
     for (int id = 0; id < PRODUCER_COUNT; id++) {
       assertThat(produceWithRetries(batches.get(id))).isEqualTo(id);
     }
