@@ -63,4 +63,4 @@ facb5b76 and shortly before, on a Debian 12 directory from `debootstrap`.
 A memory limit needs a cgroup, for which a virtual machine was tried. KVM printed nothing, and under emulation `create-secret` alone took 125 s, so that was abandoned.
 
 One thing failed: in a chroot whose root is not a mount point, the JDK's `Files.getFileStore` throws "Mount point not found", and a broker does not start. A container's
-root and its volumes are always mount points, so the trial got a bind mount and the code is unchanged.
+root and its volumes are always mount points, so the trial got a bind mount. It was [fixed later](bugs/chroot-without-mount-point.md).

@@ -12,6 +12,7 @@ import io.quorumlog.node.config.PropertiesReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,35 @@ class DeploymentTest {
       writeAndRead(cluster, "none");
       assertThat(runShell("find \"$0\" -user 4243 -perm /o=rwx", cluster.getNode(1).dataDir()))
           .isEmpty();
+    }
+  }
+
+  /** The JDK finds no file store for a path that no visible mount point contains. */
+  @Test
+  void servesInChrootWhoseRootIsNoMountPoint() throws Exception {
+    assumeRoot();
+    assumeTrue(Commands.runProgram("", List.of("unshare", "--mount", "true")).exitStatus() == 0);
+    try (TemporaryCluster cluster = TemporaryCluster.start(1, 1, ONE_REPLICA)) {
+      cluster.getProcesses().stopNodes(List.of(cluster.getNode(1)));
+      Files.move(cluster.getDirectory().getDataDirectory(1), directory.resolve("broker-data"));
+      Files.writeString(
+          cluster.getDirectory().getConfigFile(1),
+          "log.dirs=/broker-data\n",
+          StandardOpenOption.APPEND);
+
+      startNodes(
+          cluster,
+          "unshare",
+          "--mount",
+          "sh",
+          "-c",
+          """
+          for path in /*/; do mkdir -p "$0$path" && mount --rbind "$path" "$0$path"; done
+          exec chroot "$0" "$@"
+          """,
+          directory.toString());
+
+      writeAndRead(cluster, "none");
     }
   }
 

@@ -9,10 +9,8 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.system.SystemRuntime;
+import java.io.File;
 import java.io.IOException;
-import java.nio.file.FileStore;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -60,13 +58,15 @@ public final class NodeMetrics {
                 Collectors.toMap(
                     expiry -> Labels.of("listener", expiry.listenerName(), "store", expiry.store()),
                     expiry -> expiry.notAfter().getEpochSecond())));
-    FileStore fileSystem = Files.getFileStore(Path.of(settings.get(NodeSettings.LOG_DIRS)));
+    var dataDirectory = new File(settings.get(NodeSettings.LOG_DIRS));
     metrics.addGauge(
         "disk_free_bytes",
         "The usable space on the file system of log.dirs.",
-        fileSystem.getUsableSpace());
+        dataDirectory.getUsableSpace());
     metrics.addGauge(
-        "disk_size_bytes", "The size of the file system of log.dirs.", fileSystem.getTotalSpace());
+        "disk_size_bytes",
+        "The size of the file system of log.dirs.",
+        dataDirectory.getTotalSpace());
     return metrics;
   }
 }

@@ -159,12 +159,13 @@ final class SystemDisk implements Disk {
 
   @Override
   public long getTotalBytes() throws IOException {
-    return getFileStore().getTotalSpace();
+    return directory.toFile().getTotalSpace();
   }
 
   @Override
   public long getUsableBytes() throws IOException {
-    return getFileStore().getUsableSpace();
+    // A FileStore needs the mount point, which a chroot may hide.
+    return directory.toFile().getUsableSpace();
   }
 
   @Override
