@@ -15,6 +15,9 @@ public enum ChangeCause {
   ISR_PROPOSAL,
   /** Leaderships leave a slow broker. */
   SLOW_BROKER,
+
+  /** Leaderships leave a broker that refuses producers for lack of disk space. */
+  FULL_DISK,
   /** Leaderships leave a broker that reaches too few replicas. */
   DISCONNECTED_LEADER,
   /** Leaderships return to their preferred replicas. */

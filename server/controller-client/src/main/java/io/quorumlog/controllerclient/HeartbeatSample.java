@@ -22,6 +22,7 @@ record HeartbeatSample(
     boolean requestsUnfencing,
     long registeredNanos,
     long syncStallNanos,
+    boolean isDiskNearlyFull,
     Delays delays,
     List<PeerObservation> peers) {
   /**

@@ -190,6 +190,7 @@ final class HeartbeatSender {
         latestSample.walPosition(),
         latestSample.requestsUnfencing() && !isStalled,
         isStalled,
+        latestSample.isDiskNearlyFull(),
         new LivenessMessage.Timing(
             nowNanos,
             latestSample.lossAppliedNanos(),

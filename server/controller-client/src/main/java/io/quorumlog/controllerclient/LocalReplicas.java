@@ -20,6 +20,9 @@ public interface LocalReplicas {
   /** Returns how long the oldest unfinished WAL sync has been running, or 0. */
   long getSyncStallNanos();
 
+  /** Returns whether producers are refused for lack of disk space. */
+  boolean isDiskNearlyFull();
+
   /** Returns how long the latest completed WAL sync took, or 0. */
   long getLastSyncNanos();
 

@@ -339,6 +339,7 @@ public final class QuorumSession implements ControllerSession {
         reportedState == BrokerRegistration.State.FENCED && !stopping,
         reportedState == null ? 0 : nowNanos - registrationNanos,
         localReplicas.getSyncStallNanos(),
+        localReplicas.isDiskNearlyFull(),
         delays,
         localReplicas.listPeerObservations());
   }

@@ -4,7 +4,9 @@ import io.quorumlog.controller.balancer.QueuedMove;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.protocol.load.LoadReport;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Decides the administrative requests that brokers forward. Runs on the active controller's event
@@ -30,7 +32,8 @@ public interface AdminOperations {
   /**
    * Returns the records that start the replica repairs which are due, or none. Called periodically.
    */
-  List<MetadataRecord> planRepairs(ClusterImage image, long nowNanos);
+  List<MetadataRecord> planRepairs(
+      ClusterImage image, Map<Integer, LoadReport> reportsByBrokerId, long nowNanos);
 
   /** Returns the records that start those of the balancer's moves which are still valid. */
   List<MetadataRecord> planMoves(ClusterImage image, List<QueuedMove> moves);

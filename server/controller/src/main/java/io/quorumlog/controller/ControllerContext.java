@@ -2,6 +2,7 @@ package io.quorumlog.controller;
 
 import io.quorumlog.controller.leadership.PartitionTracker;
 import io.quorumlog.controller.liveness.LivenessMonitor;
+import io.quorumlog.controller.load.LoadReports;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.raft.Voter;
 import io.quorumlog.runtime.EventLoop;
@@ -16,4 +17,5 @@ record ControllerContext(
     MetadataView committed,
     PartitionTracker tracker,
     LivenessMonitor liveness,
+    LoadReports loadReports,
     AdminOperations adminOperations) {}

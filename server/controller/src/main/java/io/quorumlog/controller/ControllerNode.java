@@ -114,6 +114,7 @@ public final class ControllerNode implements Node {
             loader,
             new PartitionTracker(),
             liveness,
+            loadReports,
             adminOperations);
 
     loop.getNetwork().serve(Service.CONTROLLER, RequestHandler::new);

@@ -119,6 +119,7 @@ final class MaintenanceTasks {
             context.tracker(),
             brokerId ->
                 pipeline.getImage().getSlowBrokerIds().contains(brokerId)
+                        || pipeline.getImage().getFullBrokerIds().contains(brokerId)
                     ? Failback.Capacity.NONE
                     : failback.assessCapacity(healthyHeartbeats.get(brokerId)),
             nowNanos);
@@ -136,7 +137,10 @@ final class MaintenanceTasks {
 
   private void startRepairs() {
     List<MetadataRecord> records =
-        context.adminOperations().planRepairs(pipeline.getImage(), loop.getNanos());
+        context
+            .adminOperations()
+            .planRepairs(
+                pipeline.getImage(), context.loadReports().getLatestReports(), loop.getNanos());
     if (!records.isEmpty()) {
       context.runtime().countEvent("controller.repair_started");
       pipeline.appendRecords(records);

@@ -25,10 +25,12 @@ final class SlowBrokerMaintenance {
   private final ControllerContext context;
   private final DecisionPipeline pipeline;
   private final SlowBrokerDetector detector;
+  private final FullBrokerMaintenance fullBrokers;
 
   SlowBrokerMaintenance(ControllerContext context, DecisionPipeline pipeline) {
     this.context = context;
     this.pipeline = pipeline;
+    this.fullBrokers = new FullBrokerMaintenance(context, pipeline);
     this.detector =
         new SlowBrokerDetector(
             context.config().slowLatencyNanos(), context.config().livenessTimeouts());
@@ -72,6 +74,7 @@ final class SlowBrokerMaintenance {
                 context.config().failback().assessCapacity(heartbeats.get(brokerId))
                     == Failback.Capacity.HIGH));
     pipeline.appendRecords(ChangeCause.SLOW_BROKER, records);
+    fullBrokers.runRound(heartbeats);
     pipeline.runAfterCommit(this::scheduleRound);
   }
 

@@ -186,6 +186,11 @@ final class ScriptedBroker implements LocalReplicas {
   }
 
   @Override
+  public boolean isDiskNearlyFull() {
+    return false;
+  }
+
+  @Override
   public long getSyncStallNanos() {
     return syncStallNanos;
   }

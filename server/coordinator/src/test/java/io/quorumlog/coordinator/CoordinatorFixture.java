@@ -246,6 +246,11 @@ final class CoordinatorFixture {
     }
 
     @Override
+    public boolean isDiskNearlyFull() {
+      return false;
+    }
+
+    @Override
     public long getSyncStallNanos() {
       throw new UnsupportedOperationException();
     }

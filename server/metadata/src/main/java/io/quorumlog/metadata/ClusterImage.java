@@ -54,6 +54,12 @@ public interface ClusterImage {
    */
   SortedSet<Integer> getSlowBrokerIds();
 
+  /**
+   * Returns the brokers that refuse producers for lack of disk space. They lead a partition only if
+   * its ISR has no other broker.
+   */
+  SortedSet<Integer> getFullBrokerIds();
+
   SecurityImage getSecurity();
 
   FeatureImage getFeatures();

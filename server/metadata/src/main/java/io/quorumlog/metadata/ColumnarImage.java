@@ -30,6 +30,7 @@ final class ColumnarImage implements ClusterImage {
   private final int partitionCount;
   private final RecoveryStates recoveryStates;
   private final SortedSet<Integer> slowBrokerIds;
+  private final SortedSet<Integer> fullBrokerIds;
   private final SecurityImage security;
   private final FeatureImage features;
 
@@ -46,10 +47,12 @@ final class ColumnarImage implements ClusterImage {
       BrokerPartitionIndex brokerIndex,
       RecoveryStates recoveryStates,
       SortedSet<Integer> slowBrokerIds,
+      SortedSet<Integer> fullBrokerIds,
       SecurityImage security,
       FeatureImage features) {
     this.recoveryStates = recoveryStates;
     this.slowBrokerIds = Collections.unmodifiableSortedSet(slowBrokerIds);
+    this.fullBrokerIds = Collections.unmodifiableSortedSet(fullBrokerIds);
     this.security = security;
     this.features = features;
     this.endOffset = endOffset;
@@ -77,6 +80,7 @@ final class ColumnarImage implements ClusterImage {
         0,
         emptyIndex,
         RecoveryStates.EMPTY,
+        new TreeSet<>(),
         new TreeSet<>(),
         SecurityImage.EMPTY,
         FeatureImage.EMPTY);
@@ -149,6 +153,11 @@ final class ColumnarImage implements ClusterImage {
   @Override
   public RecoveryStates getRecoveryStates() {
     return recoveryStates;
+  }
+
+  @Override
+  public SortedSet<Integer> getFullBrokerIds() {
+    return fullBrokerIds;
   }
 
   @Override

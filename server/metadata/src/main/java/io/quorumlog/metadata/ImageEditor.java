@@ -46,6 +46,7 @@ final class ImageEditor {
   private List<Endpoint> controllerEndpoints;
   private RecoveryStates recoveryStates;
   private SortedSet<Integer> slowBrokerIds;
+  private SortedSet<Integer> fullBrokerIds;
   private SecurityImage security;
   private FeatureImage features;
   private BrokerConfigs brokerConfigs;
@@ -67,6 +68,7 @@ final class ImageEditor {
     this.topics = new TopicCollections(previous);
     this.recoveryStates = previous.getRecoveryStates();
     this.slowBrokerIds = previous.getSlowBrokerIds();
+    this.fullBrokerIds = previous.getFullBrokerIds();
     this.security = previous.getSecurity();
     this.features = previous.getFeatures();
     this.brokerConfigs = previous.getBrokerConfigs();
@@ -124,6 +126,8 @@ final class ImageEditor {
       case MetadataRecord.SetWalPositions(Map<Integer, Long> positionsByBrokerId) ->
           positionsByBrokerId.forEach(this::setWalPosition);
       case MetadataRecord.SetSlowBrokers(List<Integer> brokerIds) -> setSlowBrokers(brokerIds);
+      case MetadataRecord.SetFullBrokers(List<Integer> brokerIds) ->
+          fullBrokerIds = new TreeSet<>(brokerIds);
       case CreateTopic creation -> createTopic(creation);
       case AddPartitions addition -> addPartitions(addition);
       case DeleteTopic(UUID topicId) -> deleteTopic(topicId);
@@ -199,6 +203,7 @@ final class ImageEditor {
             brokerConfigs,
             recoveryStates,
             slowBrokerIds,
+            fullBrokerIds,
             security,
             features),
         listChangedBrokerIds(),

@@ -109,6 +109,10 @@ public sealed interface MetadataRecord {
   @WireTag(64)
   record SetControllerEndpoints(List<Endpoint> endpoints) implements MetadataRecord {}
 
+  /** Replaces {@link ClusterImage#getFullBrokerIds}. */
+  @WireTag(70)
+  record SetFullBrokers(List<Integer> brokerIds) implements MetadataRecord {}
+
   /** A partition's initial state. */
   record NewPartition(int[] replicas, int leaderId, int isrMask) {}
 

@@ -64,6 +64,7 @@ public final class MetadataSnapshots {
       List<SetBrokerConfig> brokerConfigs,
       List<RecoveryState> recoveryStates,
       List<Integer> slowBrokerIds,
+      List<Integer> fullBrokerIds,
       int topicCount)
       implements Header {}
 
@@ -157,6 +158,7 @@ public final class MetadataSnapshots {
             .toList(),
         image.getRecoveryStates().listStates(),
         List.copyOf(image.getSlowBrokerIds()),
+        List.copyOf(image.getFullBrokerIds()),
         image.getTopics().size());
   }
 
@@ -207,6 +209,7 @@ public final class MetadataSnapshots {
             .replaceStates(header.recoveryStates())
             .replaceHistories(header.recoveryHistories()),
         new TreeSet<>(header.slowBrokerIds()),
+        new TreeSet<>(header.fullBrokerIds()),
         security,
         header.features());
   }
@@ -238,6 +241,7 @@ public final class MetadataSnapshots {
               old.brokerConfigs(),
               old.recoveryStates(),
               old.slowBrokerIds(),
+              /* fullBrokerIds= */ List.of(),
               old.topicCount());
       case HeaderV4 current -> current;
     };

@@ -56,6 +56,7 @@ final class TopicCollections {
       BrokerConfigs brokerConfigs,
       RecoveryStates recoveryStates,
       SortedSet<Integer> slowBrokerIds,
+      SortedSet<Integer> fullBrokerIds,
       SecurityImage security,
       FeatureImage features) {
     TopicTable table = topics.buildTable();
@@ -72,6 +73,7 @@ final class TopicCollections {
         brokerIndex.buildIndex(table),
         recoveryStates,
         slowBrokerIds,
+        fullBrokerIds,
         security,
         features);
   }

@@ -75,8 +75,11 @@ public interface LogStore {
    */
   boolean isDiskFull();
 
-  /** Returns the disk space that was free at the last poll, less what the next checkpoint needs. */
-  long getFreeBytes();
+  /**
+   * Returns how much more the copies of moved replicas may store. They leave one and a half times
+   * the reserve free, so that producers are not refused because of them.
+   */
+  long getCopyHeadroomBytes();
 
   /** Returns how long the running sync has taken so far, or 0. */
   long getSyncStallNanos();

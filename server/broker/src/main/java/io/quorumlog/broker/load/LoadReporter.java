@@ -139,7 +139,7 @@ public final class LoadReporter {
     long cpuNanos = interval.partitions.isEmpty() ? 0 : loop.getCpuNanos();
     long elapsedNanos = Math.max(1, nowNanos - startNanos);
     long usedCpuNanos = cpuNanos == 0 || startCpuNanos == 0 ? 0 : cpuNanos - startCpuNanos;
-    long freeBytes = services.store().getFreeBytes();
+    long freeBytes = services.store().getCopyHeadroomBytes();
     startNanos = nowNanos;
     startCpuNanos = cpuNanos;
     return () -> {

@@ -12,6 +12,7 @@ import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.ChangeReplicas;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.protocol.load.LoadReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +68,11 @@ final class ReplicaRepair {
   }
 
   /** Returns the records that start the repairs which are due. */
-  List<MetadataRecord> planBatch(ClusterImage image, ReplicaPlacer placer, long nowNanos) {
+  List<MetadataRecord> planBatch(
+      ClusterImage image,
+      ReplicaPlacer placer,
+      Map<Integer, LoadReport> reportsByBrokerId,
+      long nowNanos) {
     if (lastCheckNanos != null
         && nowNanos - lastCheckNanos < Math.min(Timing.POLL_INTERVAL_NANOS, delayNanos / 4)) {
       return List.of();
@@ -78,8 +83,9 @@ final class ReplicaRepair {
     downIds.forEach(brokerId -> downSinceNanos.putIfAbsent(brokerId, nowNanos));
     updateSuspension(downIds, getMaxDownCount(image));
     for (int brokerId : isSuspended ? List.<Integer>of() : downIds) {
-      if (nowNanos - downSinceNanos.getOrDefault(brokerId, nowNanos) >= delayNanos) {
-        List<MetadataRecord> records = planRepair(image, placer, brokerId);
+      if (nowNanos - downSinceNanos.getOrDefault(brokerId, nowNanos) >= delayNanos
+          && image.getBrokerConfigs().getValue(brokerId, BrokerConfigs.REPAIR_ENABLED)) {
+        List<MetadataRecord> records = planRepair(image, placer, reportsByBrokerId, brokerId);
         if (!records.isEmpty()) {
           LOG.warn(
               "Rebuilding {} replicas of broker {} on other brokers: it has been down for longer than {}={}",
@@ -111,23 +117,20 @@ final class ReplicaRepair {
   }
 
   private static List<Integer> listDownBrokers(ClusterImage image) {
-    return image.listReplicaHolders().stream()
-        .filter(
-            brokerId ->
-                isDown(image, brokerId)
-                    && image.getBrokerConfigs().getValue(brokerId, BrokerConfigs.REPAIR_ENABLED))
-        .toList();
+    return image.listReplicaHolders().stream().filter(brokerId -> isDown(image, brokerId)).toList();
   }
 
   private static List<MetadataRecord> planRepair(
-      ClusterImage image, ReplicaPlacer placer, int brokerId) {
+      ClusterImage image,
+      ReplicaPlacer placer,
+      Map<Integer, LoadReport> reportsByBrokerId,
+      int brokerId) {
     List<PartitionId> partitionIds = new ArrayList<>();
     List<PartitionState> states = new ArrayList<>();
     for (PartitionId partitionId : image.listPartitionsOfBroker(brokerId)) {
       PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
       // Without a leader there is nothing to copy from.
       if (state.leaderId() != PartitionState.NO_LEADER
-          && states.size() < MAX_MOVE_COUNT
           && state.replicas().length < PartitionState.MAX_REPLICA_COUNT
           && (state.computeMask(state.getTargetReplicas()) & state.getReplicaBit(brokerId)) != 0) {
         partitionIds.add(partitionId);
@@ -141,13 +144,16 @@ final class ReplicaRepair {
               image,
               brokerId,
               states.stream().map(PartitionState::getTargetReplicas).toList(),
+              new ReportedSpace(image, reportsByBrokerId, partitionIds),
               TOLERANCE);
       for (int index = 0; index < states.size(); index++) {
         ChangeReplicas change =
             ReplicaChanges.planStart(
                 partitionIds.get(index), states.get(index), targets.get(index));
-        if (change != null) {
+        if (change != null && records.size() < MAX_MOVE_COUNT) {
           records.add(change);
+        } else if (change != null) {
+          placer.movePartition(targets.get(index), states.get(index).getTargetReplicas());
         }
       }
     }

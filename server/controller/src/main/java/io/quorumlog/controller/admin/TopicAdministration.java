@@ -37,6 +37,7 @@ import io.quorumlog.protocol.admin.AdminRequest.TopicGrowth;
 import io.quorumlog.protocol.admin.AdminResponse;
 import io.quorumlog.protocol.admin.TopicResult;
 import io.quorumlog.protocol.admin.TopicResult.CreatedTopic;
+import io.quorumlog.protocol.load.LoadReport;
 import io.quorumlog.raft.Voter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -159,8 +160,9 @@ public final class TopicAdministration implements AdminOperations {
   }
 
   @Override
-  public List<MetadataRecord> planRepairs(ClusterImage image, long nowNanos) {
-    return repair.planBatch(image, placer, nowNanos);
+  public List<MetadataRecord> planRepairs(
+      ClusterImage image, Map<Integer, LoadReport> reportsByBrokerId, long nowNanos) {
+    return repair.planBatch(image, placer, reportsByBrokerId, nowNanos);
   }
 
   @Override

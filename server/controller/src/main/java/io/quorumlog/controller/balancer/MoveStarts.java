@@ -34,6 +34,7 @@ public final class MoveStarts {
           && state != null
           && !isManual(topic)
           && isSettled(state)
+          && !image.getFullBrokerIds().contains(move.replicas()[0])
           && Arrays.equals(state.replicas(), move.previousReplicas())
           && Arrays.stream(move.listReceiverIds())
               .allMatch(brokerId -> canReceive(image, brokerId))) {
@@ -72,6 +73,7 @@ public final class MoveStarts {
     BrokerRegistration broker = image.getBroker(brokerId);
     return broker != null
         && broker.state() == BrokerRegistration.State.ACTIVE
+        && !image.getFullBrokerIds().contains(brokerId)
         && !image.getBrokerConfigs().getValue(brokerId, BrokerConfigs.CORDONED);
   }
 }

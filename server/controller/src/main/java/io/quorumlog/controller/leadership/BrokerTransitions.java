@@ -55,7 +55,7 @@ public final class BrokerTransitions {
     this.removals = removals;
     this.image = image;
     this.batch = new ChangeBatch(image);
-    this.selector = new LeaderSelector(leaderCounts);
+    this.selector = new LeaderSelector(image, leaderCounts);
     for (BrokerRegistration broker : image.getBrokers()) {
       if (broker.state() == State.ACTIVE) {
         activeBrokerIds.add(broker.brokerId());

@@ -31,7 +31,7 @@ public final class IsrChanges {
   public IsrChanges(ClusterImage image, IntUnaryOperator leaderCounts) {
     this.image = image;
     this.batch = new ChangeBatch(image);
-    this.selector = new LeaderSelector(leaderCounts);
+    this.selector = new LeaderSelector(image, leaderCounts);
   }
 
   /**

@@ -1,15 +1,21 @@
 package io.quorumlog.controller.leadership;
 
+import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 
 /**
- * Chooses the least loaded candidate, counting the leaderships that it has handed out itself.
- * Serves one batch.
+ * Chooses the least loaded candidate, counting the leaderships that it has handed out itself. A
+ * broker that refuses producers ranks behind those that accept them. Serves one batch.
  */
 final class LeaderSelector {
+  /** Exceeds any real count, and stays below the one with which callers rank a suspected broker. */
+  private static final int FULL_DISK_PENALTY = Integer.MAX_VALUE / 4;
+
+  private final Set<Integer> fullBrokerIds;
   private final IntUnaryOperator leaderCounts;
   private final Map<Integer, Integer> addedCounts = new HashMap<>();
 
@@ -17,7 +23,8 @@ final class LeaderSelector {
    * Starts from {@code leaderCounts}, which maps a broker id to the number of partitions that it
    * leads.
    */
-  LeaderSelector(IntUnaryOperator leaderCounts) {
+  LeaderSelector(ClusterImage image, IntUnaryOperator leaderCounts) {
+    this.fullBrokerIds = image.getFullBrokerIds();
     this.leaderCounts = leaderCounts;
   }
 
@@ -28,7 +35,10 @@ final class LeaderSelector {
     int leaderId = PartitionState.NO_LEADER;
     int lowestCount = Integer.MAX_VALUE;
     for (int brokerId : state.selectReplicas(candidateMask)) {
-      int leaderCount = leaderCounts.applyAsInt(brokerId) + addedCounts.getOrDefault(brokerId, 0);
+      int leaderCount =
+          leaderCounts.applyAsInt(brokerId)
+              + addedCounts.getOrDefault(brokerId, 0)
+              + (fullBrokerIds.contains(brokerId) ? FULL_DISK_PENALTY : 0);
       if (leaderCount < lowestCount) {
         leaderId = brokerId;
         lowestCount = leaderCount;

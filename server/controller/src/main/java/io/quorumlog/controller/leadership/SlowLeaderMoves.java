@@ -10,7 +10,10 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
-/** Moves leaderships from slow brokers to other ISR members. The new leaders shrink the ISRs. */
+/**
+ * Moves leaderships from slow or full brokers to other ISR members. The new leaders shrink the
+ * ISRs.
+ */
 public final class SlowLeaderMoves {
   private SlowLeaderMoves() {}
 
@@ -26,18 +29,49 @@ public final class SlowLeaderMoves {
       Set<Integer> slowBrokerIds,
       IntUnaryOperator leaderCounts,
       IntPredicate hasSpareCapacity) {
+    return planMoves(
+        image,
+        slowBrokerIds,
+        brokerId -> !slowBrokerIds.contains(brokerId),
+        leaderCounts,
+        hasSpareCapacity);
+  }
+
+  /**
+   * Plans the moves off {@code sourceIds}, which are full. A slow leader is better than one that
+   * refuses producers.
+   */
+  public static List<MetadataRecord> planFullDiskBatch(
+      ClusterImage image, Set<Integer> sourceIds, IntUnaryOperator leaderCounts) {
+    return planMoves(
+        image,
+        sourceIds,
+        _ -> true,
+        leaderCounts,
+        brokerId -> !image.getSlowBrokerIds().contains(brokerId));
+  }
+
+  private static List<MetadataRecord> planMoves(
+      ClusterImage image,
+      Set<Integer> sourceIds,
+      IntPredicate isCandidate,
+      IntUnaryOperator leaderCounts,
+      IntPredicate isPreferred) {
     ChangeBatch batch = new ChangeBatch(image);
-    LeaderSelector selector = new LeaderSelector(leaderCounts);
-    for (int brokerId : slowBrokerIds) {
+    LeaderSelector selector = new LeaderSelector(image, leaderCounts);
+    for (int brokerId : sourceIds) {
       if (leaderCounts.applyAsInt(brokerId) == 0) {
         continue;
       }
       for (PartitionId partitionId : image.listPartitionsOfBroker(brokerId)) {
         PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
         int candidateMask =
-            selectIsrMembers(state, replicaId -> !slowBrokerIds.contains(replicaId));
+            selectIsrMembers(
+                state,
+                replicaId ->
+                    isCandidate.test(replicaId) && !image.getFullBrokerIds().contains(replicaId));
         if (state.leaderId() == brokerId && candidateMask != 0) {
-          int preferredMask = candidateMask & selectIsrMembers(state, hasSpareCapacity);
+          int preferredMask = candidateMask & selectIsrMembers(state, isPreferred);
           int leaderId =
               selector.selectLeader(state, preferredMask == 0 ? candidateMask : preferredMask);
           batch.addIsrChange(partitionId, state, leaderId, state.isrMask());

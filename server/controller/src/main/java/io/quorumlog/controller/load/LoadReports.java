@@ -10,6 +10,7 @@ import io.quorumlog.runtime.Service;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Keeps the latest {@link LoadReport} of each broker, on the active controller and on standbys. */
 public final class LoadReports {
@@ -19,6 +20,7 @@ public final class LoadReports {
   private final EventLoop loop;
   private final long maxAgeNanos;
   private final Map<Integer, Received> reportsByBrokerId = new TreeMap<>();
+  private volatile Map<Integer, LoadReport> latestReports = Map.of();
 
   public LoadReports(EventLoop loop, Settings settings) {
     this.loop = loop;
@@ -37,6 +39,11 @@ public final class LoadReports {
     return reportsByBrokerId.values().stream().map(Received::report).toList();
   }
 
+  /** Returns the reports that were current when the last one arrived, by broker id. Thread-safe. */
+  public Map<Integer, LoadReport> getLatestReports() {
+    return latestReports;
+  }
+
   private final class ReportHandler implements ConnectionHandler {
     private final Connection connection;
 
@@ -48,6 +55,8 @@ public final class LoadReports {
     public void handleFrame(ByteBuf frame) {
       LoadReport report = LoadReport.CODEC.decodeFully(frame);
       reportsByBrokerId.put(report.brokerId(), new Received(report, loop.getNanos()));
+      latestReports =
+          listReports().stream().collect(Collectors.toMap(LoadReport::brokerId, latest -> latest));
       if (connection.isWritable()) {
         connection.sendFrame(output -> output.writeByte(0));
       }

@@ -33,6 +33,15 @@ public final class Cells {
   public static List<BrokerLocation> listLocations(ClusterImage image, int cellSize) {
     BrokerConfigs configs = image.getBrokerConfigs();
     List<BrokerLocation> locations = new ArrayList<>();
+    // Topics can still be created while no usable broker has space.
+    Set<Integer> avoidedIds =
+        image.getBrokers().stream()
+                .anyMatch(
+                    broker ->
+                        isUsable(configs, broker)
+                            && !image.getFullBrokerIds().contains(broker.brokerId()))
+            ? image.getFullBrokerIds()
+            : Set.of();
     for (BrokerRegistration broker : image.getBrokers()) {
       locations.add(
           new BrokerLocation(
@@ -40,8 +49,7 @@ public final class Cells {
               broker.rack(),
               broker.internalEndpoint().host(),
               configs.getValue(broker.brokerId(), BrokerConfigs.CELL),
-              broker.state() == BrokerRegistration.State.ACTIVE
-                  && !configs.getValue(broker.brokerId(), BrokerConfigs.CORDONED)));
+              isUsable(configs, broker) && !avoidedIds.contains(broker.brokerId())));
     }
     return assignCells(locations, () -> Set.copyOf(image.listReplicaHolders()), cellSize);
   }
@@ -184,5 +192,10 @@ public final class Cells {
 
   private static int countCells(int brokerCount, int cellSize) {
     return Math.round((float) brokerCount / cellSize);
+  }
+
+  private static boolean isUsable(BrokerConfigs configs, BrokerRegistration broker) {
+    return broker.state() == BrokerRegistration.State.ACTIVE
+        && !configs.getValue(broker.brokerId(), BrokerConfigs.CORDONED);
   }
 }

@@ -28,6 +28,8 @@ final class CopysetTransfers {
 
   private final List<int[]> assignments;
   private final PlacementLoad load;
+  private final CopySpace space;
+  private final Map<Integer, Long> copiedBytesByBrokerId = new HashMap<>();
   private final ReplicaQuotas quotas;
   private final Map<Integer, BrokerLocation> locationsById = new TreeMap<>();
   private final List<BrokerLocation> receivers;
@@ -50,7 +52,12 @@ final class CopysetTransfers {
    *     corrected
    */
   CopysetTransfers(List<BrokerLocation> brokers, List<int[]> assignments, double tolerance) {
-    this(brokers, assignments, PlacementLoad.countPartitions(assignments), tolerance);
+    this(
+        brokers,
+        assignments,
+        PlacementLoad.countPartitions(assignments),
+        CopySpace.UNLIMITED,
+        tolerance);
   }
 
   /**
@@ -58,7 +65,12 @@ final class CopysetTransfers {
    * load}.
    */
   CopysetTransfers(
-      List<BrokerLocation> brokers, List<int[]> assignments, PlacementLoad load, double tolerance) {
+      List<BrokerLocation> brokers,
+      List<int[]> assignments,
+      PlacementLoad load,
+      CopySpace space,
+      double tolerance) {
+    this.space = space;
     this.assignments = new ArrayList<>(assignments);
     this.load = load;
     brokers.forEach(broker -> locationsById.put(broker.brokerId(), broker));
@@ -147,13 +159,15 @@ final class CopysetTransfers {
    * is one.
    */
   private boolean replaceMember(Copyset copyset, int sourceId, long penaltyLimit) {
+    long minSizeBytes =
+        copyset.partitionIndexes.stream().mapToLong(space::getSizeBytes).min().orElse(0);
     BrokerLocation receiver =
         receivers.stream()
             .filter(
                 broker ->
                     !copyset.brokerIds.contains(broker.brokerId())
                         && computePenalty(broker, copyset, sourceId) < penaltyLimit)
-            .min(
+            .sorted(
                 Comparator.<BrokerLocation>comparingLong(
                         broker -> computePenalty(broker, copyset, sourceId))
                     .thenComparingInt(broker -> countOtherCells(broker, copyset, sourceId))
@@ -165,10 +179,13 @@ final class CopysetTransfers {
                                 : 0)
                     .thenComparingInt(broker -> countNewPeers(broker.brokerId(), copyset, sourceId))
                     .thenComparingDouble(broker -> getExcess(broker.brokerId())))
+            .filter(broker -> getAvailableBytes(broker.brokerId()) >= minSizeBytes)
+            .findFirst()
             .orElse(null);
     if (receiver == null) {
       return false;
     }
+    List<Integer> oversizedIndexes = removeOversizedPartitions(copyset, receiver.brokerId());
     int freeReplicaCount = getFreeReplicaCount(receiver.brokerId());
     int partitionCount =
         freeReplicaCount > 0 ? freeReplicaCount : Math.ceilDiv(copyset.partitionIndexes.size(), 4);
@@ -178,7 +195,33 @@ final class CopysetTransfers {
             sourceId,
             receiver.brokerId(),
             Math.min(partitionCount, copyset.partitionIndexes.size())));
+    copyset.partitionIndexes.addAll(oversizedIndexes);
     return true;
+  }
+
+  /**
+   * Leaves in {@code copyset} only partitions that together fit on {@code receiverId}, and returns
+   * the others.
+   */
+  private List<Integer> removeOversizedPartitions(Copyset copyset, int receiverId) {
+    List<Integer> candidates = List.copyOf(copyset.partitionIndexes);
+    copyset.partitionIndexes.clear();
+    List<Integer> oversizedIndexes = new ArrayList<>();
+    long availableBytes = getAvailableBytes(receiverId);
+    for (int partitionIndex : candidates) {
+      long sizeBytes = space.getSizeBytes(partitionIndex);
+      if (sizeBytes <= availableBytes) {
+        availableBytes -= sizeBytes;
+        copyset.partitionIndexes.add(partitionIndex);
+      } else {
+        oversizedIndexes.add(partitionIndex);
+      }
+    }
+    return oversizedIndexes;
+  }
+
+  private long getAvailableBytes(int brokerId) {
+    return space.getAvailableBytes(brokerId) - copiedBytesByBrokerId.getOrDefault(brokerId, 0L);
   }
 
   /**
@@ -268,6 +311,8 @@ final class CopysetTransfers {
               .toArray();
       assignments.set(partitionIndex, replicas);
       load.movePartition(previous, replicas);
+      copiedBytesByBrokerId.merge(
+          transfer.receiverId, space.getSizeBytes(partitionIndex), Long::sum);
       findOrCreateCopyset(replicas).partitionIndexes.add(partitionIndex);
     }
   }

@@ -138,10 +138,14 @@ public final class ReplicaPlacer {
    * another broker can take over. The moves are counted here.
    */
   public List<int[]> drainBroker(
-      ClusterImage currentImage, int brokerId, List<int[]> assignments, double tolerance) {
+      ClusterImage currentImage,
+      int brokerId,
+      List<int[]> assignments,
+      CopySpace space,
+      double tolerance) {
     startRequest(currentImage, 0);
     copysets = new Copysets(brokers, config.peerCount(), load);
-    var transfers = new CopysetTransfers(registeredBrokers, assignments, load, tolerance);
+    var transfers = new CopysetTransfers(registeredBrokers, assignments, load, space, tolerance);
     transfers.drainBroker(brokerId);
     return transfers.getAssignments();
   }

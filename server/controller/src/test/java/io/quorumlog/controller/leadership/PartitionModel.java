@@ -275,6 +275,7 @@ final class PartitionModel {
                             broker.getDisk().walPosition(),
                             false,
                             false,
+                            false,
                             new LivenessMessage.Timing(0, 0, 0, 0, 0, 0, 0),
                             List.of())));
     applyRecords(PositionCheckpoint.planBatch(image, tracker, heartbeats, 0));

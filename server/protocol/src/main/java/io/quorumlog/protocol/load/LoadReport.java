@@ -13,6 +13,7 @@ import java.util.UUID;
  * io.quorumlog.runtime.Service#LOAD_REPORT}. A lost report is not repeated.
  *
  * @param loopCpuNanos the CPU time of the broker's event loop, or 0 if it had no client traffic
+ * @param freeDiskBytes how much more the copies of moved replicas may store
  * @param topics the led partitions that had traffic or hold records
  * @param clients the busiest clients
  */

@@ -184,6 +184,11 @@ public final class ReplicaManager implements Replicas {
   }
 
   @Override
+  public boolean isDiskNearlyFull() {
+    return environment.store().isDiskNearlyFull();
+  }
+
+  @Override
   public long getSyncStallNanos() {
     return environment.store().getSyncStallNanos();
   }

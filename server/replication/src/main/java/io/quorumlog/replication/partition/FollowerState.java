@@ -2,12 +2,14 @@ package io.quorumlog.replication.partition;
 
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.link.AppendEntry;
 import io.quorumlog.replication.link.ControlMessage;
 import io.quorumlog.replication.link.PeerLink;
 import io.quorumlog.replication.link.ReceiveSession;
 import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.storage.ReadableLog;
 import org.jspecify.annotations.Nullable;
 
 /** The follower's side of a session: truncates as the leader's epochs require, then appends. */
@@ -141,7 +143,14 @@ final class FollowerState implements ReceiveSession {
       replica.refuseLeader(defect);
       return;
     }
-    if (environment.store().isDiskFull()
+    boolean isPausedCopy = environment.store().getCopyHeadroomBytes() == 0 && isUnfinishedCopy();
+    if (isPausedCopy && environment.store().isDiskNearlyFull() && log.getSizeBytes() > 0) {
+      // The replicas that are in sync need the space, and the leader has these records.
+      environment.runtime().countEvent("replication.unfinished_copy_discarded");
+      discardLog(entry.startOffset);
+      return;
+    }
+    if ((isPausedCopy || environment.store().isDiskFull())
         && (entry.batches.isReadable() || log.getEndOffset() < entry.highWatermark)) {
       // Each new session repeats the start offset, so retention frees space outside the ISR too.
       applyOffsets(entry);
@@ -185,6 +194,18 @@ final class FollowerState implements ReceiveSession {
   }
 
   /** Empties the log and ends the session, so that the leader starts another. */
+  /**
+   * Returns whether a reassignment has added this replica, and it has never acknowledged a write.
+   */
+  private boolean isUnfinishedCopy() {
+    PartitionState state = replica.getState();
+    return log.getCaughtUpEpoch() == ReadableLog.NO_EPOCH
+        && (state.getAddedMask()
+                & ~(state.isrMask() | state.elrMask() | state.unverifiedMask())
+                & state.getReplicaBit(environment.brokerId()))
+            != 0;
+  }
+
   private void discardLog(long startOffset) {
     // The first reset drops the caught-up epoch, which an empty log must not claim.
     log.resetTo(startOffset);

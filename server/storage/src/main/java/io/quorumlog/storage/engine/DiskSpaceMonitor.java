@@ -93,8 +93,8 @@ final class DiskSpaceMonitor {
     isClosed = true;
   }
 
-  long getFreeBytes() {
-    return freeBytes;
+  long getCopyHeadroomBytes() {
+    return Math.max(0, getHeadroomBytes() - minFreeBytes / 2);
   }
 
   private void pollUsableBytes() {
@@ -119,7 +119,7 @@ final class DiskSpaceMonitor {
     isFull = freeBytes < minFreeBytes / 4 * 3;
     isPolling = false;
     lastPollNanos = loop.getNanos();
-    if (isNearlyFull && !isTimerPending) {
+    if (getCopyHeadroomBytes() == 0 && !isTimerPending) {
       isTimerPending = true;
       loop.schedule(
           Timing.POLL_INTERVAL_NANOS,

@@ -269,8 +269,8 @@ public final class WalLogStore implements LogStore {
   }
 
   @Override
-  public long getFreeBytes() {
-    return diskSpace.getFreeBytes();
+  public long getCopyHeadroomBytes() {
+    return diskSpace.getCopyHeadroomBytes();
   }
 
   @Override

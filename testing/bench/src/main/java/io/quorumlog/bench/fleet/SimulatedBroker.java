@@ -105,6 +105,7 @@ final class SimulatedBroker {
               /* walPosition= */ 0,
               /* requestsUnfencing= */ isRegistered,
               /* stalled= */ false,
+              /* isDiskNearlyFull= */ false,
               TIMING,
               List.of());
       heartbeats.sendMessage(LivenessMessage.CODEC, heartbeat);

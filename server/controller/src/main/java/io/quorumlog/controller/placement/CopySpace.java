@@ -1,0 +1,28 @@
+package io.quorumlog.controller.placement;
+
+/**
+ * The disk space of the brokers that may receive replicas. Partitions are given by their index in
+ * the plan.
+ */
+public interface CopySpace {
+  /** The space of a plan that knows no sizes. */
+  CopySpace UNLIMITED =
+      new CopySpace() {
+        @Override
+        public long getSizeBytes(int partitionIndex) {
+          return 0;
+        }
+
+        @Override
+        public long getAvailableBytes(int brokerId) {
+          return Long.MAX_VALUE;
+        }
+      };
+
+  long getSizeBytes(int partitionIndex);
+
+  /**
+   * Returns how much the plan may copy to {@code brokerId}. A negative value excludes the broker.
+   */
+  long getAvailableBytes(int brokerId);
+}
