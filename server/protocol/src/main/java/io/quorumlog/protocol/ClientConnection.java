@@ -405,8 +405,8 @@ final class ClientConnection implements ConnectionHandler {
   }
 
   private void startWaitingRequests() {
-    while (acceptsRequest() && order.pollStartableFrame() instanceof ByteBuf frame) {
-      startRequest(frame);
+    while (acceptsRequest() && order.hasStartableFrame()) {
+      startRequest(order.removeFrame());
     }
     startScheduled = false;
     if (drainTimer != null && order.getWaitingCount() == 0) {

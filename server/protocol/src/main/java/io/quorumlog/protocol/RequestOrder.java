@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the requests of one connection take effect in their order. A request starts once all
@@ -44,10 +43,8 @@ final class RequestOrder {
     return !waitingFrames.isEmpty() && permitsStart(waitingFrames.getFirst());
   }
 
-  @Nullable ByteBuf pollStartableFrame() {
-    if (!hasStartableFrame()) {
-      return null;
-    }
+  /** Requires {@link #hasStartableFrame}. */
+  ByteBuf removeFrame() {
     waitingBytes -= waitingFrames.getFirst().readableBytes() + FRAME_OVERHEAD_BYTES;
     return waitingFrames.removeFirst();
   }
