@@ -1,7 +1,6 @@
 package io.quorumlog.controllerclient;
 
 import io.netty.buffer.ByteBuf;
-import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.message.ControllerRequest;
@@ -105,12 +104,12 @@ final class ControllerChannel implements ConnectionHandler {
     return pendingRequests.size();
   }
 
-  /** Called periodically, with the addresses of all controllers that answer heartbeats. */
-  void setControllers(@Nullable ControllerRoute newRoute, List<Endpoint> connectedEndpoints) {
+  /** Called periodically, with all controllers that answer heartbeats. */
+  void setControllers(@Nullable ControllerRoute newRoute, List<ControllerRoute.Hop> connectedHops) {
     boolean keepsConnection = keepsConnection(newRoute);
     route = newRoute;
     if (keepsConnection) {
-      standbys.setEndpoints(connectedEndpoints, hop == null ? null : hop.endpoint());
+      standbys.setControllers(connectedHops, hop);
     } else {
       timeoutCount = 0;
       closeConnection();
@@ -166,10 +165,11 @@ final class ControllerChannel implements ConnectionHandler {
     // Each new connection tries the next relay.
     hop = route.hops().get((int) (++connectionNumber % route.hops().size()));
     if (hop.controllerId() == route.leaderId()) {
-      connection = standbys.takeConnection(hop.endpoint());
+      connection = standbys.takeConnection(hop);
     } else {
       runtime.countEvent("session.relay_opened");
-      connection = loop.getNetwork().connect(hop.endpoint(), Service.RELAY, this);
+      connection =
+          loop.getNetwork().connect(hop.controllerId(), hop.endpoint(), Service.RELAY, this);
       connection.sendMessage(
           RelayRequest.CODEC, new RelayRequest(route.leaderId(), Service.CONTROLLER));
     }

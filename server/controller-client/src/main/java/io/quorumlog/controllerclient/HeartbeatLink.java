@@ -58,7 +58,8 @@ final class HeartbeatLink implements ConnectionHandler {
       clearConnection();
     }
     if (connection == null) {
-      connection = loop.getNetwork().connect(hop.endpoint(), Service.HEARTBEAT, this);
+      connection =
+          loop.getNetwork().connect(hop.controllerId(), hop.endpoint(), Service.HEARTBEAT, this);
     }
     if (unansweredSinceNanos == 0) {
       unansweredSinceNanos = nowNanos;

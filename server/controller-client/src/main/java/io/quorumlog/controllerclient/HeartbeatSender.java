@@ -124,7 +124,7 @@ final class HeartbeatSender {
   }
 
   private boolean isMajorityConnected() {
-    return 2 * view.connectedEndpoints().size() > links.size();
+    return 2 * view.connectedHops().size() > links.size();
   }
 
   /** Returns whether {@code link} is an open one to a standby, while the active one answers. */

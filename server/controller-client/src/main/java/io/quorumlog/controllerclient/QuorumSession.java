@@ -349,7 +349,7 @@ public final class QuorumSession implements ControllerSession {
     if (!view.clockOriginsMillis().isEmpty()) {
       clockOriginsMillis = view.clockOriginsMillis();
     }
-    channel.setControllers(view.route(), view.connectedEndpoints());
+    channel.setControllers(view.route(), view.connectedHops());
     view.commitOffsets().forEach(observer::handleCommitHint);
   }
 

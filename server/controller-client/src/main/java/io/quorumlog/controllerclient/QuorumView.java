@@ -1,6 +1,5 @@
 package io.quorumlog.controllerclient;
 
-import io.quorumlog.common.Endpoint;
 import io.quorumlog.controllerclient.message.ControllerStatus;
 import io.quorumlog.raft.Voter;
 import java.util.ArrayList;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 record QuorumView(
     @Nullable ControllerRoute route,
-    List<Endpoint> connectedEndpoints,
+    List<ControllerRoute.Hop> connectedHops,
     boolean isQuorumReachable,
     Map<Integer, Long> commitOffsets,
     List<Long> clockOriginsMillis) {
@@ -28,7 +27,7 @@ record QuorumView(
   /** A link counts as responsive if its controller has answered since {@code sinceNanos}. */
   static QuorumView computeView(List<HeartbeatLink> links, long sinceNanos) {
     ControllerRoute route = null;
-    List<Endpoint> connectedEndpoints = new ArrayList<>();
+    List<ControllerRoute.Hop> connectedHops = new ArrayList<>();
     boolean isQuorumReachable = false;
     Map<Integer, Long> commitOffsets = new TreeMap<>();
     List<Long> clockOriginsMillis = new ArrayList<>();
@@ -37,7 +36,7 @@ record QuorumView(
       if (status == null) {
         continue;
       }
-      connectedEndpoints.add(link.getHop().endpoint());
+      connectedHops.add(link.getHop());
       commitOffsets.put(link.getHop().controllerId(), status.commitOffset());
       clockOriginsMillis.add(link.getClockOriginMillis(status));
       isQuorumReachable |=
@@ -49,7 +48,7 @@ record QuorumView(
       }
     }
     return new QuorumView(
-        route, connectedEndpoints, isQuorumReachable, commitOffsets, clockOriginsMillis);
+        route, connectedHops, isQuorumReachable, commitOffsets, clockOriginsMillis);
   }
 
   /**

@@ -1,7 +1,7 @@
 package io.quorumlog.controllerclient;
 
 import io.netty.buffer.ByteBuf;
-import io.quorumlog.common.Endpoint;
+import io.quorumlog.controllerclient.ControllerRoute.Hop;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.Network;
@@ -26,31 +26,31 @@ final class StandbyConnections {
   }
 
   /**
-   * Connects to {@code endpoints} except the active one, and disconnects from all others. An idle
+   * Connects to {@code hops} except the active one, and disconnects from all others. An idle
    * connection would not notice that its controller has lost power.
    */
-  void setEndpoints(List<Endpoint> endpoints, @Nullable Endpoint activeEndpoint) {
-    standbys.removeIf(standby -> standby.closeUnlessListed(endpoints));
-    for (Endpoint endpoint : endpoints) {
-      if (!endpoint.equals(activeEndpoint) && findStandby(endpoint) == null) {
-        standbys.add(new Standby(endpoint));
+  void setControllers(List<Hop> hops, @Nullable Hop activeHop) {
+    standbys.removeIf(standby -> standby.closeUnlessListed(hops));
+    for (Hop hop : hops) {
+      if (!hop.equals(activeHop) && findStandby(hop) == null) {
+        standbys.add(new Standby(hop));
       }
     }
   }
 
   /** Returns a connection that has carried no request, and opens one if there is none. */
-  Connection takeConnection(Endpoint endpoint) {
-    Standby standby = findStandby(endpoint);
+  Connection takeConnection(Hop hop) {
+    Standby standby = findStandby(hop);
     if (standby == null) {
-      return network.connect(endpoint, Service.CONTROLLER, owner);
+      return network.connect(hop.controllerId(), hop.endpoint(), Service.CONTROLLER, owner);
     }
     standbys.remove(standby);
     return standby.connection;
   }
 
-  private @Nullable Standby findStandby(Endpoint endpoint) {
+  private @Nullable Standby findStandby(Hop hop) {
     for (Standby standby : standbys) {
-      if (standby.endpoint.equals(endpoint)) {
+      if (standby.hop.equals(hop)) {
         return standby;
       }
     }
@@ -58,16 +58,17 @@ final class StandbyConnections {
   }
 
   private final class Standby implements ConnectionHandler {
-    final Endpoint endpoint;
+    final Hop hop;
     final Connection connection;
 
-    Standby(Endpoint endpoint) {
-      this.endpoint = endpoint;
-      this.connection = network.connect(endpoint, Service.CONTROLLER, this);
+    Standby(Hop hop) {
+      this.hop = hop;
+      this.connection =
+          network.connect(hop.controllerId(), hop.endpoint(), Service.CONTROLLER, this);
     }
 
-    boolean closeUnlessListed(List<Endpoint> endpoints) {
-      boolean isObsolete = !endpoints.contains(endpoint);
+    boolean closeUnlessListed(List<Hop> hops) {
+      boolean isObsolete = !hops.contains(hop);
       if (isObsolete) {
         connection.close();
       }

@@ -50,6 +50,7 @@ final class SimulatedNode {
     this.isVoter = isVoter;
     checker = quorum.checker;
     machine = quorum.simulator.addMachine(quorum.getHost(nodeId));
+    machine.setNodeId(nodeId);
   }
 
   void startProcess() {

@@ -115,6 +115,7 @@ class MalformedInputTest {
               peerLoop
                   .getNetwork()
                   .connect(
+                      /* nodeId= */ 1,
                       cluster.getMachine(1).getInternalEndpoint(),
                       Service.REPLICATION,
                       new DiscardingHandler());

@@ -10,7 +10,10 @@ import io.quorumlog.common.wire.MalformedMessageException;
 public interface ConnectionHandler {
   /** Why a connection ended. */
   enum CloseReason {
-    /** Nothing listens on the port. This indicates that the peer's process is dead. */
+    /**
+     * Nothing listens on the port, or another node does. This indicates that the peer's process is
+     * dead.
+     */
     REFUSED,
     /** The peer closed or reset the connection, or does not serve that {@link Service}. */
     CLOSED_BY_PEER,

@@ -42,11 +42,12 @@ public interface Network {
   Listener serve(Service service, Function<Connection, ConnectionHandler> acceptor);
 
   /**
-   * Opens a connection to another node's internal port. Frames may be sent at once, and leave when
-   * the peer has accepted the handshake. There is no connect timeout: the caller closes a
-   * connection that takes too long. No callback runs before this method returns.
+   * Opens a connection to the internal port of {@code nodeId}. Another node at {@code endpoint}
+   * refuses it, so an outdated DNS record cannot lead to the wrong one. Frames may be sent at once,
+   * and leave when the peer has accepted the handshake. There is no connect timeout: the caller
+   * closes a connection that takes too long. No callback runs before this method returns.
    */
-  Connection connect(Endpoint endpoint, Service service, ConnectionHandler handler);
+  Connection connect(int nodeId, Endpoint endpoint, Service service, ConnectionHandler handler);
 
   /** A source of inbound connections. */
   interface Listener {

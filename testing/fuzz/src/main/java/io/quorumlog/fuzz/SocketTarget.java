@@ -52,7 +52,7 @@ final class SocketTarget implements Target {
           SystemRuntime.open(
               dataDirectory,
               endpoint,
-              NetworkSecurity.createWithoutTls(List.of(SECRET), endpoint),
+              NetworkSecurity.createWithoutTls(List.of(SECRET), /* nodeId= */ 1, endpoint),
               haltCause::set);
       dataDirectory.toFile().deleteOnExit();
       try (Stream<Path> files = Files.list(dataDirectory)) {
@@ -87,6 +87,7 @@ final class SocketTarget implements Target {
               new ClusterSecret(SECRET),
               new SecureRandom(),
               Service.RAFT,
+              /* nodeId= */ 1,
               new Endpoint(LOOPBACK_HOST, port),
               (InetSocketAddress) socket.getRemoteSocketAddress());
       if (changesHandshake && input.readOneIn(2)) {

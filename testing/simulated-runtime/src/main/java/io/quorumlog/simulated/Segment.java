@@ -7,9 +7,10 @@ import org.jspecify.annotations.Nullable;
 /** What one end of a simulated connection sends to the other. */
 sealed interface Segment {
   /**
-   * A connection request for {@code service}, or for the client port {@code port} if it is null.
+   * A connection request for {@code service} of {@code nodeId}, or for the client port {@code port}
+   * if it is null.
    */
-  record Connect(int port, @Nullable Service service) implements Segment {}
+  record Connect(int nodeId, int port, @Nullable Service service) implements Segment {}
 
   record Accept() implements Segment {}
 

@@ -55,6 +55,7 @@ final class SimulatedConnection implements Connection {
   /** Connects to {@code service}, or to a client port if it is null. */
   static Connection connect(
       SimulatedEventLoop loop,
+      int nodeId,
       Endpoint endpoint,
       @Nullable Service service,
       ConnectionHandler handler) {
@@ -64,7 +65,7 @@ final class SimulatedConnection implements Connection {
     local.handler = handler;
     local.initiator = true;
     local.attachTo(loop);
-    SimulatedMachine target = simulator.getNetwork().findMachine(endpoint.host());
+    SimulatedMachine target = simulator.getNetwork().resolveHost(endpoint.host());
     if (target == null || !loop.process.isAlive()) {
       local.failWith(CloseReason.ERROR);
       return local;
@@ -76,7 +77,7 @@ final class SimulatedConnection implements Connection {
     remote.peer = local;
     local.output = new SegmentStream(simulator, source, target, remote);
     remote.output = new SegmentStream(simulator, target, source, local);
-    local.sendSegment(new Segment.Connect(endpoint.port(), service));
+    local.sendSegment(new Segment.Connect(nodeId, endpoint.port(), service));
     return local;
   }
 
@@ -182,7 +183,10 @@ final class SimulatedConnection implements Connection {
 
   private boolean bindListener(Segment.Connect request) {
     SimulatedProcess process =
-        simulator.getNetwork().isRejected(remoteHost, machine) ? null : machine.getProcess();
+        simulator.getNetwork().isRejected(remoteHost, machine)
+                || (request.service() != null && !machine.acceptsNodeId(request.nodeId()))
+            ? null
+            : machine.getProcess();
     if (process != null) {
       binding =
           request.service() == null

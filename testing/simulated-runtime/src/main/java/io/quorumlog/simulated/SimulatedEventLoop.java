@@ -109,13 +109,14 @@ public final class SimulatedEventLoop implements EventLoop, Network {
   }
 
   @Override
-  public Connection connect(Endpoint endpoint, Service service, ConnectionHandler handler) {
-    return SimulatedConnection.connect(this, endpoint, service, handler);
+  public Connection connect(
+      int nodeId, Endpoint endpoint, Service service, ConnectionHandler handler) {
+    return SimulatedConnection.connect(this, nodeId, endpoint, service, handler);
   }
 
   /** Connects to a port opened by {@link #listenForClients}, as a Kafka client does. */
   public Connection connectAsClient(Endpoint endpoint, ConnectionHandler handler) {
-    return SimulatedConnection.connect(this, endpoint, null, handler);
+    return SimulatedConnection.connect(this, /* nodeId= */ -1, endpoint, null, handler);
   }
 
   /** Queues a network callback. Must be followed by {@link #wakeNow} or {@link #wakeLater}. */

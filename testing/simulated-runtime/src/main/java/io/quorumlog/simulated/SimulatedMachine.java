@@ -29,6 +29,7 @@ public final class SimulatedMachine {
   private final List<Runnable> checks = new ArrayList<>();
   private @Nullable SimulatedProcess process;
   private MemoryBudget memoryBudget = MemoryBudget.LARGE;
+  private @Nullable Integer nodeId;
   private boolean powered = true;
   private double threadStallProbability;
   private long maxThreadStallNanos;
@@ -53,6 +54,15 @@ public final class SimulatedMachine {
    */
   public Endpoint getInternalEndpoint() {
     return new Endpoint(host, INTERNAL_PORT);
+  }
+
+  /** Makes the internal port refuse connections that are meant for another node. */
+  public void setNodeId(int nodeId) {
+    this.nodeId = nodeId;
+  }
+
+  boolean acceptsNodeId(int dialedNodeId) {
+    return nodeId == null || nodeId == dialedNodeId;
   }
 
   public SimulatedClock getClock() {

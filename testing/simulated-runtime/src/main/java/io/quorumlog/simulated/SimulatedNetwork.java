@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +28,7 @@ public final class SimulatedNetwork {
   private final EventQueue queue;
   private final RandomGenerator random;
   private final Map<String, SimulatedMachine> machines;
+  private final Map<String, SimulatedMachine> dnsOverrides = new HashMap<>();
   private final BitSet blockedLinks = new BitSet();
   private final BitSet rejectedLinks = new BitSet();
   private final List<SegmentStream> heldStreams = new ArrayList<>();
@@ -198,6 +200,15 @@ public final class SimulatedNetwork {
     listConnections(source, target).stream()
         .filter(connection -> connection.getService() == service)
         .forEach(connection -> connection.delayOutput(duration.toNanos()));
+  }
+
+  /** Leads new connections for the host name of {@code machine} to {@code target}. */
+  public void setDnsRecord(SimulatedMachine machine, SimulatedMachine target) {
+    dnsOverrides.put(machine.getHost(), target);
+  }
+
+  @Nullable SimulatedMachine resolveHost(String host) {
+    return dnsOverrides.getOrDefault(host, findMachine(host));
   }
 
   @Nullable SimulatedMachine findMachine(String host) {

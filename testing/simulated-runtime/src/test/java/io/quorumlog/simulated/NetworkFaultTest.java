@@ -34,7 +34,11 @@ class NetworkFaultTest {
     connection =
         clientLoop
             .getNetwork()
-            .connect(server.getInternalEndpoint(), Service.RAFT, new Recorder("client"));
+            .connect(
+                /* nodeId= */ 1,
+                server.getInternalEndpoint(),
+                Service.RAFT,
+                new Recorder("client"));
     expectEvents();
   }
 

@@ -224,7 +224,10 @@ abstract class RuntimeContractTest {
         .execute(
             () ->
                 outbound.set(
-                    client.loop().getNetwork().connect(server.endpoint(), Service.RAFT, sender)));
+                    client
+                        .loop()
+                        .getNetwork()
+                        .connect(/* nodeId= */ 1, server.endpoint(), Service.RAFT, sender)));
     waitUntil("the sender has waited", () -> !events.isEmpty() && inbound.get() != null);
     assertThat(sentCount.get()).isLessThan(frameCount);
     assertThat(receivedCount.get()).isZero();
@@ -304,7 +307,8 @@ abstract class RuntimeContractTest {
                     client
                         .loop()
                         .getNetwork()
-                        .connect(server.endpoint(), Service.RAFT, new Recorder())));
+                        .connect(
+                            /* nodeId= */ 1, server.endpoint(), Service.RAFT, new Recorder())));
   }
 
   private void expectEvents(String... expected) {

@@ -38,7 +38,7 @@ class SystemRuntimeContractTest extends RuntimeContractTest {
             directory.resolve("node-" + runtimes.size()),
             endpoint,
             NetworkSecurity.createWithoutTls(
-                List.of("the secret that all nodes of this test share"), endpoint),
+                List.of("the secret that all nodes of this test share"), /* nodeId= */ 1, endpoint),
             haltCauses::add);
     runtimes.add(runtime);
     EventLoop loop = runtime.createEventLoop("main");

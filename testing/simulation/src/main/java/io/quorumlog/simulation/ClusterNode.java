@@ -48,6 +48,7 @@ public final class ClusterNode {
     this.nodeId = nodeId;
     this.role = role;
     this.machine = machine;
+    machine.setNodeId(nodeId);
     this.settings = settings;
     this.history = history;
   }

@@ -16,11 +16,9 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Service;
 import io.quorumlog.runtime.SliceScheduler;
 import io.quorumlog.runtime.Worker;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +33,7 @@ public final class LoadReporter {
   private final SliceScheduler slices;
   private final int brokerId;
   private final long intervalNanos;
-  private final Map<Endpoint, ReportLink> links = new LinkedHashMap<>();
+  private final Map<Integer, ReportLink> links = new LinkedHashMap<>();
   private long startNanos;
 
   /** The loop's CPU time at {@link #startNanos}, or 0 if it was not read. */
@@ -43,16 +41,23 @@ public final class LoadReporter {
 
   /** The connection to one controller, which answers each report with one frame. */
   private final class ReportLink implements ConnectionHandler {
+    private final int controllerId;
+    private final Endpoint endpoint;
     private @Nullable Connection connection;
     private boolean hasUnansweredReport;
 
-    void sendReport(Endpoint endpoint, byte[] report) {
+    ReportLink(int controllerId, Endpoint endpoint) {
+      this.controllerId = controllerId;
+      this.endpoint = endpoint;
+    }
+
+    void sendReport(byte[] report) {
       if (hasUnansweredReport) {
         // After a network cut, TCP's retransmission backoff would delay reports for minutes.
         close();
       }
       if (connection == null) {
-        connection = loop.getNetwork().connect(endpoint, Service.LOAD_REPORT, this);
+        connection = loop.getNetwork().connect(controllerId, endpoint, Service.LOAD_REPORT, this);
       }
       hasUnansweredReport = true;
       connection.sendFrame(output -> output.writeBytes(report));
@@ -88,19 +93,21 @@ public final class LoadReporter {
 
   public static void startReporting(BrokerServices services, Observer observer) {
     var reporter = new LoadReporter(services);
-    observer.watchControllers(controllers -> reporter.setControllers(controllers.values()));
+    observer.watchControllers(reporter::setControllers);
     // Brokers that start together must not all report at the same instant.
     long delayNanos = 1 + services.loop().getRandom().nextLong(reporter.intervalNanos);
     services.loop().schedule(delayNanos, reporter::sendReports);
   }
 
-  private void setControllers(Collection<Endpoint> endpoints) {
-    for (Endpoint endpoint : List.copyOf(links.keySet())) {
-      if (!endpoints.contains(endpoint)) {
-        Objects.requireNonNull(links.remove(endpoint)).close();
+  private void setControllers(Map<Integer, Endpoint> endpoints) {
+    for (ReportLink link : List.copyOf(links.values())) {
+      if (!link.endpoint.equals(endpoints.get(link.controllerId))) {
+        links.remove(link.controllerId);
+        link.close();
       }
     }
-    endpoints.forEach(endpoint -> links.computeIfAbsent(endpoint, _ -> new ReportLink()));
+    endpoints.forEach(
+        (id, endpoint) -> links.computeIfAbsent(id, _ -> new ReportLink(id, endpoint)));
   }
 
   /** A broker can hold 50,000 replicas, so only their sizes are read on the loop, in slices. */
@@ -127,7 +134,7 @@ public final class LoadReporter {
 
   private void sendReport(byte[] report) {
     if (services.session().getBrokerEpoch() != ControllerSession.UNREGISTERED) {
-      links.forEach((endpoint, link) -> link.sendReport(endpoint, report));
+      links.values().forEach(link -> link.sendReport(report));
     }
   }
 

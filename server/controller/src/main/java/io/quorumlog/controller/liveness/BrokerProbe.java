@@ -1,7 +1,6 @@
 package io.quorumlog.controller.liveness;
 
 import io.netty.buffer.ByteBuf;
-import io.quorumlog.common.Endpoint;
 import io.quorumlog.controllerclient.LocalReplicas;
 import io.quorumlog.controllerclient.message.ProbeRequest;
 import io.quorumlog.controllerclient.message.ProbeResponse;
@@ -42,15 +41,17 @@ public final class BrokerProbe implements ConnectionHandler {
   private BrokerProbe(
       EventLoop loop,
       BrokerRegistration broker,
-      @Nullable Endpoint relay,
+      @Nullable StandbyLink relay,
       long timeoutNanos,
       Consumer<Result> callback) {
     this.incarnationId = broker.incarnationId();
     this.callback = callback;
     if (relay == null) {
-      connection = loop.getNetwork().connect(broker.internalEndpoint(), Service.BROKER_PROBE, this);
+      connection =
+          loop.getNetwork()
+              .connect(broker.brokerId(), broker.internalEndpoint(), Service.BROKER_PROBE, this);
     } else {
-      connection = loop.getNetwork().connect(relay, Service.RELAY, this);
+      connection = relay.connectToRelay(this);
       connection.sendMessage(
           RelayRequest.CODEC, new RelayRequest(broker.brokerId(), Service.BROKER_PROBE));
     }
@@ -65,7 +66,7 @@ public final class BrokerProbe implements ConnectionHandler {
   static void sendProbe(
       EventLoop loop,
       BrokerRegistration broker,
-      @Nullable Endpoint relay,
+      @Nullable StandbyLink relay,
       ProbeRequest request,
       long timeoutNanos,
       Consumer<Result> callback) {

@@ -108,7 +108,7 @@ public final class LivenessMonitor {
     loop.execute(
         () -> {
           otherVoters = others;
-          standbys.setEndpoints(others.values());
+          standbys.setEndpoints(others);
         });
   }
 

@@ -1,6 +1,5 @@
 package io.quorumlog.controller.liveness;
 
-import io.quorumlog.common.Endpoint;
 import io.quorumlog.controllerclient.message.Observation;
 import io.quorumlog.controllerclient.message.ProbeRequest;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -51,8 +50,8 @@ final class ProbeRouter {
    * The first attempt follows the heartbeats. They show only one direction of a link, so later
    * attempts try each route in turn.
    */
-  private @Nullable Endpoint selectRelay(BrokerRegistration broker) {
-    List<Endpoint> relays = standbys.listResponsiveEndpoints();
+  private @Nullable StandbyLink selectRelay(BrokerRegistration broker) {
+    List<StandbyLink> relays = standbys.listResponsiveLinks();
     int routeIndex = failureCounts.getOrDefault(broker.brokerId(), 0) % (relays.size() + 1);
     if (routeIndex > 0) {
       return relays.get(routeIndex - 1);

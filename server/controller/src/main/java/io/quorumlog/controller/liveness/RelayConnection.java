@@ -41,7 +41,7 @@ final class RelayConnection implements ConnectionHandler {
     if (endpoint == null) {
       source.close();
     } else {
-      target = network.connect(endpoint, request.service(), new TargetHandler());
+      target = network.connect(request.nodeId(), endpoint, request.service(), new TargetHandler());
     }
   }
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class StandbyLink implements ConnectionHandler {
   private final Network network;
   private final PauseAwareClock clock;
+  private final int controllerId;
   private final Endpoint endpoint;
   private final LivenessTimeouts timeouts;
   private final Consumer<StandbyReport> reportListener;
@@ -34,18 +35,21 @@ final class StandbyLink implements ConnectionHandler {
   StandbyLink(
       Network network,
       PauseAwareClock clock,
+      int controllerId,
       Endpoint endpoint,
       LivenessTimeouts timeouts,
       Consumer<StandbyReport> reportListener) {
     this.network = network;
     this.clock = clock;
+    this.controllerId = controllerId;
     this.endpoint = endpoint;
     this.timeouts = timeouts;
     this.reportListener = reportListener;
   }
 
-  Endpoint getEndpoint() {
-    return endpoint;
+  /** Opens a connection on which this standby relays to another node. */
+  Connection connectToRelay(ConnectionHandler handler) {
+    return network.connect(controllerId, endpoint, Service.RELAY, handler);
   }
 
   /**
@@ -64,7 +68,7 @@ final class StandbyLink implements ConnectionHandler {
       return;
     }
     if (connection == null) {
-      connection = network.connect(endpoint, Service.HEARTBEAT, this);
+      connection = network.connect(controllerId, endpoint, Service.HEARTBEAT, this);
     }
     queriedIds = incarnationIds;
     queryNanos = clock.getNanos();

@@ -10,9 +10,9 @@ import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.runtime.Network;
 import io.quorumlog.runtime.PauseAwareClock;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +42,19 @@ final class Standbys {
     this.reportListener = reportListener;
   }
 
-  void setEndpoints(Collection<Endpoint> endpoints) {
+  void setEndpoints(Map<Integer, Endpoint> endpoints) {
     closeConnections();
     links =
-        endpoints.stream()
-            .map(endpoint -> new StandbyLink(network, clock, endpoint, timeouts, this::applyReport))
+        endpoints.entrySet().stream()
+            .map(
+                voter ->
+                    new StandbyLink(
+                        network,
+                        clock,
+                        voter.getKey(),
+                        voter.getValue(),
+                        timeouts,
+                        this::applyReport))
             .toList();
   }
 
@@ -93,19 +101,19 @@ final class Standbys {
     return observations;
   }
 
-  /** Returns the address of a standby that observes {@code incarnationId} alive, or null. */
-  @Nullable Endpoint findObserver(UUID incarnationId) {
+  /** Returns a standby that observes {@code incarnationId} alive, or null. */
+  @Nullable StandbyLink findObserver(UUID incarnationId) {
     for (StandbyLink link : links) {
       Observation observation = link.getObservation(incarnationId);
       if (observation != null && observation.status() == Status.ALIVE) {
-        return link.getEndpoint();
+        return link;
       }
     }
     return null;
   }
 
-  List<Endpoint> listResponsiveEndpoints() {
-    return links.stream().filter(StandbyLink::isResponsive).map(StandbyLink::getEndpoint).toList();
+  List<StandbyLink> listResponsiveLinks() {
+    return links.stream().filter(StandbyLink::isResponsive).toList();
   }
 
   private void applyReport(StandbyReport report) {

@@ -42,7 +42,7 @@ final class ControllerLink implements ConnectionHandler {
       closeLink();
     }
     if (connection == null) {
-      connection = loop.getNetwork().connect(endpoint, Service.MONITORING, this);
+      connection = loop.getNetwork().connect(controllerId, endpoint, Service.MONITORING, this);
     }
     unansweredCount++;
     connection.sendFrame(output -> output.writeByte(0));

@@ -65,6 +65,7 @@ public final class LagPoller {
       Connection connection =
           loop.getNetwork()
               .connect(
+                  broker.brokerId(),
                   broker.internalEndpoint(),
                   Service.MONITORING,
                   new ConnectionHandler() {

@@ -127,7 +127,7 @@ public final class VoterLink<M> {
     if (connection == null && !isClosed) {
 
       lastEventNanos = clock.getNanos();
-      connection = network.connect(endpoint, protocol.service(), new Handler());
+      connection = network.connect(voterId, endpoint, protocol.service(), new Handler());
       sendKeepalive();
     }
   }

@@ -211,7 +211,11 @@ final class CatchUpSender implements ConnectionHandler {
           environment
               .loop()
               .getNetwork()
-              .connect(registration.internalEndpoint(), Service.REPLICATION_CATCH_UP, this);
+              .connect(
+                  peer.getBrokerId(),
+                  registration.internalEndpoint(),
+                  Service.REPLICATION_CATCH_UP,
+                  this);
       connection.sendMessage(Hello.CODEC, Hello.createFor(environment, peer.getBrokerId()));
     }
     if (unackedChunks.isEmpty()) {

@@ -49,7 +49,10 @@ final class Handshake implements ConnectionHandler {
       ReplicationEnvironment environment, Peers peers, Peer peer, Endpoint endpoint) {
     Handshake handshake = new Handshake(environment, peers, peer);
     Connection connection =
-        environment.loop().getNetwork().connect(endpoint, Service.REPLICATION, handshake);
+        environment
+            .loop()
+            .getNetwork()
+            .connect(peer.getBrokerId(), endpoint, Service.REPLICATION, handshake);
     handshake.connection = connection;
     connection.sendMessage(Hello.CODEC, Hello.createFor(environment, peer.getBrokerId()));
     return connection;

@@ -248,6 +248,8 @@ final class Acceptor {
       if (!(channel.localAddress() instanceof InetSocketAddress localAddress)
           || !handshake.isAddressedTo(security.advertisedEndpoint, localAddress)) {
         sendRefusal(channel, Handshake.Status.WRONG_ADDRESS);
+      } else if (handshake.getDialedNodeId() != security.nodeId) {
+        sendRefusal(channel, Handshake.Status.WRONG_NODE);
       } else if (binding == null || surplus.isReadable()) {
         var _ = channel.close();
       } else {

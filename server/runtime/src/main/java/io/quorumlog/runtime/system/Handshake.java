@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The mutual challenge-response that opens a node-to-node connection.
  *
  * <pre>
- * connector: "QLRQ" version service nonce nameDigest addressDigest MAC('Q', the preceding bytes)
+ * connector: "QLRQ" version service nodeId nonce nameDigest addressDigest MAC('Q', the preceding bytes)
  * acceptor:  "QLRS" version status  nonce MAC('A', request, nonce)
  * connector: MAC('C', request, nonce), followed at once by its frames
  * </pre>
@@ -31,7 +31,7 @@ public final class Handshake {
   static final int HEADER_BYTES = 8;
   private static final int NONCE_BYTES = 16;
   private static final int DIGEST_BYTES = ClusterSecret.MAC_BYTES;
-  private static final int NAME_DIGEST_INDEX = HEADER_BYTES + NONCE_BYTES;
+  private static final int NAME_DIGEST_INDEX = HEADER_BYTES + Integer.BYTES + NONCE_BYTES;
   private static final int ADDRESS_DIGEST_INDEX = NAME_DIGEST_INDEX + DIGEST_BYTES;
   private static final int REQUEST_MAC_INDEX = ADDRESS_DIGEST_INDEX + DIGEST_BYTES;
   static final int REQUEST_BYTES = REQUEST_MAC_INDEX + ClusterSecret.MAC_BYTES;
@@ -49,7 +49,8 @@ public final class Handshake {
     WRONG_VERSION("the nodes have different protocol versions"),
     WRONG_SECRET("the nodes have different secrets in cluster.secret.file"),
     WRONG_ADDRESS(
-        "the dialed address is neither the accepting node's advertised address nor its socket's address");
+        "the dialed address is neither the accepting node's advertised address nor its socket's address"),
+    WRONG_NODE("the accepting node does not have the dialed node.id");
 
     final String description;
 
@@ -75,12 +76,14 @@ public final class Handshake {
   }
 
   /**
-   * Starts the handshake of a connection to {@code endpoint}, which resolved to {@code address}.
+   * Starts the handshake of a connection to {@code nodeId} at {@code endpoint}, which resolved to
+   * {@code address}.
    */
   public static Handshake createRequest(
       ClusterSecret secret,
       SecureRandom random,
       Service service,
+      int nodeId,
       Endpoint endpoint,
       InetSocketAddress address) {
     ByteBuffer request =
@@ -88,6 +91,7 @@ public final class Handshake {
             .putInt(REQUEST_MAGIC)
             .putShort((short) PROTOCOL_VERSION)
             .putShort((short) service.ordinal())
+            .putInt(nodeId)
             .put(createNonce(random))
             .put(digestName(secret, endpoint))
             .put(digestAddress(secret, address));
@@ -117,6 +121,10 @@ public final class Handshake {
 
   int getServiceOrdinal() {
     return ByteBuffer.wrap(request).getShort(HEADER_BYTES - Short.BYTES);
+  }
+
+  int getDialedNodeId() {
+    return ByteBuffer.wrap(request).getInt(HEADER_BYTES);
   }
 
   /** Behind address translation only the name matches, and under an alias only the address does. */

@@ -29,6 +29,8 @@ public final class NetworkSecurity {
   private record Credentials(
       List<ClusterSecret> secrets, Map<String, TlsContext> tlsByListenerName) {}
 
+  final int nodeId;
+
   /** The address at which other nodes dial this one. */
   final Endpoint advertisedEndpoint;
 
@@ -36,7 +38,11 @@ public final class NetworkSecurity {
   private volatile Credentials credentials;
 
   private NetworkSecurity(
-      Endpoint advertisedEndpoint, String internalListenerName, Credentials credentials) {
+      int nodeId,
+      Endpoint advertisedEndpoint,
+      String internalListenerName,
+      Credentials credentials) {
+    this.nodeId = nodeId;
     this.advertisedEndpoint = advertisedEndpoint;
     this.internalListenerName = internalListenerName;
     this.credentials = credentials;
@@ -44,8 +50,9 @@ public final class NetworkSecurity {
 
   /** Returns the security of a node that has {@code secretTexts} and no TLS. */
   public static NetworkSecurity createWithoutTls(
-      List<String> secretTexts, Endpoint advertisedEndpoint) {
+      List<String> secretTexts, int nodeId, Endpoint advertisedEndpoint) {
     return new NetworkSecurity(
+        nodeId,
         advertisedEndpoint,
         NodeSettings.INTERNAL_LISTENER,
         new Credentials(secretTexts.stream().map(ClusterSecret::new).toList(), Map.of()));
@@ -67,6 +74,7 @@ public final class NetworkSecurity {
       tlsListenerNames.add(internalListenerName);
     }
     return new NetworkSecurity(
+        settings.get(NodeSettings.NODE_ID),
         NodeSettings.getAdvertisedEndpoint(settings, internalListenerName),
         internalListenerName,
         readCredentials(settings, tlsListenerNames));

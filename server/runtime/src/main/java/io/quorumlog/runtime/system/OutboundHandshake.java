@@ -12,6 +12,7 @@ final class OutboundHandshake extends HandshakeStep {
   private final SystemConnection connection;
   private final Handshake handshake;
   private final Endpoint endpoint;
+  private CloseReason failureReason = CloseReason.ERROR;
 
   OutboundHandshake(
       SystemEventLoop loop, SystemConnection connection, Handshake handshake, Endpoint endpoint) {
@@ -41,6 +42,9 @@ final class OutboundHandshake extends HandshakeStep {
           "it has protocol version %d, and this node has %d"
               .formatted(version, Handshake.PROTOCOL_VERSION));
     } else if (statusOrdinal != Handshake.Status.ACCEPTED.ordinal()) {
+      if (statusOrdinal == Handshake.Status.WRONG_NODE.ordinal()) {
+        failureReason = CloseReason.REFUSED;
+      }
       rejectPeer(channel, Handshake.Status.values()[statusOrdinal].description);
     } else {
       return true;
@@ -68,7 +72,7 @@ final class OutboundHandshake extends HandshakeStep {
     loop.runtime
         .getRejectionLog()
         .logRejection("Cannot connect to the node at %s: %s".formatted(endpoint, reason));
-    loop.runFailStop(() -> connection.closeAndNotify(CloseReason.ERROR));
+    loop.runFailStop(() -> connection.closeAndNotify(failureReason));
   }
 
   @Override

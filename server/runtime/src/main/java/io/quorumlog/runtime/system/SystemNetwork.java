@@ -5,7 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.util.NetUtil;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
@@ -14,7 +13,6 @@ import io.quorumlog.runtime.Network;
 import io.quorumlog.runtime.Service;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +56,8 @@ record SystemNetwork(SystemEventLoop loop, Transport transport) implements Netwo
   }
 
   @Override
-  public Connection connect(Endpoint endpoint, Service service, ConnectionHandler handler) {
+  public Connection connect(
+      int nodeId, Endpoint endpoint, Service service, ConnectionHandler handler) {
     SystemConnection connection =
         new SystemConnection(loop, endpoint.host(), MAX_NODE_FRAME_BYTES, /* isClient= */ false);
     connection.setHandler(handler);
@@ -66,22 +65,21 @@ record SystemNetwork(SystemEventLoop loop, Transport transport) implements Netwo
       loop.execute(() -> connection.closeAndNotify(CloseReason.ERROR));
       return connection;
     }
-    boolean isLiteral =
-        NetUtil.isValidIpV4Address(endpoint.host()) || NetUtil.isValidIpV6Address(endpoint.host());
-    Executor resolver = isLiteral ? Runnable::run : loop.runtime.getResolver();
-    resolver.execute(
-        () -> {
-          // Skipping abandoned attempts keeps the resolver's queue short while lookups hang.
-          if (connection.isOpen()) {
-            InetSocketAddress address = new InetSocketAddress(endpoint.host(), endpoint.port());
-            loop.execute(() -> openChannel(connection, endpoint, address, service));
-          }
-        });
+    loop.runtime
+        .getHostResolver()
+        .resolveEndpoint(
+            endpoint,
+            address ->
+                loop.execute(() -> openChannel(connection, nodeId, endpoint, address, service)));
     return connection;
   }
 
   private void openChannel(
-      SystemConnection connection, Endpoint endpoint, InetSocketAddress address, Service service) {
+      SystemConnection connection,
+      int nodeId,
+      Endpoint endpoint,
+      InetSocketAddress address,
+      Service service) {
     if (!connection.isOpen()) {
       return;
     }
@@ -104,7 +102,8 @@ record SystemNetwork(SystemEventLoop loop, Transport transport) implements Netwo
             loop.runFailStop(
                 () -> {
                   if (attempt.isSuccess()) {
-                    startHandshake(connection, attempt.channel(), endpoint, address, service);
+                    startHandshake(
+                        connection, attempt.channel(), nodeId, endpoint, address, service);
                   } else {
                     LOG.debug("Cannot connect to {}: {}", address, attempt.cause().toString());
                     connection.closeAndNotify(
@@ -116,6 +115,7 @@ record SystemNetwork(SystemEventLoop loop, Transport transport) implements Netwo
   private void startHandshake(
       SystemConnection connection,
       Channel channel,
+      int nodeId,
       Endpoint endpoint,
       InetSocketAddress address,
       Service service) {
@@ -137,6 +137,7 @@ record SystemNetwork(SystemEventLoop loop, Transport transport) implements Netwo
             security.getSecrets().getFirst(),
             loop.runtime.getSecureRandom(),
             service,
+            nodeId,
             endpoint,
             address);
     new OutboundHandshake(loop, connection, handshake, endpoint).sendRequest(channel);

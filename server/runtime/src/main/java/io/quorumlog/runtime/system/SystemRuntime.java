@@ -12,6 +12,7 @@ import io.quorumlog.runtime.LogLevels;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.SharedMemory;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -28,6 +29,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -40,7 +42,6 @@ import org.jspecify.annotations.Nullable;
  * so that no callback races with the construction of the node. All threads are daemons.
  */
 public final class SystemRuntime implements NodeRuntime, AutoCloseable {
-  private static final int RESOLVER_THREAD_COUNT = 4;
 
   private final DurationHistogram syncDurations = new DurationHistogram();
 
@@ -68,7 +69,16 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   private final List<SystemEventLoop> loops = new CopyOnWriteArrayList<>();
   private final List<ExecutorService> workerPools = new CopyOnWriteArrayList<>();
   private final AtomicBoolean halted = new AtomicBoolean();
-  private final ExecutorService resolver;
+  private final ExecutorService resolver =
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          10,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().name("resolver").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+  private final HostResolver hostResolver = new HostResolver(resolver, InetAddress::getByName);
   private final NetworkSecurity security;
   private final RejectionLog rejectionLog = new RejectionLog();
 
@@ -99,9 +109,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     this.transport = transport;
     this.security = security;
     this.haltHandler = haltHandler;
-    ThreadPoolExecutor resolverPool = createThreadPool("resolver", RESOLVER_THREAD_COUNT);
-    resolverPool.allowCoreThreadTimeOut(true);
-    this.resolver = resolverPool;
+
     SystemEventLoop acceptorLoop = addLoop("acceptor");
     this.acceptor = new Acceptor(acceptorLoop, transport);
     acceptorLoop.start();
@@ -132,7 +140,8 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     return open(
         dataDirectory,
         internalEndpoint,
-        NetworkSecurity.createWithoutTls(List.of(ClusterSecret.generateText()), internalEndpoint),
+        NetworkSecurity.createWithoutTls(
+            List.of(ClusterSecret.generateText()), /* nodeId= */ 0, internalEndpoint),
         haltHandler);
   }
 
@@ -321,6 +330,10 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
 
   Executor getClientTlsExecutor() {
     return clientTlsExecutor;
+  }
+
+  HostResolver getHostResolver() {
+    return hostResolver;
   }
 
   Executor getResolver() {

@@ -73,7 +73,7 @@ class MovableChannelTest {
             internalEndpoint,
             transport,
             NetworkSecurity.createWithoutTls(
-                List.of(ClusterSecret.generateText()), internalEndpoint),
+                List.of(ClusterSecret.generateText()), /* nodeId= */ 1, internalEndpoint),
             haltCauses::add);
     owner = runtime.createSystemLoop("owner");
     SystemEventLoop network = runtime.createSystemLoop("network");

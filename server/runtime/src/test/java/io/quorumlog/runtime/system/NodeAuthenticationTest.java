@@ -39,6 +39,8 @@ class NodeAuthenticationTest {
   private static final String SECRET = ClusterSecret.generateText();
   private static final String OTHER_SECRET = ClusterSecret.generateText();
 
+  private static final int NODE_ID = 1;
+
   @TempDir Path directory;
   private final List<SystemRuntime> runtimes = new ArrayList<>();
   private final AtomicInteger acceptedCount = new AtomicInteger();
@@ -59,6 +61,13 @@ class NodeAuthenticationTest {
   @Test
   void refusesAnotherSecret() throws Exception {
     assertThat(sendFrame(startServer(SECRET), OTHER_SECRET).get()).isEqualTo(CloseReason.ERROR);
+    assertThat(acceptedCount).hasValue(0);
+  }
+
+  @Test
+  void refusesConnectionThatWasMeantForAnotherNodeAtThisAddress() throws Exception {
+    assertThat(sendFrame(NODE_ID + 1, startServer(SECRET), SECRET).get())
+        .isEqualTo(CloseReason.REFUSED);
     assertThat(acceptedCount).hasValue(0);
   }
 
@@ -155,12 +164,18 @@ class NodeAuthenticationTest {
 
   /** Completes with the echoed value, or with the reason for which the connection was closed. */
   private CompletableFuture<Object> sendFrame(Endpoint server, String secret) throws IOException {
+    return sendFrame(NODE_ID, server, secret);
+  }
+
+  private CompletableFuture<Object> sendFrame(int nodeId, Endpoint server, String secret)
+      throws IOException {
     SystemRuntime runtime = openRuntime(findFreeEndpoint(), secret);
     CompletableFuture<Object> outcome = new CompletableFuture<>();
     runtime
         .createEventLoop("client")
         .getNetwork()
         .connect(
+            nodeId,
             server,
             Service.RAFT,
             new ConnectionHandler() {
@@ -184,7 +199,7 @@ class NodeAuthenticationTest {
         SystemRuntime.open(
             directory.resolve("node-" + runtimes.size()),
             endpoint,
-            NetworkSecurity.createWithoutTls(List.of(secrets), endpoint),
+            NetworkSecurity.createWithoutTls(List.of(secrets), NODE_ID, endpoint),
             Throwable::printStackTrace));
     return runtimes.getLast();
   }
@@ -194,6 +209,7 @@ class NodeAuthenticationTest {
         new ClusterSecret(SECRET),
         new SecureRandom(),
         Service.RAFT,
+        NODE_ID,
         dialed,
         new InetSocketAddress(InetAddress.getLoopbackAddress(), dialed.port()));
   }

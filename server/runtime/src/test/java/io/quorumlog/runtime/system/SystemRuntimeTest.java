@@ -77,6 +77,7 @@ class SystemRuntimeTest {
           () ->
               loop.getNetwork()
                   .connect(
+                      /* nodeId= */ 1,
                       endpoint,
                       Service.RAFT,
                       new ConnectionHandler() {
@@ -189,6 +190,7 @@ class SystemRuntimeTest {
               runtime.getSecurity().getSecrets().getFirst(),
               runtime.getSecureRandom(),
               Service.RAFT,
+              /* nodeId= */ 1,
               endpoint,
               (InetSocketAddress) socket.getRemoteSocketAddress());
       socket.getOutputStream().write(handshake.getRequest());
@@ -207,7 +209,8 @@ class SystemRuntimeTest {
         directory,
         endpoint,
         transport,
-        NetworkSecurity.createWithoutTls(List.of(ClusterSecret.generateText()), endpoint),
+        NetworkSecurity.createWithoutTls(
+            List.of(ClusterSecret.generateText()), /* nodeId= */ 1, endpoint),
         Throwable::printStackTrace);
   }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A connection to one service of a controller, which the next message reopens. */
 final class ReconnectingLink implements ConnectionHandler {
   private final EventLoop loop;
+  private final int controllerId;
   private final Endpoint endpoint;
   private final Service service;
   private final Consumer<ByteBuf> onFrame;
@@ -21,11 +22,13 @@ final class ReconnectingLink implements ConnectionHandler {
 
   ReconnectingLink(
       EventLoop loop,
+      int controllerId,
       Endpoint endpoint,
       Service service,
       Consumer<ByteBuf> onFrame,
       Runnable onClose) {
     this.loop = loop;
+    this.controllerId = controllerId;
     this.endpoint = endpoint;
     this.service = service;
     this.onFrame = onFrame;
@@ -34,7 +37,7 @@ final class ReconnectingLink implements ConnectionHandler {
 
   void openConnection() {
     if (connection == null) {
-      connection = loop.getNetwork().connect(endpoint, service, this);
+      connection = loop.getNetwork().connect(controllerId, endpoint, service, this);
     }
   }
 

@@ -88,12 +88,19 @@ final class SimulatedBroker {
     Controller(int controllerId, Endpoint endpoint) {
       this.controllerId = controllerId;
       heartbeats =
-          new ReconnectingLink(loop, endpoint, Service.HEARTBEAT, this::handleStatus, () -> {});
+          new ReconnectingLink(
+              loop, controllerId, endpoint, Service.HEARTBEAT, this::handleStatus, () -> {});
       fetches =
           new ReconnectingLink(
-              loop, endpoint, Service.METADATA_FETCH, this::handleFetchMessage, this::abandonFetch);
+              loop,
+              controllerId,
+              endpoint,
+              Service.METADATA_FETCH,
+              this::handleFetchMessage,
+              this::abandonFetch);
       requests =
-          new ReconnectingLink(loop, endpoint, Service.CONTROLLER, this::handleResponse, () -> {});
+          new ReconnectingLink(
+              loop, controllerId, endpoint, Service.CONTROLLER, this::handleResponse, () -> {});
     }
 
     void sendHeartbeat() {

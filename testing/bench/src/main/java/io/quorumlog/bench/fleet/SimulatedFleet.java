@@ -52,7 +52,8 @@ public final class SimulatedFleet implements Closeable {
         SystemRuntime.open(
             directory,
             endpoint,
-            NetworkSecurity.createWithoutTls(ClusterSecret.readTexts(secretFile), endpoint),
+            NetworkSecurity.createWithoutTls(
+                ClusterSecret.readTexts(secretFile), /* nodeId= */ 0, endpoint),
             cause -> LOG.error("The simulated brokers have halted", cause));
     Map<Integer, Endpoint> endpoints =
         controllers.stream().collect(Collectors.toMap(NodeEntry::id, NodeEntry::getEndpoint));

@@ -97,6 +97,7 @@ class TlsReloadTest {
     Path secretFile = Files.writeString(directory.resolve("secret"), "s".repeat(64));
     SecretFiles.restrictToOwner(secretFile);
     return new Settings(keySettings)
+        .withValue("node.id", "1")
         .withValue("listener.security.protocol.map", "PLAINTEXT:SSL")
         .withValue("cluster.secret.file", secretFile.toString());
   }
