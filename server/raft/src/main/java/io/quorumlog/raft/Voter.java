@@ -66,8 +66,8 @@ public interface Voter {
   void describeQuorum(Consumer<QuorumDescription> callback);
 
   /**
-   * Reports whether this voter knows a leader and is verified, or belongs to a new cluster that
-   * lacks only its first broker.
+   * Reports whether this voter knows a leader, is verified and has no stalled write, or belongs to
+   * a new cluster that lacks only its first broker.
    */
   void checkReadiness(Consumer<Boolean> callback);
 

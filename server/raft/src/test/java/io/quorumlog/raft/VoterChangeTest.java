@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.raft.VoterChange.Outcome;
 import io.quorumlog.simulated.SimulatedDisk;
+import io.quorumlog.simulated.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -174,6 +175,70 @@ class VoterChangeTest {
     quorum.simulator.getNetwork().heal();
     quorum.commitEntries(1);
     quorum.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void haltsOnlyFormerSoleVoterThatHasLedOnOldImageAndConfiguration(boolean reachesOnlyObservers) {
+    var quorum = startQuorum(1, 1, 3);
+    SimulatedNode first = quorum.waitForLeader();
+    SimulatedDisk.Snapshot image = first.machine.getDisk().takeSnapshot();
+    growToThreeVotersAndCrash(quorum, first);
+    quorum.commitEntries(1);
+    first.machine.getDisk().restoreSnapshot(image);
+    first.settings = quorum.settings;
+    first.checker = new SafetyChecker();
+    SimulatedNetwork network = quorum.simulator.getNetwork();
+    network.isolate(first.machine);
+    while (first.epoch <= quorum.checker.getLatestEpoch() || !first.isLeader()) {
+      first.restartProcess();
+      quorum.runForMillis(1000);
+    }
+    quorum.simulator.allowHalts(halt -> halt.machine().equals(first.machine));
+
+    network.heal();
+    if (reachesOnlyObservers) {
+      network.partition(List.of(first.machine), SimulatedQuorum.getMachines(quorum.voters));
+    }
+    quorum.runForMillis(3000);
+
+    assertThat(quorum.simulator.getHalts())
+        .singleElement()
+        .satisfies(halt -> assertThat(halt.cause()).hasMessageContaining("outdated image"));
+    quorum.commitEntries(1);
+    quorum.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void removesVoterToBareMajorityOnlyWithEnoughWitnesses(int stoppedWitnessCount) {
+    var quorum = startQuorum(1, 5, 3);
+    List<SimulatedNode> followers = quorum.getFollowers(quorum.waitForLeader());
+    followers.getFirst().machine.crash();
+    quorum.observers.subList(0, stoppedWitnessCount).forEach(node -> node.machine.crash());
+
+    assertThat(quorum.attemptChange(quorum.createChange(followers.getLast(), false)).outcome())
+        .isEqualTo(stoppedWitnessCount == 1 ? Outcome.COMPLETED : Outcome.REFUSED);
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(100));
+  }
+
+  @Test
+  void emptyObserverJoinsThroughOneRunningVoterOfPartialList() {
+    var quorum = startQuorum(1, 5, 4);
+    SimulatedNode observer = quorum.observers.getLast();
+    observer.machine.crash();
+    observer.machine.getDisk().wipe();
+    observer.settings =
+        quorum.settings.withValue(
+            NodeSettings.VOTERS.key(),
+            SimulatedQuorum.formatVoters(quorum.voters.stream().limit(3)));
+    quorum.voters.subList(0, 2).forEach(node -> node.machine.crash());
+    quorum.commitEntries(1);
+
+    observer.startProcess();
+
+    quorum.waitForConvergence();
+    assertThat(observer.state.endOffset).isEqualTo(quorum.checker.getCommittedEndOffset());
   }
 
   @Test

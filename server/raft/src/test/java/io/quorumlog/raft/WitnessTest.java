@@ -6,7 +6,9 @@ import static io.quorumlog.raft.SimulatedQuorum.startQuorum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.simulated.SimulatedDisk;
+import io.quorumlog.simulated.SimulatedNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -150,6 +152,84 @@ class WitnessTest {
 
     assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
     assertThat(quorum.findLeader()).isSameAs(rolledBack);
+  }
+
+  /** A broker sends its request through a standby only 500 ms after the cut. */
+  @Test
+  void countsSilenceOfWitnessesFromBeforeTheEntry() {
+    lagging.machine.crash();
+    quorum.runForMillis(1000);
+    partitionNodes(List.of(leader), quorum.observers);
+    quorum.runForMillis(500);
+
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(250));
+  }
+
+  @Test
+  void replacesLeaderWithoutWitnessesWhileFollowerDiskIsStalled() {
+    lagging.machine.getDisk().setStalled(true);
+    partitionNodes(List.of(leader), quorum.observers);
+    quorum.runForMillis(500);
+
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(500));
+    assertThat(quorum.findLeader()).isSameAs(rolledBack);
+  }
+
+  @Test
+  void replacesLeaderWithStalledDiskThatReachesOneFollower() {
+    partitionNodes(List.of(leader), List.of(lagging));
+    quorum.runForMillis(2000);
+    leader.machine.getDisk().setStalled(true);
+
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
+    assertThat(quorum.findLeader()).isSameAs(rolledBack);
+  }
+
+  @Test
+  void keepsLeaderThatWaitsForSlowFollowerIfNoVoterReachesWitnesses() {
+    quorum.observers.forEach(node -> node.machine.crash());
+    lagging.machine.getDisk().setSyncLatency(Duration.ofSeconds(1), Duration.ofSeconds(1));
+    quorum.runForMillis(1000);
+    int epoch = leader.epoch;
+
+    quorum.commitEntries(3);
+
+    assertThat(quorum.waitForLeader().epoch).isEqualTo(epoch);
+  }
+
+  @Test
+  void reportsVoterWithStalledDiskAsNotReady() {
+    lagging.machine.getDisk().setStalled(true);
+    quorum.commitEntries(1);
+    quorum.runForMillis(1100);
+    List<Boolean> readiness = new ArrayList<>();
+
+    lagging.execute(() -> lagging.voter.checkReadiness(readiness::add));
+    quorum.runForMillis(10);
+
+    assertThat(readiness).containsExactly(false);
+  }
+
+  /** A connection that survives a cut stays in TCP's retransmission backoff. */
+  @Test
+  void replacesWitnessConnectionsInEachOfRepeatedCuts() {
+    SimulatedNetwork network = quorum.simulator.getNetwork();
+    for (int cutMillis : List.of(2000, 4000, 7000)) {
+      partitionNodes(quorum.voters, quorum.observers);
+      quorum.runForMillis(cutMillis);
+      network.heal();
+      quorum.runForMillis(1500);
+    }
+    for (SimulatedNode observer : quorum.observers) {
+      quorum.voters.forEach(
+          voter ->
+              network.delayConnections(voter.machine, observer.machine, Duration.ofSeconds(12)));
+    }
+    quorum.runForMillis(3000);
+
+    quorum.waitForLeader().machine.crash();
+
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
   }
 
   @ParameterizedTest

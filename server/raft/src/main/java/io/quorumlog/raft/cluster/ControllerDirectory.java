@@ -200,8 +200,9 @@ public final class ControllerDirectory {
 
   /**
    * Returns the cluster that a node without one joins. A majority must report it, so that one
-   * misplaced controller misleads nobody. If the configured voters have been replaced, a majority
-   * of their successors suffices unless another controller contradicts it.
+   * misplaced controller misleads nobody. If the configured voters have been replaced or are only
+   * some of the voters, a majority of the reported ones suffices unless another controller
+   * contradicts it.
    */
   public @Nullable UUID findClusterToJoin() {
     UUID majorityId = findMajorityClusterId();
@@ -214,6 +215,7 @@ public final class ControllerDirectory {
       // A joining controller may list itself among the voters.
       boolean differsFromConfiguration =
           reported.version() > 0
+              || includesConfiguredVoters(reported)
               || (configuredVoters.containsVoter(nodeId)
                   && !reported.containsVoter(nodeId)
                   && configuredEndpoints.keySet().containsAll(reported.getIds())
@@ -238,6 +240,13 @@ public final class ControllerDirectory {
           "data directory %s belongs to cluster id %s, but the controllers in controller.quorum.voters belong to cluster id %s"
               .formatted(disk.getPath(), pinnedId, majorityId));
     }
+  }
+
+  private boolean includesConfiguredVoters(VoterSet voters) {
+    return voters.members().stream()
+            .filter(member -> member.endpoint().equals(configuredEndpoints.get(member.id())))
+            .count()
+        == configuredEndpoints.size();
   }
 
   private SortedMap<Integer, Endpoint> collectVoterEndpoints() {

@@ -44,18 +44,12 @@ public final class VoterLink<M> {
     void handleDisconnect(int voterId);
   }
 
-  /**
-   * What the links of one node have in common.
-   *
-   * @param maxTimeoutNanos the limit to which the timeout of an established connection doubles each
-   *     time that it expires, so that a large frame can cross a slow network
-   */
+  /** What the links of one node have in common. */
   public record Protocol<M>(
       Service service,
       WireCodec<M> codec,
       long keepaliveIntervalNanos,
       long timeoutNanos,
-      long maxTimeoutNanos,
       long reconnectBackoffNanos) {}
 
   private final Network network;
@@ -70,12 +64,10 @@ public final class VoterLink<M> {
   private boolean isClosed;
   private int failureCount;
 
-  /** The time of the last frame, attempt to connect or disconnect. */
+  /** The time of the last input, attempt to connect or disconnect. */
   private long lastEventNanos;
 
   private long lastKeepaliveNanos;
-  private long connectedTimeoutNanos;
-  private long lastTimeoutNanos;
 
   public VoterLink(
       Network network,
@@ -90,7 +82,6 @@ public final class VoterLink<M> {
     this.voterId = voterId;
     this.endpoint = endpoint;
     this.listener = listener;
-    connectedTimeoutNanos = protocol.timeoutNanos();
   }
 
   /** Returns whether the voter has answered on the current connection. */
@@ -153,9 +144,7 @@ public final class VoterLink<M> {
 
   public void handleTick() {
     long nowNanos = clock.getNanos();
-    if (nowNanos - lastTimeoutNanos > 2 * protocol.maxTimeoutNanos()) {
-      connectedTimeoutNanos = protocol.timeoutNanos();
-    }
+
     if (connection == null) {
       if (nowNanos - lastEventNanos
           >= Math.max(protocol.reconnectBackoffNanos(), listener.getReconnectDelayNanos())) {
@@ -163,12 +152,7 @@ public final class VoterLink<M> {
       }
     } else if (connection.isQueuedAtPeer()) {
       lastEventNanos = nowNanos;
-    } else if (nowNanos - lastEventNanos
-        >= (isConnected ? connectedTimeoutNanos : protocol.timeoutNanos())) {
-      if (isConnected) {
-        lastTimeoutNanos = nowNanos;
-        connectedTimeoutNanos = Math.min(2 * connectedTimeoutNanos, protocol.maxTimeoutNanos());
-      }
+    } else if (nowNanos - lastEventNanos >= protocol.timeoutNanos()) {
       reopenConnection();
     } else if (nowNanos - lastKeepaliveNanos >= getKeepaliveIntervalNanos()) {
       sendKeepalive();
@@ -201,6 +185,12 @@ public final class VoterLink<M> {
         listener.handleConnect(voterId);
       }
       listener.handleMessage(voterId, message);
+    }
+
+    /** A large frame may take longer than the timeout to cross a slow network. */
+    @Override
+    public void handleIncompleteFrame(int frameBytes) {
+      lastEventNanos = clock.getNanos();
     }
 
     @Override

@@ -92,7 +92,7 @@ public final class EntryBuffer {
   }
 
   /** Returns the last voter set among the entries below {@code endOffset}, or null. */
-  @Nullable VoterSet findVoters(long endOffset) {
+  public @Nullable VoterSet findVoters(long endOffset) {
     Map.Entry<Long, VoterSet> last = voterSetsByOffset.lowerEntry(endOffset);
     return last == null ? null : last.getValue();
   }

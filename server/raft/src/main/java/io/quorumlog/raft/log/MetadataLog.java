@@ -142,6 +142,12 @@ public final class MetadataLog {
     return voters == null ? snapshot.voters() : voters;
   }
 
+  /** Returns the version of the last committed voter set, or 0 if there is none. */
+  public int getCommittedVoterSetVersion() {
+    VoterSet voters = findVoters(commitOffset);
+    return voters == null ? 0 : voters.version();
+  }
+
   /** Returns the committed witness set, followed by each later one. */
   public List<List<Integer>> listWitnessSets() {
     VoterSet committedVoters = findVoters(commitOffset);

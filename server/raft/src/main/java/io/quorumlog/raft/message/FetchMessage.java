@@ -19,14 +19,16 @@ public sealed interface FetchMessage {
    * Opens a connection and keeps it alive. Answered by {@link SourceStatus}.
    *
    * @param committedPosition the end of the observer's log
+   * @param voterSetVersion that of the last voter set in that log
    */
   @WireTag(1)
-  record ObserverStatus(int observerId, @Nullable UUID clusterId, LogPosition committedPosition)
+  record ObserverStatus(
+      int observerId, @Nullable UUID clusterId, LogPosition committedPosition, int voterSetVersion)
       implements FetchMessage {}
 
-  /** The controller's cluster and progress. */
+  /** The controller's cluster, its progress, and the version of its last committed voter set. */
   @WireTag(2)
-  record SourceStatus(@Nullable UUID clusterId, LogPosition committedPosition)
+  record SourceStatus(@Nullable UUID clusterId, LogPosition committedPosition, int voterSetVersion)
       implements FetchMessage {}
 
   /**

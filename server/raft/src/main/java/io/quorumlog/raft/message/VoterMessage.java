@@ -31,12 +31,19 @@ public sealed interface VoterMessage {
                 0, 0, LogPosition.EMPTY, List.of(new LogEntry(0, new byte[0])), 0, false),
             new AppendResponse(0, 0, false, 0, DiskTrust.VERIFIED));
     for (VoterMessage message : messages) {
-      Envelope.CODEC.decodeFromBytes(Envelope.CODEC.encodeToBytes(new Envelope(0, null, message)));
+      Envelope.CODEC.decodeFromBytes(
+          Envelope.CODEC.encodeToBytes(new Envelope(0, null, 0, message)));
     }
   }
 
-  /** One frame. {@code clusterId} is null while the sender has not joined a cluster. */
-  record Envelope(int senderId, @Nullable UUID clusterId, VoterMessage message) {
+  /**
+   * One frame.
+   *
+   * @param clusterId null while the sender has not joined a cluster
+   * @param voterSetVersion that of the last voter set in the sender's log
+   */
+  record Envelope(
+      int senderId, @Nullable UUID clusterId, int voterSetVersion, VoterMessage message) {
     public static final WireCodec<Envelope> CODEC = WireCodec.forType(Envelope.class);
   }
 
@@ -52,6 +59,7 @@ public sealed interface VoterMessage {
    *
    * @param ledEpoch the epoch that the sender leads, or 0
    * @param voters the last voter set in the sender's log; null also if it refuses the ping
+   * @param reachableIds the voters and witnesses that are connected to the sender
    */
   @WireTag(2)
   record Pong(
@@ -59,6 +67,8 @@ public sealed interface VoterMessage {
       UUID directoryId,
       int ledEpoch,
       @Nullable VoterReport voters,
+      int committedVoterSetVersion,
+      List<Integer> reachableIds,
       FeatureRange supportedLevels,
       String rack)
       implements VoterMessage {}

@@ -16,7 +16,10 @@ final class DivergenceDetector {
   private final MetadataLog log;
   private final ControllerDirectory directory;
 
-  /** The controllers whose committed logs are as long as this one, but end in an earlier epoch. */
+  /**
+   * The controllers whose committed logs are as long as this one but end in an earlier epoch, or
+   * have passed it without its last change of the voters.
+   */
   private final Set<Integer> divergedControllerIds = new TreeSet<>();
 
   DivergenceDetector(MetadataLog log, ControllerDirectory directory) {
@@ -28,16 +31,27 @@ final class DivergenceDetector {
     return divergedControllerIds.contains(controllerId);
   }
 
-  /** Checks the committed position of a controller of this node's cluster. */
-  void checkPosition(int controllerId, LogPosition position) {
-    log.checkQuorumPosition(position);
+  /**
+   * Checks the committed position of a controller of this node's cluster. A position that an
+   * outdated voter set has committed is not the quorum's.
+   */
+  void checkPosition(int controllerId, LogPosition position, int voterSetVersion) {
+    VoterSet voters = directory.getVoters();
+    boolean hasOutdatedVoters = voterSetVersion < voters.version();
+    if (!hasOutdatedVoters) {
+      log.checkQuorumPosition(position);
+    }
     LogPosition ownPosition = log.getEntries().getEndPosition();
-    if (position.epoch() >= ownPosition.epoch() || position.endOffset() < ownPosition.endOffset()) {
+    boolean isAsLong = position.endOffset() >= ownPosition.endOffset();
+    boolean hasDiverged =
+        hasOutdatedVoters
+            ? isAsLong || position.epoch() > ownPosition.epoch()
+            : isAsLong && position.epoch() < ownPosition.epoch();
+    if (!hasDiverged) {
       removeController(controllerId);
       return;
     }
     divergedControllerIds.add(controllerId);
-    VoterSet voters = directory.getVoters();
     if (divergedControllerIds.stream().filter(voters::containsVoter).count()
         >= voters.getMajoritySize()) {
       throw log.createLossException(position);

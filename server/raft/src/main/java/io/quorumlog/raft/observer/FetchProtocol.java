@@ -10,13 +10,16 @@ final class FetchProtocol {
   /** How often each end checks its timeouts. */
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A controller closes the connection of an observer that has been silent for this long. */
+  static final long SESSION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(12);
+
   static final VoterLink.Protocol<FetchMessage> LINK =
       new VoterLink.Protocol<>(
           Service.METADATA_FETCH,
           FetchMessage.CODEC,
           /* keepaliveIntervalNanos= */ TimeUnit.MILLISECONDS.toNanos(500),
           /* timeoutNanos= */ TimeUnit.MILLISECONDS.toNanos(1500),
-          /* maxTimeoutNanos= */ TimeUnit.SECONDS.toNanos(12),
+
           /* reconnectBackoffNanos= */ TICK_NANOS / 2);
 
   private FetchProtocol() {}

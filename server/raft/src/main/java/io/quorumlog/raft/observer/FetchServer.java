@@ -6,6 +6,7 @@ import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.raft.RaftSettings;
 import io.quorumlog.raft.cluster.ActiveClock;
 import io.quorumlog.raft.cluster.VoterReport;
+import io.quorumlog.raft.cluster.VoterSet;
 import io.quorumlog.raft.log.CommitListener;
 import io.quorumlog.raft.log.EntryBuffer;
 import io.quorumlog.raft.log.LogEntry;
@@ -24,6 +25,7 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Service;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -58,6 +60,9 @@ public final class FetchServer implements CommitListener {
      */
     void handleObservedPosition(LogPosition position);
 
+    /** An observer has committed a later voter set than those in the delivered entries. */
+    void handleLaterVoterSet(int observerId, int voterSetVersion);
+
     void handleWitnessVote(int witnessId, FetchMessage.WitnessVoteResponse response);
 
     void handleWitnessAppend(int witnessId, FetchMessage.WitnessAppendResponse response);
@@ -82,6 +87,7 @@ public final class FetchServer implements CommitListener {
   private @Nullable VoterReport voters;
 
   private int transferCount;
+  private volatile Set<Integer> connectedObserverIds = Set.of();
   private LogPosition observedPosition = LogPosition.EMPTY;
 
   /** The response with the latest entries, which all observers at {@link #sharedOffset} receive. */
@@ -176,6 +182,11 @@ public final class FetchServer implements CommitListener {
         });
   }
 
+  /** Returns whether {@code observerId} of this cluster had a live connection at the last tick. */
+  public boolean isObserverConnected(int observerId) {
+    return connectedObserverIds.contains(observerId);
+  }
+
   private Session openSession(Connection connection) {
     Session session = new Session(connection);
     sessions.add(session);
@@ -201,8 +212,13 @@ public final class FetchServer implements CommitListener {
 
   private void expireSessions() {
     long nowNanos = clock.getNanos();
+    Set<Integer> observerIds = new HashSet<>();
     for (Session session : List.copyOf(sessions)) {
-      if (nowNanos - session.lastFrameNanos > FetchProtocol.LINK.maxTimeoutNanos()) {
+      if (session.isSameCluster()
+          && nowNanos - session.lastFrameNanos < FetchProtocol.LINK.timeoutNanos()) {
+        observerIds.add(session.observerId);
+      }
+      if (nowNanos - session.lastFrameNanos > FetchProtocol.SESSION_TIMEOUT_NANOS) {
         session.connection.close();
         session.removeSession();
       } else if (nowNanos - session.lastChunkNanos > FetchProtocol.LINK.timeoutNanos()
@@ -210,7 +226,16 @@ public final class FetchServer implements CommitListener {
         session.endTransfer();
       }
     }
+    connectedObserverIds = observerIds;
     answerFetches();
+  }
+
+  private int getCommittedVoterSetVersion() {
+    VoterSet committed = entries.findVoters(entries.getEndOffset());
+    if (committed == null) {
+      committed = snapshot.voters();
+    }
+    return committed == null ? 0 : committed.version();
   }
 
   private int getCommittedEpoch() {
@@ -287,7 +312,8 @@ public final class FetchServer implements CommitListener {
     private void sendStatus() {
       sendVoters();
       connection.sendMessage(
-          FetchMessage.CODEC, new SourceStatus(clusterId, entries.getEndPosition()));
+          FetchMessage.CODEC,
+          new SourceStatus(clusterId, entries.getEndPosition(), getCommittedVoterSetVersion()));
     }
 
     private void handleStatus(ObserverStatus status) {
@@ -300,6 +326,9 @@ public final class FetchServer implements CommitListener {
       if (observerPosition.compareTo(entries.getEndPosition()) > 0
           && observerPosition.compareTo(observedPosition) > 0) {
         updateObservedPosition();
+      }
+      if (isSameCluster() && status.voterSetVersion() > getCommittedVoterSetVersion()) {
+        notifyListener(id -> listener.handleLaterVoterSet(id, status.voterSetVersion()));
       }
       sendStatus();
     }

@@ -120,7 +120,10 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
   @Override
   public FetchMessage createKeepalive() {
     return new ObserverStatus(
-        observerId, log.getState().clusterId(), log.getEntries().getEndPosition());
+        observerId,
+        log.getState().clusterId(),
+        log.getEntries().getEndPosition(),
+        directory.getVoters().version());
   }
 
   @Override
@@ -202,7 +205,7 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
           () -> ClusterIdPin.writeClusterId(runtime.getDisk(), majorityId), this::joinCluster);
     }
     if (isUsableSource(voterId)) {
-      divergence.checkPosition(voterId, status.committedPosition());
+      divergence.checkPosition(voterId, status.committedPosition(), status.voterSetVersion());
     }
     fetcher.getSelector().selectUsableSource();
     fetcher.getSelector().handleCommitHint(voterId, status.committedPosition().endOffset());

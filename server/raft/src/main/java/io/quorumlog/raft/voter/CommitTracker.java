@@ -40,6 +40,11 @@ final class CommitTracker {
   private long requestedEndOffset;
   private long nextWitnessHeartbeatNanos;
 
+  /** The witnesses that have been asked without interruption since {@link #queryStartNanos}. */
+  private Set<Integer> queriedWitnessIds = Set.of();
+
+  private long queryStartNanos;
+
   /** The first tick since the last commit that found uncommitted entries, or 0. */
   private long waitStartNanos;
 
@@ -62,6 +67,16 @@ final class CommitTracker {
   /** Returns for how long uncommitted entries have waited for the next commit, or 0. */
   long getWaitNanos() {
     return waitStartNanos == 0 ? 0 : context.clock().getNanos() - waitStartNanos;
+  }
+
+  /** Returns for how long the current witnesses have been asked to respond, or 0. */
+  long getWitnessQueryNanos() {
+    return queriedWitnessIds.isEmpty() ? 0 : context.clock().getNanos() - queryStartNanos;
+  }
+
+  /** Returns the end of the first entry that can commit next. */
+  long getNextCommitOffset() {
+    return Math.max(log.getCommitOffset(), epochStartOffset) + 1;
   }
 
   long getRecentMaxWaitNanos() {
@@ -109,13 +124,41 @@ final class CommitTracker {
     return quorumEndOffset > 0;
   }
 
-  /** Involves the witnesses if nothing has committed since the previous tick. */
+  /**
+   * Involves the witnesses if nothing has committed since the previous tick. They are also asked
+   * while the next entry would need them, so that their silence is known when it arrives.
+   */
   void handleTick() {
-    if (waitStartNanos != 0) {
-      requestWitnessSync(context.clock().getNanos() >= nextWitnessHeartbeatNanos);
-    } else if (log.getCommitOffset() < log.getEntries().getEndOffset()) {
-      waitStartNanos = context.clock().getNanos();
+    long nowNanos = context.clock().getNanos();
+    Set<Integer> witnessIds = Set.of();
+    if (waitStartNanos != 0 || !hasCurrentSupermajority()) {
+      witnessIds = context.getQuorumRule().collectWitnessIds();
+      queryWitnesses();
     }
+    if (!witnessIds.equals(queriedWitnessIds)) {
+      queriedWitnessIds = witnessIds;
+      queryStartNanos = nowNanos;
+    }
+    if (waitStartNanos == 0 && log.getCommitOffset() < log.getEntries().getEndOffset()) {
+      waitStartNanos = nowNanos;
+    }
+  }
+
+  /** Sends the witnesses a new position, or a heartbeat if one is due. */
+  void queryWitnesses() {
+    requestWitnessSync(context.clock().getNanos() >= nextWitnessHeartbeatNanos);
+  }
+
+  private boolean hasCurrentSupermajority() {
+    long recentNanos = context.clock().getNanos() - context.timing().getResponseTimeoutNanos();
+    return context
+        .getQuorumRule()
+        .isSupermajority(
+            followers.listTrust(
+                log.getSyncedEndOffset() >= log.getCommitOffset(),
+                replicator ->
+                    replicator.getLastResponseNanos() > recentNanos
+                        && replicator.getMatchedEndOffset() >= log.getCommitOffset()));
   }
 
   private void requestWitnessSync(boolean isHeartbeatDue) {

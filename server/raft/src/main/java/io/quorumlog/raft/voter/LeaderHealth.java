@@ -1,7 +1,12 @@
 package io.quorumlog.raft.voter;
 
+import io.quorumlog.raft.Voter;
+import io.quorumlog.raft.cluster.DiskTrust;
 import io.quorumlog.raft.election.VoterTiming;
 import io.quorumlog.raft.log.MetadataLog;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +24,9 @@ final class LeaderHealth {
 
   /** The time since which a majority of voters has responded. */
   private long majorityContactNanos;
+
+  /** For how much of the current wait for a commit no follower had synced the entry. */
+  private long firstSyncWaitNanos;
 
   LeaderHealth(VoterContext context, Followers followers, CommitTracker commits) {
     this.context = context;
@@ -65,15 +73,17 @@ final class LeaderHealth {
   /** Returns why this node should resign, or null. */
   @Nullable String findReasonToResign() {
     VoterTiming timing = context.timing();
+    long queryNanos = Math.max(commits.getWaitNanos(), commits.getWitnessQueryNanos());
     long activationNanos = context.clock().getNanos() - activationStartNanos;
     if (followers.getVoters().isEmpty()) {
       return null;
     } else if (getMajoritySilenceNanos()
         > context.timeouts().getSilenceTimeoutNanos() + timing.getHeartbeatIntervalNanos()) {
       return formatReason("no majority has responded for", getMajoritySilenceNanos());
-    } else if (commits.getWaitNanos() > timing.getConnectionTimeoutNanos() && !reachesQuorum()) {
-      return formatReason(
-          "too few voters and witnesses have responded for", commits.getWaitNanos());
+    } else if (commits.getWaitNanos() > timing.getResponseTimeoutNanos()
+        && queryNanos > timing.getConnectionTimeoutNanos()
+        && !reachesQuorum(0)) {
+      return formatReason("too few voters and witnesses have responded for", queryNanos);
     } else if (activationStartNanos != 0 && activationNanos > timing.electionTimeoutNanos()) {
       return formatReason("the application has not taken over within", activationNanos);
     } else if (isSlowestDisk()) {
@@ -82,14 +92,76 @@ final class LeaderHealth {
     return null;
   }
 
-  private boolean reachesQuorum() {
-    long recentNanos = context.clock().getNanos() - context.timing().getConnectionTimeoutNanos();
+  /**
+   * Returns a follower that could commit the waiting entry where this node cannot, or {@link
+   * Voter#NO_LEADER}. That takes a stalled disk beside a missing link. Called at each tick.
+   */
+  int findBetterConnectedVoter() {
+    long waitNanos = commits.getWaitNanos();
+    long endOffset = commits.getNextCommitOffset();
+    if (waitNanos == 0
+        || followers.getVoters().stream()
+            .noneMatch(replicator -> replicator.getMatchedEndOffset() >= endOffset)) {
+      firstSyncWaitNanos = waitNanos;
+      return Voter.NO_LEADER;
+    }
+    long timeoutNanos =
+        Math.max(
+            context.timing().electionTimeoutNanos(),
+            VoterTiming.WRITE_TIME_SPREAD * firstSyncWaitNanos);
+    if (waitNanos <= timeoutNanos || reachesQuorum(endOffset)) {
+      return Voter.NO_LEADER;
+    }
+    return followers.getVoters().stream()
+        .filter(
+            replicator -> hasSynced(replicator, endOffset) && canBeElected(replicator, endOffset))
+        .map(Replicator::getPeerId)
+        .findFirst()
+        .orElse(Voter.NO_LEADER);
+  }
+
+  /**
+   * Counts the nodes that {@code candidate} reaches, except voters that respond here without
+   * syncing up to {@code endOffset}.
+   */
+  private boolean canBeElected(Replicator candidate, long endOffset) {
+    Set<Integer> reachableIds = new HashSet<>(candidate.getReachableIds());
+    List<DiskTrust> voterTrust =
+        followers.listTrust(
+            reachableIds.contains(context.nodeId()) && log.getSyncedEndOffset() >= endOffset,
+            replicator ->
+                (replicator.equals(candidate) || reachableIds.contains(replicator.getPeerId()))
+                    && hasSynced(replicator, endOffset));
+    for (Replicator replicator : followers.getVoters()) {
+      if (reachableIds.contains(replicator.getPeerId())
+          && replicator.getLastResponseNanos() <= getRecentNanos()) {
+        voterTrust.add(DiskTrust.UNVERIFIED);
+      }
+    }
+    return context.getQuorumRule().isElectionQuorum(voterTrust, reachableIds);
+  }
+
+  private long getRecentNanos() {
+    return context.clock().getNanos() - context.timing().getConnectionTimeoutNanos();
+  }
+
+  private boolean hasSynced(Replicator replicator, long endOffset) {
+    return replicator.getLastResponseNanos() > getRecentNanos()
+        && replicator.getMatchedEndOffset() >= endOffset;
+  }
+
+  /**
+   * Counts the responding witnesses, and the responding voters that have synced up to {@code
+   * endOffset}.
+   */
+  private boolean reachesQuorum(long endOffset) {
     return context
         .getQuorumRule()
         .isCommitQuorum(
             followers.listTrust(
-                true, replicator -> replicator.getLastResponseNanos() > recentNanos),
-            commits.selectWitnessesRespondingAfter(recentNanos));
+                log.getSyncedEndOffset() >= endOffset,
+                replicator -> hasSynced(replicator, endOffset)),
+            commits.selectWitnessesRespondingAfter(getRecentNanos()));
   }
 
   /** Only if the others commit without this node, and much faster, is a successor any better. */

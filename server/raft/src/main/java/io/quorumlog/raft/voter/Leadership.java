@@ -9,6 +9,7 @@ import io.quorumlog.raft.message.VoterMessage.AppendResponse;
 import io.quorumlog.raft.message.VoterMessage.EndEpoch;
 import io.quorumlog.raft.observer.FetchServer;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -235,6 +236,12 @@ final class Leadership {
           : replicator != null
               && replicator.hasConfirmedVerification()
               && replicator.getMatchedEndOffset() > offset;
+    }
+
+    @Override
+    public Set<Integer> queryWitnesses(long sinceNanos) {
+      commits.queryWitnesses();
+      return commits.selectWitnessesRespondingAfter(sinceNanos);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.quorumlog.raft.voter;
 
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.raft.QuorumDescription;
@@ -8,6 +9,7 @@ import io.quorumlog.raft.QuorumDescription.VoterProgress;
 import io.quorumlog.raft.StateMachine;
 import io.quorumlog.raft.Voter;
 import io.quorumlog.raft.VoterChange;
+import io.quorumlog.raft.cluster.VoterSet;
 import io.quorumlog.raft.election.ElectionEvent;
 import io.quorumlog.raft.log.LogPosition;
 import io.quorumlog.raft.log.MetadataLog;
@@ -32,6 +34,7 @@ import java.util.SortedMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -160,7 +163,9 @@ public final class QuorumMember {
   }
 
   public boolean isReady() {
-    return (election.getLeaderId() != Voter.NO_LEADER && context.verification().isVerified())
+    return (election.getLeaderId() != Voter.NO_LEADER
+            && context.verification().isVerified()
+            && !context.isDiskStalled())
         || genesisGuard.isWaitingForFirstBroker();
   }
 
@@ -221,6 +226,14 @@ public final class QuorumMember {
     String reason = leadership == null ? null : leadership.getHealth().findReasonToResign();
     if (reason != null) {
       resign(context.getEpoch(), Voter.NO_LEADER, reason);
+    }
+    int successorId =
+        leadership == null ? Voter.NO_LEADER : leadership.getHealth().findBetterConnectedVoter();
+    if (successorId != Voter.NO_LEADER) {
+      resign(
+          context.getEpoch(),
+          successorId,
+          "only the successor reaches a quorum of nodes whose disks complete writes");
     }
   }
 
@@ -298,6 +311,11 @@ public final class QuorumMember {
           new AppendResponse(context.getEpoch(), 0, false, 0, context.verification().getTrust()));
       return;
     }
+    if (request.voterSetVersion() < log.getCommittedVoterSetVersion()) {
+      // The quorum's leader has every committed entry, so a former sole voter has elected itself.
+      context.runtime().countEvent("raft.outdated_leader_ignored");
+      return;
+    }
     log.setState(log.getState().withClusterId(clusterId));
     election.followLeader(request.senderId(), epoch);
     if (follower == null || follower.getEpoch() != epoch) {
@@ -313,7 +331,13 @@ public final class QuorumMember {
    * leader's connection is held up by a large entry or a retransmission.
    */
   private void handlePong(int peerId, Pong pong) {
+    checkSoleLeadership(peerId, pong.committedVoterSetVersion());
     publisher.announceVoters();
+    Replicator replicator =
+        leadership == null ? null : leadership.getFollowers().findReplicator(peerId);
+    if (replicator != null) {
+      replicator.setReachableIds(pong.reachableIds());
+    }
     if (follower != null
         && peerId == election.getLeaderId()
         && pong.ledEpoch() == context.getEpoch()) {
@@ -322,7 +346,29 @@ public final class QuorumMember {
     }
   }
 
+  /**
+   * Only a sole voter itself can change the voters, so a later set proves that its disk was rolled
+   * back.
+   */
+  private void checkSoleLeadership(int peerId, int committedVersion) {
+    VoterSet voters = context.getVoters();
+    if (leadership != null && voters.getSize() == 1 && committedVersion > voters.version()) {
+      throw new InvariantViolationException(
+          "this controller has led as the only voter of voter set version %d, but nodeId=%d has committed version %d: %s is an outdated image. Write the current voters into controller.quorum.voters, empty that directory and restart this controller"
+              .formatted(
+                  voters.version(),
+                  peerId,
+                  committedVersion,
+                  context.runtime().getDisk().getPath()));
+    }
+  }
+
   private final class ObserverListener implements FetchServer.Listener {
+    @Override
+    public void handleLaterVoterSet(int observerId, int voterSetVersion) {
+      checkSoleLeadership(observerId, voterSetVersion);
+    }
+
     @Override
     public void handleObserver(int observerId, @Nullable UUID clusterId) {
       genesisGuard.recordBroker(observerId, clusterId);
@@ -408,6 +454,15 @@ public final class QuorumMember {
     @Override
     public int getLeaderId() {
       return election.getLeaderId();
+    }
+
+    @Override
+    public List<Integer> listReachableIds() {
+      return Stream.concat(
+              context.getVoters().getIds().stream().filter(context.transport()::isConnected),
+              context.getQuorumRule().collectWitnessIds().stream()
+                  .filter(fetchServer::isObserverConnected))
+          .toList();
     }
 
     @Override

@@ -54,6 +54,8 @@ final class Replicator {
   /** What the follower has last reported. */
   private DiskTrust reportedTrust = DiskTrust.LOST_DATA;
 
+  private List<Integer> reachableIds = List.of();
+
   Replicator(VoterContext context, int peerId, LongSupplier nextSequence) {
     this.context = context;
     this.log = context.log();
@@ -109,6 +111,15 @@ final class Replicator {
    */
   boolean needsBarrier() {
     return lastResponseNanos != 0 && !isVerified && barrierOffset == NO_BARRIER;
+  }
+
+  /** Returns the voters and witnesses that the follower has last reported as connected. */
+  List<Integer> getReachableIds() {
+    return reachableIds;
+  }
+
+  void setReachableIds(List<Integer> nodeIds) {
+    reachableIds = nodeIds;
   }
 
   void setBarrierOffset(long offset) {

@@ -4,9 +4,13 @@ import io.quorumlog.common.Endpoint;
 import io.quorumlog.raft.VoterChange;
 import io.quorumlog.raft.VoterChange.Outcome;
 import io.quorumlog.raft.VoterChange.Result;
+import io.quorumlog.raft.cluster.DiskTrust;
+import io.quorumlog.raft.cluster.QuorumRule;
 import io.quorumlog.raft.cluster.VoterSet;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +20,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Adds or removes one voter at a time, in one leadership (Raft dissertation, chapter 4).
  *
- * <p>An attempt first appends an empty probe entry. The new set is appended when a majority of its
- * members is verified and has synced the probe, so the change cannot cost the quorum its majority.
- * The probe must also have committed, and with it the previous change: the quorums of sets that are
- * two changes apart need not overlap.
+ * <p>An attempt first appends an empty probe entry. The new set is appended when enough of its
+ * members are verified and have synced the probe to form a {@link QuorumRule quorum} with the
+ * responding witnesses, so the change cannot stop the commits. The probe must also have committed,
+ * and with it the previous change: the quorums of sets that are two changes apart need not overlap.
  */
 final class VoterChanger {
   private static final Logger LOG = LoggerFactory.getLogger(VoterChanger.class);
@@ -32,13 +36,18 @@ final class VoterChanger {
     /** Returns whether {@code nodeId} is verified and has synced the entry at {@code offset}. */
     boolean hasVerifiedCopy(int nodeId, long offset);
 
+    /**
+     * Asks the witnesses to respond, and returns those that have done so since {@code sinceNanos}.
+     */
+    Set<Integer> queryWitnesses(long sinceNanos);
+
     void handOver(String reason);
   }
 
   private static final class Attempt {
     final VoterChange change;
     final VoterSet newVoters;
-    final long deadlineNanos;
+    final long startNanos;
     final List<Consumer<Result>> callbacks = new ArrayList<>();
 
     /** That of the probe, and then that of the new set. */
@@ -46,10 +55,10 @@ final class VoterChanger {
 
     boolean isAppended;
 
-    Attempt(VoterChange change, VoterSet newVoters, long deadlineNanos) {
+    Attempt(VoterChange change, VoterSet newVoters, long startNanos) {
       this.change = change;
       this.newVoters = newVoters;
-      this.deadlineNanos = deadlineNanos;
+      this.startNanos = startNanos;
     }
   }
 
@@ -94,7 +103,7 @@ final class VoterChanger {
             endpoint == null
                 ? voters.withoutVoter(change.changeId(), change.voterId())
                 : voters.withVoter(change.changeId(), change.voterId(), endpoint),
-            context.clock().getNanos() + 2 * context.timing().electionTimeoutNanos());
+            context.clock().getNanos());
     started.callbacks.add(callback);
     started.entryOffset = leader.appendQuorumEntry(null);
     attempt = started;
@@ -117,7 +126,8 @@ final class VoterChanger {
     }
     Result refusal = findProbeRefusal(current);
     if (refusal != null) {
-      if (context.clock().getNanos() >= current.deadlineNanos) {
+      if (context.clock().getNanos() - current.startNanos
+          >= 2 * context.timing().electionTimeoutNanos()) {
         context.runtime().countEvent("raft.voter_change_declined");
         endAttempt(refusal);
       }
@@ -214,9 +224,22 @@ final class VoterChanger {
               .formatted(
                   current.newVoters.getIds(), current.newVoters.getMajoritySize(), currentIds));
     }
-    return context.log().getCommitOffset() > current.entryOffset
+    if (context.log().getCommitOffset() <= current.entryOffset) {
+      return new Result(
+          Outcome.RETRIABLE, "Too few controllers and brokers have stored the latest metadata.");
+    }
+    var rule = new QuorumRule(current.newVoters, context.log().listWitnessSets());
+    List<DiskTrust> voterTrust = Collections.nCopies(currentIds.size(), DiskTrust.VERIFIED);
+    if (rule.isSupermajority(voterTrust)) {
+      return null;
+    }
+    Set<Integer> witnessIds = leader.queryWitnesses(current.startNanos);
+    return rule.isCommitQuorum(voterTrust, witnessIds)
         ? null
         : new Result(
-            Outcome.RETRIABLE, "Too few controllers and brokers have stored the latest metadata.");
+            change.endpoint() == null ? Outcome.REFUSED : Outcome.RETRIABLE,
+            "Of the voters %s, only the bare majority %s is running and caught up. That needs half of the witness brokers %s, but only %s respond."
+                .formatted(
+                    current.newVoters.getIds(), currentIds, rule.collectWitnessIds(), witnessIds));
   }
 }

@@ -22,6 +22,7 @@ import io.quorumlog.runtime.Network;
 import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Service;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -60,6 +61,9 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
 
     /** Returns the current leader, or {@link Voter#NO_LEADER}. */
     int getLeaderId();
+
+    /** See {@link Pong#reachableIds}. */
+    List<Integer> listReachableIds();
 
     /** The outbound connection was established or has drained. */
     void handleWritable(int peerId);
@@ -127,7 +131,6 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
             Service.RAFT,
             Envelope.CODEC,
             timing.getResponseTimeoutNanos(),
-            timing.getConnectionTimeoutNanos(),
             timing.getConnectionTimeoutNanos(),
             timing.getHeartbeatIntervalNanos());
 
@@ -290,7 +293,8 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
   }
 
   private Envelope createEnvelope(VoterMessage message) {
-    return new Envelope(identity.nodeId(), log.getState().clusterId(), message);
+    return new Envelope(
+        identity.nodeId(), log.getState().clusterId(), directory.getVoters().version(), message);
   }
 
   private VoterLink<Envelope> getLink(int peerId) {
@@ -350,6 +354,8 @@ final class VoterTransport implements VoterLink.Listener<Envelope> {
               identity.directoryId(),
               listener.getLedEpoch(),
               directory.createReport(isAdmitted ? log.findLatestVoters() : null),
+              log.getCommittedVoterSetVersion(),
+              listener.listReachableIds(),
               Objects.requireNonNull(findSupportedLevels(identity.nodeId())),
               racks.getOrDefault(identity.nodeId(), "")));
       if (clusterId != null && !isForeign(request)) {

@@ -121,7 +121,8 @@ final class SimulatedBroker {
     void sendObserverStatus() {
       fetches.sendMessage(
           FetchMessage.CODEC,
-          new FetchMessage.ObserverStatus(brokerId, clusterId, LogPosition.EMPTY));
+          new FetchMessage.ObserverStatus(
+              brokerId, clusterId, LogPosition.EMPTY, /* voterSetVersion= */ 0));
     }
 
     private void handleStatus(ByteBuf frame) {
