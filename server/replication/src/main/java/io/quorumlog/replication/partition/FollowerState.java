@@ -193,7 +193,6 @@ final class FollowerState implements ReceiveSession {
     return true;
   }
 
-  /** Empties the log and ends the session, so that the leader starts another. */
   /**
    * Returns whether a reassignment has added this replica, and it has never acknowledged a write.
    */
@@ -206,6 +205,7 @@ final class FollowerState implements ReceiveSession {
             != 0;
   }
 
+  /** Empties the log and ends the session, so that the leader starts another. */
   private void discardLog(long startOffset) {
     // The first reset drops the caught-up epoch, which an empty log must not claim.
     log.resetTo(startOffset);
