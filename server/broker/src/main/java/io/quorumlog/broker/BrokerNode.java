@@ -6,6 +6,7 @@ import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.load.LoadReporter;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.RequestSettings;
+import io.quorumlog.broker.security.AuthorizationBarrier;
 import io.quorumlog.broker.security.ClientSecurity;
 import io.quorumlog.broker.security.SecuritySettings;
 import io.quorumlog.common.NodeEvent;
@@ -151,7 +152,13 @@ public final class BrokerNode implements Node {
     bindings.addAll(adminApis.getApiBindings());
     server =
         new KafkaServer(
-            runtime, loop, settings, metadata::getClusterId, security.secureBindings(bindings));
+            runtime,
+            loop,
+            settings,
+            metadata::getClusterId,
+            security.secureBindings(
+                bindings,
+                new AuthorizationBarrier(session, settings.get(AdminSettings.REQUEST_TIMEOUT))));
     metadata.addListener(
         delta -> {
           BrokerConfigs configs = delta.image().getBrokerConfigs();

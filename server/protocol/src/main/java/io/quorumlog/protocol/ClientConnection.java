@@ -60,6 +60,10 @@ final class ClientConnection implements ConnectionHandler {
 
   private @Nullable Timer throttleTimer;
   private long throttleEndNanos;
+
+  /** The size of the request that is arriving, or 0. */
+  private int incompleteFrameBytes;
+
   private int idleSweepCount;
 
   ClientConnection(
@@ -90,6 +94,7 @@ final class ClientConnection implements ConnectionHandler {
   @Override
   public void handleFrame(ByteBuf frame) {
     idleSweepCount = 0;
+    incompleteFrameBytes = 0;
     memoryAccount.releaseRequest();
     if (!hasReceivedFrame) {
       hasReceivedFrame = true;
@@ -142,7 +147,15 @@ final class ClientConnection implements ConnectionHandler {
           "it sends %d bytes before it has authenticated".formatted(frameBytes));
       return;
     }
-    memoryAccount.reserveRequest(frameBytes);
+    incompleteFrameBytes = frameBytes;
+    reserveIncompleteFrame();
+  }
+
+  /** A throttled connection is not read, so a reservation would block others until its timeout. */
+  private void reserveIncompleteFrame() {
+    if (throttleTimer == null && isOpen()) {
+      memoryAccount.reserveRequest(incompleteFrameBytes);
+    }
     updateReadEnabled();
   }
 
@@ -298,8 +311,9 @@ final class ClientConnection implements ConnectionHandler {
                   durationNanos,
                   () -> {
                     throttleTimer = null;
-                    updateReadEnabled();
+                    reserveIncompleteFrame();
                   });
+      memoryAccount.releaseRequest();
       updateReadEnabled();
     }
   }

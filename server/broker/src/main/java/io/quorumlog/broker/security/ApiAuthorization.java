@@ -7,6 +7,7 @@ import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -138,6 +139,37 @@ public final class ApiAuthorization {
             short version = context.getApiVersion();
             worker.sendResponse(context, () -> createErrorResponse(request, version, error));
           }
+        });
+  }
+
+  /** Returns {@code binding} behind {@code barrier}, for the requests that change metadata. */
+  static <T extends ApiMessage> ApiBinding<T> applyBarrier(
+      ApiBinding<T> binding,
+      BooleanSupplier enforcesAcls,
+      AuthorizationBarrier barrier,
+      ResponseWorker worker) {
+    return binding.withHandler(
+        (request, context) -> {
+          if (!enforcesAcls.getAsBoolean() || !AuthorizationBarrier.changesMetadata(request)) {
+            binding.handler().accept(request, context);
+            return;
+          }
+          short version = context.getApiVersion();
+          barrier.waitForCurrentRights(
+              request,
+              context.containFailures(
+                  isCurrent -> {
+                    if (!context.isConnected()) {
+                      // The deletion of the client's credential may have closed it.
+                      context.closeConnection("it was closed before the request was authorized");
+                    } else if (isCurrent) {
+                      binding.handler().accept(request, context);
+                    } else {
+                      worker.sendResponse(
+                          context,
+                          () -> createErrorResponse(request, version, Errors.REQUEST_TIMED_OUT));
+                    }
+                  }));
         });
   }
 

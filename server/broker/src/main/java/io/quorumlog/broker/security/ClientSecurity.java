@@ -5,6 +5,7 @@ import io.quorumlog.common.config.ClientListener;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.metadata.Acl;
 import io.quorumlog.metadata.ListenerStage;
+import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.SecurityImage;
 import io.quorumlog.protocol.Access;
@@ -73,8 +74,7 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
       mechanismsByListenerName.put(
           listener.name(), SecuritySettings.listMechanisms(settings, listener));
     }
-    metadata.addListener(
-        ListenerStage.CLIENT_SECURITY, delta -> applyImage(delta.image().getSecurity()));
+    metadata.addListener(ListenerStage.CLIENT_SECURITY, this::applyDelta);
   }
 
   /** May be called on any thread. */
@@ -98,7 +98,8 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
   }
 
   /** Returns {@code bindings} behind their authorization, together with the SASL APIs. */
-  public List<ApiBinding<?>> secureBindings(List<ApiBinding<?>> bindings) {
+  public List<ApiBinding<?>> secureBindings(
+      List<ApiBinding<?>> bindings, AuthorizationBarrier barrier) {
     List<ApiBinding<?>> all = new ArrayList<>(bindings);
     all.add(
         ApiBinding.of(
@@ -114,7 +115,11 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
             2,
             (request, context) ->
                 SaslAuthenticator.handleAuthenticate(getAuthenticator(context), request, context)));
-    return ApiAuthorization.guardBindings(all, runtime, new ResponseWorker(sasl.loop(), "denials"));
+    var worker = new ResponseWorker(sasl.loop(), "denials");
+    return ApiAuthorization.guardBindings(all, runtime, worker).stream()
+        .<ApiBinding<?>>map(
+            binding -> ApiAuthorization.applyBarrier(binding, this::enforcesAcls, barrier, worker))
+        .toList();
   }
 
   @Override
@@ -168,11 +173,12 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
         mappersByListenerName);
   }
 
-  private void applyImage(SecurityImage newImage) {
+  private void applyDelta(MetadataDelta delta) {
+    SecurityImage newImage = delta.image().getSecurity();
     if (!newImage.equals(image)) {
       image = newImage;
       for (SecuredSession session : List.copyOf(saslSessions)) {
-        Objects.requireNonNull(session.authenticator).closeIfRevoked(newImage);
+        Objects.requireNonNull(session.authenticator).closeIfRevoked(delta);
       }
     }
   }

@@ -1,13 +1,15 @@
 package io.quorumlog.broker.security;
 
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.ScramCredential;
 import io.quorumlog.metadata.ScramMechanism;
-import io.quorumlog.metadata.SecurityImage;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Timer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -101,13 +103,26 @@ final class SaslAuthenticator {
 
   /**
    * A changed password leaves connections open, as in Kafka, so that clients can change theirs in
-   * turn.
+   * turn. A snapshot skips entries, so a change in it may have been a deletion and a creation.
    */
-  void closeIfRevoked(SecurityImage image) {
-    if (credential != null
-        && image.getCredential(credential.userName(), credential.mechanism()) == null) {
-      closer.accept("the credential of its user %s was deleted".formatted(credential.userName()));
+  void closeIfRevoked(MetadataDelta delta) {
+    if (credential == null) {
+      return;
     }
+    ScramCredential previous = findCredential(delta.previousImage(), credential);
+    ScramCredential current = findCredential(delta.image(), credential);
+    if (current == null) {
+      closer.accept("the credential of its user %s was deleted".formatted(credential.userName()));
+    } else if (delta.image().getEndOffset() > delta.previousImage().getEndOffset() + 1
+        && (previous == null || !Arrays.equals(previous.storedKey(), current.storedKey()))) {
+      closer.accept(
+          "a metadata snapshot has replaced the credential of its user " + credential.userName());
+    }
+  }
+
+  private static @Nullable ScramCredential findCredential(
+      ClusterImage image, ScramCredential proven) {
+    return image.getSecurity().getCredential(proven.userName(), proven.mechanism());
   }
 
   void handleClose() {
