@@ -55,7 +55,7 @@ public final class NodeProbe {
    * controller must be ready, because the kernel accepts connections for a frozen one.
    */
   public static boolean isAnswering(ClusterDirectory directory, NodeEntry node) {
-    return node.role() == NodeRole.CONTROLLER || isSecuredBroker(directory, node)
+    return (node.role() == NodeRole.CONTROLLER || isSecuredBroker(directory, node))
         ? reportsReadiness(directory, node)
         : isAnswering(node);
   }

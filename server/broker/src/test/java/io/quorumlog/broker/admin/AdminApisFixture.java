@@ -166,6 +166,8 @@ final class AdminApisFixture {
                 _ -> true,
                 "getApiVersion",
                 _ -> apiVersion,
+                "getClientId",
+                _ -> "test",
                 "getSession",
                 _ -> (ClientSession) () -> "PLAINTEXT",
                 "getAccess",

@@ -2,7 +2,10 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.coordinator.partition.GroupRouter;
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.simulated.UnsyncedSurvival;
+import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.check.Observation;
 import io.quorumlog.simulation.client.OffsetRequests;
 import io.quorumlog.simulation.client.Outcome;
@@ -11,6 +14,7 @@ import io.quorumlog.simulation.client.SimulatedClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -256,26 +260,37 @@ class ClientRecoveryTest {
     scenario.cluster.getBrokers().forEach(broker -> broker.getMachine().losePower());
     scenario.startStoppedNodes();
     List<Outcome<Long>> outcomes = new ArrayList<>();
+    List<Outcome<Long>> coordinatorOutcomes = new ArrayList<>();
     for (int attempt = 0;
         attempt < 5000 && outcomes.stream().noneMatch(Outcome::isSuccess);
         attempt++) {
-      scenario
-          .cluster
-          .getBrokers()
-          .forEach(
-              broker ->
-                  new OffsetRequests(scenario.client, broker.getId())
-                      .readCommittedOffset(GROUP_ID, scenario.partition, outcomes::add));
+      for (ClusterNode broker : scenario.cluster.getBrokers()) {
+        Consumer<Outcome<Long>> callback = outcomes::add;
+        new OffsetRequests(scenario.client, broker.getId())
+            .readCommittedOffset(
+                GROUP_ID,
+                scenario.partition,
+                isCoordinatorInOwnImage(broker)
+                    ? callback.andThen(coordinatorOutcomes::add)
+                    : callback);
+      }
       scenario.runForMillis(1);
     }
 
-    assertThat(outcomes)
+    assertThat(coordinatorOutcomes)
         .extracting(Outcome::error)
-        .containsAnyOf(Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.COORDINATOR_NOT_AVAILABLE);
+        .containsAnyOf(Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.NOT_COORDINATOR);
     assertThat(outcomes)
         .filteredOn(Outcome::isSuccess)
         .extracting(Outcome::getResult)
         .containsOnly(lastOffset);
+  }
+
+  private static boolean isCoordinatorInOwnImage(ClusterNode broker) {
+    TopicImage topic = broker.getImage().getTopic(TopicImage.OFFSETS_TOPIC_NAME);
+    return topic != null
+        && topic.getLeaderId(GroupRouter.computePartitionIndex(GROUP_ID, topic.getPartitionCount()))
+            == broker.getId();
   }
 
   private static List<ProducerBatch> createIdempotentBatches(
