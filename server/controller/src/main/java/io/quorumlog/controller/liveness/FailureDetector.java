@@ -117,12 +117,13 @@ final class FailureDetector {
             clock.hasElapsed(lastMinorityAliveNanos, timeouts.maxSessionNanos()),
             clock.hasElapsed(lastNoneAliveNanos, timeouts.maxSessionNanos()));
     Map<Integer, List<Observation>> peerObservations = collectPeerObservations();
+    var hostTimeouts = new HostTimeouts(table, timeouts.maxSessionNanos(), image.getBrokers());
     List<Suspect> suspects = new ArrayList<>();
     Set<String> silentRacks = new HashSet<>();
     for (BrokerRegistration broker : unfencedBrokers) {
       List<Observation> peers = peerObservations.get(broker.brokerId());
       if (peers != null) {
-        FencingRule.BrokerReports reports = collectReports(broker, peers);
+        FencingRule.BrokerReports reports = collectReports(broker, peers, hostTimeouts);
         suspects.add(new Suspect(broker, reports));
         if (isOverdue(broker) && FencingRule.findFailure(reports, fleet) != null) {
           silentRacks.add(broker.rack());
@@ -210,7 +211,7 @@ final class FailureDetector {
   }
 
   private FencingRule.BrokerReports collectReports(
-      BrokerRegistration broker, List<Observation> peers) {
+      BrokerRegistration broker, List<Observation> peers, HostTimeouts hostTimeouts) {
     UUID incarnationId = broker.incarnationId();
     List<Observation> controllers = standbys.collectObservations(incarnationId);
     // A standby gets few heartbeats, so the timeout runs from when this controller expected one.
@@ -223,7 +224,9 @@ final class FailureDetector {
         crashDetector.hasRefused(incarnationId),
         broker.state() == State.SHUTTING_DOWN
             || (!isAlive(broker) && table.hasLiveSuccessor(broker)),
-        table.getSessionTimeoutNanos(incarnationId),
+        Math.max(
+            table.getSessionTimeoutNanos(incarnationId),
+            hostTimeouts.getTimeoutNanos(broker.internalEndpoint().host())),
         findStall(broker));
   }
 
