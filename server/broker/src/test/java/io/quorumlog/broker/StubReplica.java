@@ -35,6 +35,11 @@ final class StubReplica implements Replica, ReadableLog {
     }
 
     @Override
+    public boolean hasRecords() {
+      return getSizeBytes() > batches.size() * BatchHeader.SIZE_BYTES;
+    }
+
+    @Override
     public void writeTo(ByteBuf output) {
       batches.forEach(batch -> output.writeBytes(batch.bytes()));
     }
@@ -89,6 +94,24 @@ final class StubReplica implements Replica, ReadableLog {
         (batch, callback) ->
             callback.completeAppend(Errors.NONE, batch.baseOffset(), batch.maxTimestampMillis()));
     pendingAppends.clear();
+  }
+
+  /** Leaves only the header of each batch below {@code endOffset}, as a compaction may. */
+  void emptyBatchesBefore(long endOffset) {
+    batches.replaceAll(batch -> batch.endOffset() > endOffset ? batch : removeRecords(batch));
+  }
+
+  private static Batch removeRecords(Batch batch) {
+    ByteBuf header = Unpooled.copiedBuffer(batch.bytes(), 0, BatchHeader.SIZE_BYTES);
+    header.setInt(BatchHeader.RECORD_COUNT, 0);
+    header.setInt(BatchHeader.LENGTH, BatchHeader.SIZE_BYTES - BatchHeader.LEADER_EPOCH);
+    header.setInt(BatchHeader.CRC, BatchHeader.computeChecksum(header, 0));
+    return new Batch(
+        ByteBufUtil.getBytes(header),
+        batch.baseOffset(),
+        batch.endOffset(),
+        batch.leaderEpoch(),
+        batch.maxTimestampMillis());
   }
 
   byte[] getLogBytes() {

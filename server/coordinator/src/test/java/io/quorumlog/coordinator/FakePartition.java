@@ -159,6 +159,11 @@ final class FakePartition {
     }
 
     @Override
+    public boolean hasRecords() {
+      return bytes.isReadable();
+    }
+
+    @Override
     public void writeTo(ByteBuf output) {
       output.writeBytes(bytes.duplicate());
     }

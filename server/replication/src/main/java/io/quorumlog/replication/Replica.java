@@ -98,6 +98,14 @@ public interface Replica {
     default boolean isOldestPendingBatch() {
       return false;
     }
+
+    /**
+     * Returns whether a stored batch keeps waiting for its commit when the ISR falls below its
+     * minimum, instead of failing with {@link Errors#NOT_ENOUGH_REPLICAS_AFTER_APPEND}.
+     */
+    default boolean waitsBelowMinIsr() {
+      return false;
+    }
   }
 
   /** Observes one replica. */

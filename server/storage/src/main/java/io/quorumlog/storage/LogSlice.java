@@ -9,6 +9,9 @@ public interface LogSlice {
   /** Returns the offset after the last batch, or the requested offset if the slice is empty. */
   long getEndOffset();
 
+  /** Returns whether a batch has a record. Compaction may leave only the header of a batch. */
+  boolean hasRecords();
+
   /** Appends a copy of the batches to {@code output}. */
   void writeTo(ByteBuf output);
 

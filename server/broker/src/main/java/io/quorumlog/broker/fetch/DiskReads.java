@@ -1,5 +1,6 @@
 package io.quorumlog.broker.fetch;
 
+import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class DiskReads {
   /**
-   * Bounds the time that one request takes from the disk. Its other partitions come first in the
-   * next request.
+   * Bounds the time that one request takes from the disk. Its other partitions are left to
+   * later requests.
    */
   private static final int MAX_READ_COUNT = 64;
 
@@ -110,7 +111,7 @@ final class DiskReads {
         break;
       }
       nextTargetIndex++;
-      startRead(target, (int) Math.min(maxBytes, freeBytes));
+      startRead(target, target.partition().fetchOffset, (int) Math.min(maxBytes, freeBytes));
     }
     if (runningReadCount == 0) {
       onComplete.run();
@@ -126,17 +127,23 @@ final class DiskReads {
         && fetchOffset < log.getHighWatermark();
   }
 
-  private void startRead(Target target, int maxBytes) {
+  private void startRead(Target target, long fromOffset, int maxBytes) {
     ReadableLog log = target.leader().getLog();
     runningReadCount++;
     claimedBytes += maxBytes;
     log.readFromDisk(
-        target.partition().fetchOffset,
+        fromOffset,
         log.getHighWatermark(),
         maxBytes,
         records -> {
           runningReadCount--;
-          claimedBytes += (records == null ? 0 : records.getSizeBytes()) - maxBytes;
+          claimedBytes -= maxBytes;
+          if (!closed && records != null && FetchPass.isSkippable(records, log)) {
+            records.release();
+            startRead(target, records.getEndOffset(), maxBytes);
+            return;
+          }
+          claimedBytes += records == null ? 0 : records.getSizeBytes();
           results.put(target.partition().key, new Result(target.leader(), records));
           continueReading();
         });

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.fetch;
 
+import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
@@ -36,7 +37,7 @@ public final class FetchHandler {
     worker = new ResponseWorker(loop, "fetch-session");
     maxResponseBytes = services.settings().get(RequestSettings.MAX_FETCH_BYTES);
     shared =
-        new PendingFetch.Shared(
+        new PendingFetch.Shared(new ServedPartitions(), 
             loop,
             new SliceScheduler(loop),
             new LeaderLookup(services),
@@ -109,7 +110,7 @@ public final class FetchHandler {
             1,
             Math.min(
                 maxResponseBytes, context.getSession().getMaxFetchBytes(context.getClientId())));
-    new PendingFetch(shared, session, context, Math.min(request.minBytes(), maxBytes), maxBytes)
+    new PendingFetch(shared, session, context, Math.min(request.minBytes(), maxBytes), maxBytes, request.maxBytes())
         .start(Math.min(request.maxWaitMs(), MAX_WAIT_MILLIS));
   }
 

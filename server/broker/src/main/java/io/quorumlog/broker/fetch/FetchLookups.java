@@ -1,5 +1,6 @@
 package io.quorumlog.broker.fetch;
 
+import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.replication.Replica;
 import java.util.HashMap;

@@ -1,5 +1,8 @@
 package io.quorumlog.broker.fetch;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Comparator;
 import io.quorumlog.broker.request.LeaderHint;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.metadata.TopicImage;
@@ -37,6 +40,9 @@ final class FetchPass {
   private int unexaminedCount;
   private @Nullable List<DiskReads.Target> diskTargets;
   private int recordBytes;
+
+  /** Whether a size limit has left out all records of a partition. */
+  private boolean hasOmittedPartitions;
 
   /**
    * Whether waiting cannot improve the response: it has an error, or leaves out records that exist.
@@ -90,6 +96,47 @@ final class FetchPass {
     postponedPartitions = null;
     maxBytes = currentMaxBytes;
     partitions.forEach(this::examinePartition);
+  }
+
+  /**
+   * Returns whether {@code slice} has only emptied batches, and committed batches follow it. It is
+   * not sent, because KafkaJS and Sarama advance their positions only by records.
+   */
+  static boolean isSkippable(LogSlice slice, ReadableLog log) {
+    return slice.getSizeBytes() > 0
+        && !slice.hasRecords()
+        && slice.getEndOffset() < log.getHighWatermark();
+  }
+
+  /**
+   * Returns whether the partitions' order decides which of them get records, because of a limit
+   * that the client has not chosen with {@code requestedMaxBytes}.
+   */
+  boolean isLimitedByBroker(int requestedMaxBytes) {
+    return (hasOmittedPartitions && maxBytes < requestedMaxBytes)
+        || (diskTargets != null && diskTargets.size() > 1);
+  }
+
+  /** Returns the results with those of each topic adjacent, in request order without a session. */
+  List<PartitionResult> listResultsByTopic() {
+    if (results.size() < 2) {
+      return results;
+    }
+    List<PartitionResult> sorted = new ArrayList<>(results);
+    if (session.id == FetchSession.NO_SESSION_ID) {
+      sorted.sort(Comparator.comparingInt(result -> result.partition().requestIndex));
+    }
+    Map<Object, List<PartitionResult>> resultsByTopic = new LinkedHashMap<>();
+    for (PartitionResult result : sorted) {
+      PartitionKey key = result.partition().key;
+      resultsByTopic
+          .computeIfAbsent(
+              session.usesTopicIds ? key.topicId() : key.topicName(), _ -> new ArrayList<>())
+          .add(result);
+    }
+    sorted.clear();
+    resultsByTopic.values().forEach(sorted::addAll);
+    return sorted;
   }
 
   /** Starts reading the partitions whose records were not in memory. */
@@ -240,11 +287,17 @@ final class FetchPass {
     ReadableLog log = leader.getLog();
     int limitBytes = Math.min(partition.maxBytes, maxBytes - recordBytes);
     if (recordBytes > 0 && limitBytes <= 0) {
+      hasOmittedPartitions = true;
       urgent = true;
       return true;
     }
     LogSlice records =
         log.readFromMemory(partition.fetchOffset, log.getHighWatermark(), Math.max(1, limitBytes));
+    while (records != null && isSkippable(records, log)) {
+      records =
+          log.readFromMemory(
+              records.getEndOffset(), log.getHighWatermark(), Math.max(1, limitBytes));
+    }
     if (records == null) {
       urgent = true;
       DiskReads.Result diskRead = fetch.getLookups().getDiskRead(partition);
@@ -268,6 +321,7 @@ final class FetchPass {
     }
     // Only the first batch of a response may exceed the limits (KIP-74).
     if (recordBytes > 0 && records.getSizeBytes() > limitBytes) {
+      hasOmittedPartitions = true;
       urgent = true;
       return true;
     }

@@ -71,7 +71,7 @@ final class FetchResponseEncoder {
     writer.writeNodeEndpoints(context.getSession().getListenerName());
   }
 
-  /** As in Kafka, only adjacent partitions share a topic entry, so a topic may have several. */
+  /** The results of one topic must be adjacent: Sarama keeps only its last entry. */
   private static boolean startsTopic(List<PartitionResult> results, int index) {
     return index == 0
         || !results.get(index).partition().key.hasSameTopic(results.get(index - 1).partition().key);

@@ -1,5 +1,9 @@
 package io.quorumlog.broker.fetch;
 
+import java.util.random.RandomGenerator;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -83,7 +87,7 @@ final class FetchSession {
         PartitionKey key = new PartitionKey(topic.topic(), topic.topicId(), position.partition());
         SessionPartition partition = partitions.get(key);
         if (partition == null) {
-          partition = new SessionPartition(this, key);
+          partition = new SessionPartition(this, key, partitions.size());
           partitions.put(key, partition);
           partitionHeapBytes += estimatePartitionBytes(key);
           peakPartitionCount = Math.max(peakPartitionCount, partitions.size());

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.fetch;
 
+import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingFetch extends Deadlines.Entry {
   /** The objects that all fetches of a broker share. */
   record Shared(
+      ServedPartitions servedPartitions,
       EventLoop loop,
       SliceScheduler slices,
       LeaderLookup leaders,
@@ -29,17 +31,20 @@ final class PendingFetch extends Deadlines.Entry {
   private final RequestContext context;
   private final int minBytes;
   private final int maxBytes;
+  private final int requestedMaxBytes;
   private @Nullable FetchLookups lookups;
   private boolean wakeUpScheduled;
   private boolean waitsForTick;
   private boolean slicedPassRunning;
   private boolean wokenDuringPass;
+  private boolean isReordered;
 
   private boolean waitEnded;
   private boolean finished;
 
   PendingFetch(
-      Shared shared, FetchSession session, RequestContext context, int minBytes, int maxBytes) {
+      Shared shared, FetchSession session, RequestContext context, int minBytes, int maxBytes, int requestedMaxBytes) {
+    this.requestedMaxBytes = requestedMaxBytes;
     this.shared = shared;
     this.session = session;
     this.context = context;
@@ -188,6 +193,14 @@ final class PendingFetch extends Deadlines.Entry {
   }
 
   private void completePass(FetchPass pass, boolean onlyIfUrgent) {
+    if (session.id == FetchSession.NO_SESSION_ID
+        && !isReordered
+        && pass.isLimitedByBroker(requestedMaxBytes)) {
+      isReordered = true;
+      shared.servedPartitions().sortReadyPartitions(session, context, shared.loop().getRandom());
+      examineSession(onlyIfUrgent);
+      return;
+    }
     pass.startDiskReads();
     if (lookups != null && lookups.hasStartedDiskReads()) {
       // A client that pipelines requests and reads no response must not fill the disk queue.
@@ -228,6 +241,9 @@ final class PendingFetch extends Deadlines.Entry {
     cancelTimeout();
     session.pendingFetch = null;
     shared.scheduler().recordResponse(session, context, pass);
+    if (isReordered) {
+      shared.servedPartitions().recordResponse(context, pass.results);
+    }
     pass.results.forEach(result -> result.recordTraffic(context, shared.loadMeter()));
     int throttleMillis =
         context.getSession().chargeFetchedBytes(context.getClientId(), pass.getRecordBytes());
@@ -235,7 +251,7 @@ final class PendingFetch extends Deadlines.Entry {
     context.sendEncodedResponse(
         output ->
             FetchResponseEncoder.encodeResponse(
-                output, context, throttleMillis, Errors.NONE, session.id, pass.results));
+                output, context, throttleMillis, Errors.NONE, session.id, pass.listResultsByTopic()));
     if (lookups != null) {
       lookups.close();
     }

@@ -16,6 +16,10 @@ final class SessionPartition implements Replica.Listener {
   private static final long NOT_REPORTED = -2;
 
   final PartitionKey key;
+
+  /** The partition's index in the request, if that is the only request of the session. */
+  final int requestIndex;
+
   long fetchOffset;
   int maxBytes;
   int currentLeaderEpoch;
@@ -40,7 +44,8 @@ final class SessionPartition implements Replica.Listener {
   private @Nullable Replica leader;
   private Replica.@Nullable Subscription subscription;
 
-  SessionPartition(FetchSession session, PartitionKey key) {
+  SessionPartition(FetchSession session, PartitionKey key, int requestIndex) {
+    this.requestIndex = requestIndex;
     this.session = session;
     this.key = key;
   }

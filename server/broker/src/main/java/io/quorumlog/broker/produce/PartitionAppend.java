@@ -1,5 +1,6 @@
 package io.quorumlog.broker.produce;
 
+import io.quorumlog.coordinator.api.ClientLibraries;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.broker.request.LeaderHint;
 import io.quorumlog.common.InvariantViolationException;
@@ -66,6 +67,15 @@ final class PartitionAppend implements Replica.AppendCallback {
   @Override
   public boolean isOldestPendingBatch() {
     return request.sequenceGaps.isOldestPendingBatch(this);
+  }
+
+  /**
+   * After a final error in any partition, librdkafka waits for its requests in flight, raises its
+   * epoch, and renumbers the batches that await a retry. A stored one would be stored again.
+   */
+  @Override
+  public boolean waitsBelowMinIsr() {
+    return producerId >= 0 && ClientLibraries.isLibrdkafka(request.context);
   }
 
   @Override

@@ -90,7 +90,7 @@ public final class ProduceHandler {
     refusalLog = new RefusalLog(loop);
     leaders = new LeaderLookup(services);
     deadlines = new Deadlines(loop);
-    sequenceGaps = new SequenceGaps(loop);
+    sequenceGaps = new SequenceGaps();
     topicRules = new TopicRules(loop, services.replicas());
     producerIdLimit = new ProducerIdLimit(services);
     brokerId = services.settings().get(NodeSettings.NODE_ID);

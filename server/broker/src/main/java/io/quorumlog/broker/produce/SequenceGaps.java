@@ -1,9 +1,6 @@
 package io.quorumlog.broker.produce;
 
-import io.quorumlog.common.Timing;
-import io.quorumlog.runtime.EventLoop;
 import java.util.LinkedHashMap;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * order. librdkafka reacts to a sequence error by raising its epoch and resending the
  * unacknowledged batches of all partitions, which duplicates those that were stored. So a gap first
  * gets a retriable error. Clients retry in sequence order: a batch that keeps returning, with no
- * earlier one in between, is the producer's oldest pending batch, and its gap is permanent.
+ * earlier one in between, is the producer's oldest pending batch, and its gap is permanent. That
+ * need not be the first batch that met the gap, which the producer may have given up.
  */
 final class SequenceGaps {
   /** How often a batch is refused retriably. Clients that limit retries allow 3 by default. */
@@ -30,41 +28,68 @@ final class SequenceGaps {
     }
   }
 
-  /** The earliest batch of a stream that has met a gap. */
-  private record Gap(int baseSequence, int refusalCount, long expiryNanos) {}
+  /**
+   * The refusals of one stream.
+   *
+   * @param baseSequence the earliest batch that has met the gap
+   * @param refusalCount how often that batch was refused
+   * @param lastSequence the batch that was refused last
+   * @param laterRetryCount how often the producer has gone back to a later batch than the earliest
+   *     since that was last refused
+   */
+  private record Gap(int baseSequence, int refusalCount, int lastSequence, int laterRetryCount) {
+    /** Returns whether the producer has gone back to {@code sequence} to retry from there. */
+    boolean startsRetry(int sequence) {
+      return !isAfter(sequence, lastSequence);
+    }
 
-  private final EventLoop loop;
-
-  /** In order of expiry. */
-  private final LinkedHashMap<StreamKey, Gap> gaps = new LinkedHashMap<>();
-
-  SequenceGaps(EventLoop loop) {
-    this.loop = loop;
+    Gap addRefusal(int sequence) {
+      if (isAfter(sequence, baseSequence)) {
+        return new Gap(
+            baseSequence, refusalCount, sequence, laterRetryCount + (startsRetry(sequence) ? 1 : 0));
+      }
+      return new Gap(sequence, sequence == baseSequence ? refusalCount + 1 : 1, sequence, 0);
+    }
   }
+
+  /**
+   * In order of the last refusal. Entries do not expire, because a producer with few retries needs
+   * several batches to reach the final error, however rarely it sends one.
+   */
+  private final LinkedHashMap<StreamKey, Gap> gaps = new LinkedHashMap<>();
 
   boolean isOldestPendingBatch(PartitionAppend append) {
     Gap gap = findGap(append);
-    return gap != null
-        && gap.baseSequence() == append.baseSequence
-        && gap.refusalCount() >= RETRIABLE_REFUSAL_COUNT;
+    if (gap == null) {
+      return false;
+    }
+    return isAfter(append.baseSequence, gap.baseSequence())
+        ? gap.startsRetry(append.baseSequence) && gap.laterRetryCount() >= RETRIABLE_REFUSAL_COUNT
+        : append.baseSequence == gap.baseSequence()
+            && gap.refusalCount() >= RETRIABLE_REFUSAL_COUNT;
   }
 
   /** Notes that {@code append} ended with {@code error}, and returns the error to report. */
   Errors translateError(PartitionAppend append, Errors error) {
     Gap gap = findGap(append);
-    boolean followsGap = gap != null && isAfter(append.baseSequence, gap.baseSequence());
     if (error != Errors.OUT_OF_ORDER_SEQUENCE_NUMBER) {
-      if (gap != null && !followsGap) {
+      if (gap != null
+          && (error == Errors.NONE || !isAfter(append.baseSequence, gap.baseSequence()))) {
         gaps.remove(new StreamKey(append));
+      } else if (gap != null && gap.startsRetry(append.baseSequence)) {
+        // The producer still has this batch, so the batches after it are not its oldest.
+        putGap(append, new Gap(gap.baseSequence(), gap.refusalCount(), append.baseSequence, 0));
       }
       return error;
     }
-    if (isOldestPendingBatch(append)) {
+    boolean isPermanent = isOldestPendingBatch(append);
+    putGap(
+        append,
+        gap == null
+            ? new Gap(append.baseSequence, 1, append.baseSequence, 0)
+            : gap.addRefusal(append.baseSequence));
+    if (isPermanent) {
       return error;
-    }
-    if (!followsGap) {
-      boolean isRetry = gap != null && gap.baseSequence() == append.baseSequence;
-      addGap(append, gap != null && isRetry ? gap.refusalCount() + 1 : 1);
     }
     append.errorMessage =
         "baseSequence=%d leaves a gap: retry this producer's earlier batches first"
@@ -74,19 +99,11 @@ final class SequenceGaps {
   }
 
   private @Nullable Gap findGap(PartitionAppend append) {
-    while (!gaps.isEmpty() && gaps.firstEntry().getValue().expiryNanos() <= loop.getNanos()) {
-      gaps.pollFirstEntry();
-    }
     return gaps.isEmpty() ? null : gaps.get(new StreamKey(append));
   }
 
-  private void addGap(PartitionAppend append, int refusalCount) {
-    gaps.putLast(
-        new StreamKey(append),
-        new Gap(
-            append.baseSequence,
-            refusalCount,
-            loop.getNanos() + TimeUnit.MILLISECONDS.toNanos(Timing.PRODUCER_RETRY_PERIOD_MILLIS)));
+  private void putGap(PartitionAppend append, Gap gap) {
+    gaps.putLast(new StreamKey(append), gap);
     if (gaps.size() > MAX_ENTRY_COUNT) {
       gaps.pollFirstEntry();
     }

@@ -3,11 +3,11 @@ package io.quorumlog.coordinator.api;
 import io.quorumlog.protocol.RequestContext;
 
 /** Recognizes a client library by the name in its ApiVersions request. */
-final class ClientLibraries {
+public final class ClientLibraries {
 
   private ClientLibraries() {}
 
-  static boolean isLibrdkafka(RequestContext context) {
+  public static boolean isLibrdkafka(RequestContext context) {
     String softwareName = context.getClientSoftwareName();
     return softwareName.contains("rdkafka") || softwareName.startsWith("confluent-kafka-");
   }

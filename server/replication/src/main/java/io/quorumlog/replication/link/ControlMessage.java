@@ -117,6 +117,10 @@ public sealed interface ControlMessage {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record ProducerBatches(long sessionId, byte[] headers) implements ControlMessage {}
 
+  /** From a follower: frees {@code sizeBytes} of headers in the {@link ProducerTransfers} window. */
+  @WireTag(22)
+  record ProducerBatchesAck(int sizeBytes) implements ControlMessage {}
+
   /** From any replica, outside a session: asks for batches that it cannot read. */
   @WireTag(12)
   record ReadRange(PartitionId partitionId, long offset) implements ControlMessage {}

@@ -52,6 +52,7 @@ public final class PeerLink {
   private final long peerBrokerEpoch;
   private final PushStream pushStream;
   private final ReceiveStream receiveStream;
+  private final ProducerTransfers producerTransfers;
 
   private final AckQueue acks;
 
@@ -89,6 +90,7 @@ public final class PeerLink {
     this.acks = new AckQueue(environment.store(), scheduler);
     this.pushStream = new PushStream(environment, this);
     this.receiveStream = new ReceiveStream(environment.runtime(), listener, this);
+    this.producerTransfers = new ProducerTransfers(environment, this);
 
     this.lastSendNanos = environment.clock().getNanos();
   }
@@ -112,6 +114,10 @@ public final class PeerLink {
 
   public ReceiveStream getReceiveStream() {
     return receiveStream;
+  }
+
+  public ProducerTransfers getProducerTransfers() {
+    return producerTransfers;
   }
 
   /** Returns the sequence of the last frame whose entries have all been handled. */
@@ -194,6 +200,7 @@ public final class PeerLink {
   public void handleSync() {
     hasUnreportedProgress |= !acks.isEmpty();
     sendAckIfSynced();
+    producerTransfers.sendAckIfAccepting();
     if (backlogChannel != null) {
       backlogChannel.handleSync();
     }
@@ -243,6 +250,7 @@ public final class PeerLink {
    * due.
    */
   public void checkTimeouts() {
+    producerTransfers.sendAckIfAccepting();
     // The interval is rounded to the nearest run of the monitor.
     long keepAliveNanos =
         peer.getHealth().getKeepAliveIntervalNanos()
@@ -272,7 +280,11 @@ public final class PeerLink {
       case ControlMessage.Probe probe -> receiveStream.handleProbe(probe);
       case ControlMessage.Start start -> receiveStream.handleStart(start);
       case ControlMessage.Clock clock -> listener.handleClock(peer, clock);
-      case ControlMessage.ProducerBatches batches -> receiveStream.handleProducerBatches(batches);
+      case ControlMessage.ProducerBatches batches -> {
+        receiveStream.handleProducerBatches(batches);
+        producerTransfers.recordReceipt(batches);
+      }
+      case ControlMessage.ProducerBatchesAck ack -> producerTransfers.handleAck(ack);
       case ControlMessage.ReadRange request -> listener.handleReadRange(this, request);
       case ControlMessage.RangeData data -> listener.handleRangeData(peer, data);
       case ControlMessage.ShutdownNotice _ -> peer.handleShutdownNotice();

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.manager;
 
+import io.quorumlog.replication.partition.RepairBudgets;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.replication.ReplicationEnvironment;
@@ -20,7 +21,8 @@ record LinkDispatcher(
     ReplicationEnvironment environment,
     Map<PartitionId, PartitionReplica> replicas,
     RetentionClock retentionClock,
-    LeadershipConfirmations confirmations)
+    LeadershipConfirmations confirmations,
+    RepairBudgets repairBudgets)
     implements LinkListener {
   @Override
   public boolean answerOpen(PeerLink link, ControlMessage.Open open) {
@@ -36,7 +38,7 @@ record LinkDispatcher(
   @Override
   public void handleReadRange(PeerLink link, ControlMessage.ReadRange request) {
     RangeRepair.serveRead(
-        replicas.get(request.partitionId()), link, request, environment.config().chunkBytes());
+        repairBudgets, () -> replicas.get(request.partitionId()), link, request, environment.config().chunkBytes());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.manager;
 
+import io.quorumlog.replication.partition.RepairBudgets;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -81,12 +82,13 @@ public final class ReplicaManager implements Replicas {
     var scheduler = new FlushScheduler(loop, store, tickInterval, tickClock);
     var confirmations = new LeadershipConfirmations(environment);
     retentionClock = new RetentionClock(loop, session);
+    var repairBudgets = new RepairBudgets(loop);
     peers =
         new Peers(
             environment,
             scheduler,
             tickClock,
-            new LinkDispatcher(environment, replicas, retentionClock, confirmations));
+            new LinkDispatcher(environment, replicas, retentionClock, confirmations, repairBudgets));
     var catchUp = new CatchUpService(environment, scheduler, peers);
     isolation = new IsolationDetector(environment, peers, replicas.values());
     services =
@@ -101,6 +103,7 @@ public final class ReplicaManager implements Replicas {
             confirmations,
             new DivergedRecords(runtime, loop, metadata),
             new DiskSequenceChecks(runtime.getMemoryBudget()),
+            repairBudgets,
             new TakeoverLog(loop),
             isolation::invalidatePartitions);
     lifecycle = new ReplicaLifecycle(services, replicas);

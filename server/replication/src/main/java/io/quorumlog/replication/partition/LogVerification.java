@@ -1,22 +1,22 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.storage.LogSlice;
+import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.storage.ReadableLog;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongConsumer;
 
-/** Reads a whole log from disk, which verifies its checksums. */
+/** Reads a log from disk, which verifies its checksums. */
 final class LogVerification {
-  private static final int READ_SIZE_BYTES = 1 << 20;
-
+  private final DiskReadBudget budget;
   private final ReadableLog log;
   private final long endOffset;
   private final BooleanSupplier stillNeeded;
-  private final Consumer<Boolean> callback;
+  private final LongConsumer callback;
 
   private LogVerification(
-      ReadableLog log, BooleanSupplier stillNeeded, Consumer<Boolean> callback) {
+      DiskReadBudget budget, ReadableLog log, BooleanSupplier stillNeeded, LongConsumer callback) {
+    this.budget = budget;
     this.log = log;
     this.endOffset = log.getEndOffset();
     this.stillNeeded = stillNeeded;
@@ -24,27 +24,70 @@ final class LogVerification {
   }
 
   /** Reports whether all of {@code log} was readable, unless {@code stillNeeded} becomes false. */
-  static void verifyLog(ReadableLog log, BooleanSupplier stillNeeded, Consumer<Boolean> callback) {
-    new LogVerification(log, stillNeeded, callback).readFrom(log.getStartOffset());
+  static void verifyLog(
+      RepairBudgets budgets,
+      ReadableLog log,
+      BooleanSupplier stillNeeded,
+      Consumer<Boolean> callback) {
+    long endOffset = log.getEndOffset();
+    findReadableEnd(
+        budgets,
+        log,
+        log.getStartOffset(),
+        stillNeeded,
+        offset -> callback.accept(offset >= endOffset));
+  }
+
+  /**
+   * Reports the offset at which a read from {@code fromOffset} on fails, or else at least the
+   * present end offset, unless {@code stillNeeded} becomes false.
+   */
+  static void findReadableEnd(
+      RepairBudgets budgets,
+      ReadableLog log,
+      long fromOffset,
+      BooleanSupplier stillNeeded,
+      LongConsumer callback) {
+    new LogVerification(budgets.scans(), log, stillNeeded, callback).readFrom(fromOffset);
   }
 
   private void readFrom(long offset) {
     long fromOffset = Math.max(offset, log.getStartOffset());
-    if (fromOffset >= endOffset) {
-      callback.accept(true);
-    } else {
-      log.readFromDisk(fromOffset, endOffset, READ_SIZE_BYTES, this::handleSlice);
-    }
-  }
-
-  private void handleSlice(@Nullable LogSlice slice) {
-    if (!stillNeeded.getAsBoolean()) {
+    if (fromOffset >= Math.min(endOffset, log.getEndOffset())) {
+      callback.accept(fromOffset);
       return;
     }
-    if (slice == null || slice.getSizeBytes() == 0) {
-      callback.accept(false);
-    } else {
-      readFrom(slice.getEndOffset());
+    int limitBytes = log.computeReadLimitBytes(fromOffset, RepairBudgets.READ_SIZE_BYTES);
+    budget.reserveBytes(limitBytes, () -> startRead(fromOffset, limitBytes));
+  }
+
+  private void startRead(long fromOffset, int limitBytes) {
+    if (!stillNeeded.getAsBoolean()) {
+      budget.releaseBytes(limitBytes);
+      return;
     }
+    if (fromOffset < log.getStartOffset() || fromOffset >= log.getEndOffset()) {
+      budget.releaseBytes(limitBytes);
+      readFrom(fromOffset);
+      return;
+    }
+    log.readFromDisk(
+        fromOffset,
+        endOffset,
+        limitBytes,
+        slice -> {
+          budget.releaseBytes(limitBytes);
+          if (slice != null) {
+            slice.release();
+          }
+          if (!stillNeeded.getAsBoolean()) {
+            return;
+          }
+          if (slice == null || slice.getSizeBytes() == 0) {
+            callback.accept(fromOffset);
+          } else {
+            readFrom(slice.getEndOffset());
+          }
+        });
   }
 }

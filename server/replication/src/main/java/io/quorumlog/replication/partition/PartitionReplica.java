@@ -354,6 +354,10 @@ public final class PartitionReplica implements Replica {
     }
   }
 
+  RepairBudgets getRepairBudgets() {
+    return services.repairBudgets();
+  }
+
   /** Another leader replaces the whole log instead, and repairs its own first if it must. */
   private void updateRepair() {
     if (log.hasLostProducers() && producerRepair == null) {

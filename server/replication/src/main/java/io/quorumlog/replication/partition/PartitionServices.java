@@ -24,5 +24,6 @@ public record PartitionServices(
     LeadershipConfirmations confirmations,
     DivergedRecords divergedRecords,
     DiskSequenceChecks diskSequenceChecks,
+    RepairBudgets repairBudgets,
     TakeoverLog takeovers,
     Runnable roleListener) {}

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.replication.link.ProducerTransfers;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -30,7 +31,7 @@ final class PushSession implements SendSession, CatchUpSession {
     AWAITING_REPAIR,
     /** Reads the leader's whole log before the follower discards its own. */
     VERIFYING,
-    /** Reads the spilled producers whose batches the follower will not receive. */
+    /** Waits for a permit, and reads the producers whose batches the follower will not receive. */
     READING_PRODUCERS,
     CATCHING_UP,
     LIVE,
@@ -258,6 +259,7 @@ final class PushSession implements SendSession, CatchUpSession {
     }
     state = State.VERIFYING;
     LogVerification.verifyLog(
+        leader.getReplica().getRepairBudgets(),
         log,
         () -> state == State.VERIFYING && leader.isReplicating(),
         readable -> {
@@ -388,16 +390,40 @@ final class PushSession implements SendSession, CatchUpSession {
       return;
     }
     state = State.READING_PRODUCERS;
-    leader
-        .getLog()
-        .encodeProducerBatches(
-            start.offset(),
-            headers -> {
-              if (state == State.READING_PRODUCERS && leader.isReplicating()) {
-                sendStart(start);
-                link.sendControl(new ControlMessage.ProducerBatches(id, headers));
+    boolean wasDamaged = leader.isDamaged();
+    link.getProducerTransfers()
+        .requestPermit(
+            permit -> {
+              if (!isReadingProducers()) {
+                permit.release();
+                return;
               }
+              leader
+                  .getLog()
+                  .encodeProducerBatches(
+                      start.offset(), headers -> sendProducers(start, headers, permit, wasDamaged));
             });
+  }
+
+  private void sendProducers(
+      ControlMessage.Start start,
+      byte[] headers,
+      ProducerTransfers.Permit permit,
+      boolean wasDamaged) {
+    if (!isReadingProducers()) {
+      permit.release();
+    } else if (leader.isDamaged() && !wasDamaged) {
+      // The follower must not discard its log on the strength of an outdated verification.
+      permit.release();
+      abort();
+    } else {
+      sendStart(start);
+      permit.sendHeaders(id, headers);
+    }
+  }
+
+  private boolean isReadingProducers() {
+    return state == State.READING_PRODUCERS && leader.isReplicating();
   }
 
   private void sendStart(ControlMessage.Start start) {

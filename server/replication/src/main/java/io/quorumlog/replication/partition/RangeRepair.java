@@ -1,7 +1,7 @@
 package io.quorumlog.replication.partition;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
+import java.util.function.Supplier;
+import io.quorumlog.runtime.DiskReadBudget;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.Timing;
 import io.quorumlog.replication.ReplicationEnvironment;
@@ -24,7 +24,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class RangeRepair {
   private static final Logger LOG = LoggerFactory.getLogger(RangeRepair.class);
-  private static final int READ_SIZE_BYTES = 1 << 20;
 
   private final ReplicationEnvironment environment;
   private final Peers peers;
@@ -40,6 +39,9 @@ public final class RangeRepair {
   /** Set while that peer's answer is awaited. */
   private @Nullable Timer responseTimer;
 
+  /** What this repair holds of {@link RepairBudgets#requestedRanges}. */
+  private int reservedBytes;
+
   private int patchCount;
   private boolean isStopped;
 
@@ -50,12 +52,37 @@ public final class RangeRepair {
     this.log = replica.getLog();
   }
 
-  /** Answers a peer's repair with what this broker can read, which may be nothing. */
+  /**
+   * Answers a peer's repair with what this broker can read, which may be nothing.
+   *
+   * @param replicaLookup returns the replica of the request's partition once the read may start
+   */
   public static void serveRead(
-      @Nullable PartitionReplica replica,
+      RepairBudgets budgets,
+      Supplier<@Nullable PartitionReplica> replicaLookup,
       PeerLink link,
       ControlMessage.ReadRange request,
-      int maxBytes) {
+      int chunkBytes) {
+    DiskReadBudget budget = budgets.servedRanges();
+    int maxBytes = Math.min(chunkBytes, RepairBudgets.READ_SIZE_BYTES);
+    budget.reserveBytes(
+        maxBytes,
+        () ->
+            readRange(
+                replicaLookup.get(),
+                request,
+                maxBytes,
+                data -> {
+                  link.sendControl(data);
+                  budget.releaseBytes(maxBytes);
+                }));
+  }
+
+  private static void readRange(
+      @Nullable PartitionReplica replica,
+      ControlMessage.ReadRange request,
+      int maxBytes,
+      Consumer<ControlMessage.RangeData> callback) {
     PartitionLog log = replica == null ? null : replica.getLog();
     long offset = request.offset();
     long startOffset = log == null ? 0 : log.getStartOffset();
@@ -63,18 +90,20 @@ public final class RangeRepair {
     long horizon = log == null ? 0 : log.getTombstoneHorizon();
     Consumer<@Nullable LogSlice> responder =
         slice -> {
-          ByteBuf batches = Unpooled.buffer();
+          byte[] batches = {};
           if (log != null && slice != null && log.getTombstoneHorizon() == horizon) {
-            slice.writeTo(batches);
+            batches = new byte[slice.getSizeBytes()];
+            slice.writeTo(Unpooled.wrappedBuffer(batches).clear());
+            slice.release();
           }
-          link.sendControl(
+          callback.accept(
               new ControlMessage.RangeData(
                   request.partitionId(),
                   offset,
                   startOffset,
                   latestEpoch,
                   horizon,
-                  ByteBufUtil.getBytes(batches)));
+                  batches));
         };
     if (log == null || offset < startOffset || offset >= log.getEndOffset()) {
       responder.accept(null);
@@ -85,9 +114,15 @@ public final class RangeRepair {
 
   void stop() {
     isStopped = true;
+    if (responseTimer != null) {
+      responseTimer.cancel();
+      responseTimer = null;
+      resizeReservation(0);
+    }
   }
 
   void readNextRange() {
+    resizeReservation(0);
     if (isStopped) {
       return;
     }
@@ -101,7 +136,21 @@ public final class RangeRepair {
       replica.completeRepair();
       return;
     }
-    log.readFromDisk(offset, log.getEndOffset(), READ_SIZE_BYTES, this::handleSlice);
+    long endOffset = log.getEndOffset();
+    LogVerification.findReadableEnd(
+        replica.getRepairBudgets(),
+        log,
+        offset,
+        () -> !isStopped,
+        readableOffset -> {
+          offset = readableOffset;
+          if (offset >= endOffset) {
+            readNextRange();
+          } else {
+            replicaIndex = -1;
+            reserveAndAskNextPeer();
+          }
+        });
   }
 
   void handleData(int peerId, ControlMessage.RangeData data) {
@@ -119,10 +168,11 @@ public final class RangeRepair {
       // Only a leader raises a start offset, so the records below the peer's have been deleted.
       log.advanceStartOffset(data.startOffset());
     }
-    if (offset < log.getStartOffset()) {
+    if (offset < log.getStartOffset() || offset >= log.getEndOffset()) {
       readNextRange();
       return;
     }
+    resizeReservation(data.batches().length);
     log.patchRange(
         offset,
         Unpooled.wrappedBuffer(data.batches()),
@@ -132,24 +182,33 @@ public final class RangeRepair {
             patchCount++;
             readNextRange();
           } else {
-            askNextPeer();
+            reserveAndAskNextPeer();
           }
         });
   }
 
-  private void handleSlice(@Nullable LogSlice slice) {
-    if (slice != null && slice.getSizeBytes() > 0) {
-      offset = slice.getEndOffset();
-      readNextRange();
-    } else {
-      replicaIndex = -1;
-      askNextPeer();
-    }
+  private void reserveAndAskNextPeer() {
+    resizeReservation(0);
+    replica
+        .getRepairBudgets()
+        .requestedRanges()
+        .reserveBytes(
+            RepairBudgets.READ_SIZE_BYTES,
+            () -> {
+              reservedBytes = RepairBudgets.READ_SIZE_BYTES;
+              askNextPeer();
+            });
+  }
+
+  private void resizeReservation(int sizeBytes) {
+    replica.getRepairBudgets().requestedRanges().resizeReservation(reservedBytes, sizeBytes);
+    reservedBytes = sizeBytes;
   }
 
   private void askNextPeer() {
     responseTimer = null;
     if (isStopped) {
+      resizeReservation(0);
       return;
     }
     int[] replicaIds = replica.getState().replicas();
@@ -161,6 +220,7 @@ public final class RangeRepair {
         return;
       }
     }
+    resizeReservation(0);
     environment.runtime().countEvent("replication.range_unavailable");
     environment.loop().schedule(Timing.POLL_INTERVAL_NANOS, this::readNextRange);
   }

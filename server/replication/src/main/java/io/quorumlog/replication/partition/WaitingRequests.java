@@ -69,11 +69,20 @@ public final class WaitingRequests {
     }
   }
 
-  /** Fails all requests. The caller must already refuse new ones, which the callbacks may issue. */
+  /**
+   * Fails all requests, except that {@link Errors#NOT_ENOUGH_REPLICAS_AFTER_APPEND} spares the
+   * appends that {@link Replica.AppendCallback#waitsBelowMinIsr}. The caller must already refuse new
+   * requests, which the callbacks may issue.
+   */
   void failRequests(Errors error) {
-    while (!appends.isEmpty()) {
-      failAppend(appends.remove().callback, error);
+    ArrayDeque<Append> failedAppends = new ArrayDeque<>();
+    for (int remainingCount = appends.size(); remainingCount > 0; remainingCount--) {
+      Append append = appends.remove();
+      boolean keepsWaiting =
+          error == Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND && append.callback.waitsBelowMinIsr();
+      (keepsWaiting ? appends : failedAppends).add(append);
     }
+    failedAppends.forEach(append -> failAppend(append.callback, error));
     while (!deletions.isEmpty()) {
       deletions.remove().callback.accept(error);
     }

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.BatchHeader;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.state.TailIndex;
@@ -20,6 +21,11 @@ record CachedSlice(
   @Override
   public long getEndOffset() {
     return endOffset;
+  }
+
+  @Override
+  public boolean hasRecords() {
+    return sizeBytes > (toIndex - fromIndex) * BatchHeader.SIZE_BYTES;
   }
 
   @Override

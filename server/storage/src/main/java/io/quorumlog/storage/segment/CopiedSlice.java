@@ -13,6 +13,7 @@ public final class CopiedSlice implements LogSlice {
   private final PagePool pool;
   private int sizeBytes;
   private long endOffset;
+  private boolean hasRecords;
 
   /** Creates a slice that shares its memory with no other. */
   public CopiedSlice(long fromOffset) {
@@ -44,6 +45,7 @@ public final class CopiedSlice implements LogSlice {
         break;
       }
       endOffset = BatchHeader.getEndOffset(batches, index);
+      hasRecords |= batchBytes > BatchHeader.SIZE_BYTES;
       sizeBytes += batchBytes;
       index += batchBytes;
     }
@@ -69,6 +71,11 @@ public final class CopiedSlice implements LogSlice {
   @Override
   public long getEndOffset() {
     return endOffset;
+  }
+
+  @Override
+  public boolean hasRecords() {
+    return hasRecords;
   }
 
   @Override

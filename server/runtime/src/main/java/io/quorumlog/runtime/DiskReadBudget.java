@@ -1,24 +1,23 @@
-package io.quorumlog.broker.fetch;
+package io.quorumlog.runtime;
 
-import io.quorumlog.runtime.EventLoop;
 import java.util.ArrayDeque;
 
 /**
- * Bounds the memory of all Fetch requests that read from disk. A request reserves its maximum
- * response size once, so no request waits while it holds memory.
+ * Bounds the memory of concurrent disk reads. A reader reserves its maximum result size once, so no
+ * reader waits while it holds memory. It belongs to one event loop.
  */
-final class DiskReadBudget {
+public final class DiskReadBudget {
   private record Waiter(int sizeBytes, Runnable onReserved) {}
 
   private final int maxBytes;
 
-  /** At most one entry for each pending fetch. */
+  /** At most one entry for each pending read. */
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
   private final EventLoop loop;
   private long reservedBytes;
 
-  DiskReadBudget(EventLoop loop, int maxBytes) {
+  public DiskReadBudget(EventLoop loop, int maxBytes) {
     this.loop = loop;
     this.maxBytes = maxBytes;
   }
@@ -27,12 +26,17 @@ final class DiskReadBudget {
    * Runs {@code onReserved} in a later task, in call order. A reservation above the limit is
    * granted when it is the only one.
    */
-  void reserveBytes(int sizeBytes, Runnable onReserved) {
+  public void reserveBytes(int sizeBytes, Runnable onReserved) {
     waiters.addLast(new Waiter(sizeBytes, onReserved));
     grantReservations();
   }
 
-  void releaseBytes(int sizeBytes) {
+  /** Replaces a granted reservation of {@code previousBytes}, even if that exceeds the limit. */
+  public void resizeReservation(int previousBytes, int sizeBytes) {
+    releaseBytes(previousBytes - sizeBytes);
+  }
+
+  public void releaseBytes(int sizeBytes) {
     reservedBytes -= sizeBytes;
     grantReservations();
   }

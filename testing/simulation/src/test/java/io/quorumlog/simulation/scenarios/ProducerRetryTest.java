@@ -1,0 +1,145 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.simulation.client.Outcome;
+import io.quorumlog.simulation.client.SimulatedClient;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Idempotent producers that give a batch up, or renumber it. */
+class ProducerRetryTest {
+  private static final int REQUEST_TIMEOUT_MILLIS = 30_000;
+
+  private final Scenario scenario = new Scenario(Scenario.createBuilder().voterCount(3));
+  private final SimulatedClient client =
+      scenario.cluster.createUncheckedClient(Duration.ofMillis(2 * REQUEST_TIMEOUT_MILLIS));
+
+  @BeforeEach
+  void stopCheckingHistory() {
+    scenario.cluster.stopCheckingHistory();
+  }
+
+  /** The Java producer raises its epoch only after that error. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void reportsGapAfterTheProducerHasGivenUpItsEarliestBatch(int retryCount) {
+    assertThat(produceBatch(0, 0)).isEqualTo(Errors.NONE);
+    assertThat(produceBatch(0, 2)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+
+    assertThat(produceUntilFinalResult(3, retryCount))
+        .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(produceBatch(1, 0)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void reportsLaterGapAtItsThirdRefusal() {
+    assertThat(produceBatch(0, 0)).isEqualTo(Errors.NONE);
+    assertThat(produceBatch(0, 2)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(produceBatch(0, 1)).isEqualTo(Errors.NONE);
+
+    assertThat(produceBatch(0, 5)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(produceBatch(0, 5)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(produceBatch(0, 5)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  @Test
+  void resumesUnknownProducerThatRetriesEachBatchOnce() {
+    assertThat(produceUntilFinalResult(10, 1)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void refusesLaterBatchesRetriablyWhileTheEarliestIsRetried() {
+    assertThat(produceBatch(0, 0)).isEqualTo(Errors.NONE);
+    for (int sequence : new int[] {3, 4, 5, 3, 4, 5, 2, 3, 4, 5, 2, 3, 4, 5}) {
+      assertThat(produceBatch(0, sequence)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    }
+  }
+
+  @Test
+  void storesLibrdkafkaBatchOnceIfOutageIsShorterThanRequestTimeout() {
+    assertRenumberingStoresNoDuplicate(REQUEST_TIMEOUT_MILLIS / 2);
+  }
+
+  @Test
+  @ExpectedToFail("librdkafka renumbers a stored batch whose request has timed out")
+  void storesLibrdkafkaBatchOnceIfOutageIsLongerThanRequestTimeout() {
+    assertRenumberingStoresNoDuplicate(REQUEST_TIMEOUT_MILLIS + 5000);
+  }
+
+  /**
+   * Acts as librdkafka does after a final error in another partition: it waits for its request in
+   * flight, and sends a batch that has failed again with a new epoch.
+   */
+  private void assertRenumberingStoresNoDuplicate(int outageMillis) {
+    var versions =
+        new ApiVersionsRequestData()
+            .setClientSoftwareName("librdkafka")
+            .setClientSoftwareVersion("2.14.1");
+    scenario.<ApiVersionsResponseData>callClient(
+        callback -> client.sendRequest(1, versions, 3, ApiVersionsResponseData.class, callback));
+    scenario.crashAndFence(3);
+    scenario.getMachine(2).pause();
+    var response = startProduce(0, 0);
+    scenario.runForMillis(outageMillis);
+    scenario.getMachine(2).resume();
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+
+    if (waitForError(response) != Errors.NONE) {
+      assertThat(produceBatch(1, 0)).isEqualTo(Errors.NONE);
+    }
+    assertThat(scenario.readLog(1)).containsExactly("value-0");
+  }
+
+  /** Sends up to five batches in turn, and gives each up after {@code retryCount} retries. */
+  private Errors produceUntilFinalResult(int firstSequence, int retryCount) {
+    Errors error = Errors.NOT_ENOUGH_REPLICAS;
+    for (int attempt = 0;
+        attempt < 5 * (retryCount + 1) && error == Errors.NOT_ENOUGH_REPLICAS;
+        attempt++) {
+      error = produceBatch(0, firstSequence + attempt / (retryCount + 1));
+    }
+    return error;
+  }
+
+  private Errors produceBatch(int producerEpoch, int sequence) {
+    return waitForError(startProduce(producerEpoch, sequence));
+  }
+
+  private Pending<Outcome<ProduceResponseData>> startProduce(int producerEpoch, int sequence) {
+    byte[] key = ("value-" + sequence).getBytes(StandardCharsets.UTF_8);
+    var records =
+        MemoryRecords.withIdempotentRecords(
+            Compression.NONE, 7, (short) producerEpoch, sequence, new SimpleRecord(key, key));
+    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(REQUEST_TIMEOUT_MILLIS);
+    request
+        .topicData()
+        .add(
+            new ProduceRequestData.TopicProduceData()
+                .setName(scenario.partition.topic())
+                .setPartitionData(
+                    List.of(new ProduceRequestData.PartitionProduceData().setRecords(records))));
+    return scenario.startOperation(
+        callback -> client.sendRequest(1, request, 11, ProduceResponseData.class, callback));
+  }
+
+  private static Errors waitForError(Pending<Outcome<ProduceResponseData>> response) {
+    var topic = response.waitForResult().getResult().responses().iterator().next();
+    return Errors.forCode(topic.partitionResponses().getFirst().errorCode());
+  }
+}
