@@ -30,7 +30,6 @@ None of the rejected ones was built.
 
 ## Not done
 
-- In a compacted topic the two logs must have the same tombstone horizon, or horizons below the range. Otherwise the log would
-  have to take everything up to the higher horizon from one peer.
+- Below its own tombstone horizon, a log takes nothing from a source with a [lower one](bugs/range-repair-across-tombstone-horizons.md).
 - Only checkpointed batches are patched. A damaged batch that never commits ends with the leader's resignation.
 - The seeded runs corrupt one broker only, so merging is covered by `RangeRepairTest` and not by them.

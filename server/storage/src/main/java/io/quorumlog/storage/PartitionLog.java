@@ -102,12 +102,20 @@ public interface PartitionLog extends ReadableLog {
 
   /**
    * Replaces the batches from {@code fromOffset} on with as many of {@code batches}, which another
-   * replica has read there, as provably belong to this log. The callback may run at once, and
-   * learns whether any did. The caller must not change {@code batches} afterwards.
+   * replica has read there, as provably belong to this log. The callback may run at once, and gets
+   * the end of the replaced range, or {@code fromOffset} if none did. The caller must not change
+   * {@code batches} afterwards.
    *
    * @param sourceHorizon that replica's {@link #getTombstoneHorizon}
+   * @param prefixHorizon no tombstone below it has deleted a record that this log holds below
+   *     {@code fromOffset}; 0 if unknown. Only such tombstones may be missing from {@code batches}.
    */
-  void patchRange(long fromOffset, ByteBuf batches, long sourceHorizon, Consumer<Boolean> callback);
+  void patchRange(
+      long fromOffset,
+      ByteBuf batches,
+      long sourceHorizon,
+      long prefixHorizon,
+      LongConsumer callback);
 
   /** Clears {@link #hasUnreadableRange}, after the caller has read the whole log. */
   void markReadable();

@@ -27,6 +27,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CompactionScenarioTest {
   private SimulatedCluster cluster =
@@ -96,6 +97,73 @@ class CompactionScenarioTest {
 
     assertThat(readRecords(3)).containsExactly("2:b=new");
     assertThat(cluster.getSimulator().getEventCount("replication.missed_tombstones")).isOne();
+  }
+
+  /** A damaged log is not compacted, so its tombstone horizon never reaches its peer's. */
+  @Test
+  void repairsRangeFromReplicaThatHasRemovedMoreTombstones() {
+    damageReplicasWithDifferentHorizons("value-b", "value-c");
+
+    assertRecordsOnAllReplicas("1:first=value-first", "2:b=value-b", "3:c=value-c", "5:d=value-d");
+  }
+
+  @Test
+  @ExpectedToFail("the readable copy of a range may hold records whose tombstones are lost")
+  void repairsRangeFromDamagedReplicaThatHasRemovedFewerTombstones() {
+    damageReplicasWithDifferentHorizons("value-b", "value-first");
+
+    assertRecordsOnAllReplicas("1:first=value-first", "2:b=value-b", "3:c=value-c", "5:d=value-d");
+  }
+
+  /** Leaves one replica with a tombstone, one that has removed it, and one with an empty disk. */
+  private void damageReplicasWithDifferentHorizons(
+      String valueWithLowHorizon, String valueWithHighHorizon) {
+    cluster =
+        SimulatedCluster.builder()
+            .seed(7)
+            .setting("log.retention.check.interval.ms", 500)
+            .setting("log.checkpoint.interval.ms", 500)
+            .setting("log.scrub.interval.ms", 3000)
+            .setting("log.cache.retention.ms", 0)
+            .setting("log.index.interval.bytes", 64)
+            .setting("replica.chunk.bytes", 100)
+            .setting("offsets.topic.replication.factor", 3)
+            .build();
+    createPartition("compact", 1, 5000);
+    produceRecord("a", "deleted");
+    produceRecord("first", "value-first");
+    produceRecord("b", "value-b");
+    produceRecord("c", "value-c");
+    produceRecord("a", null);
+    produceRecord("d", "value-d");
+    cluster.getSimulator().runFor(Duration.ofSeconds(2));
+    SimulatedDisk.Snapshot snapshot = cluster.getBroker(2).getMachine().getDisk().takeSnapshot();
+    waitForCompaction();
+    assertThat(getLog(1).getTombstoneHorizon()).isEqualTo(5);
+
+    List.of(1, 2, 3).forEach(brokerId -> cluster.getBroker(brokerId).getMachine().losePower());
+    cluster.getBroker(2).getMachine().getDisk().restoreSnapshot(snapshot);
+    corruptValue(2, valueWithLowHorizon);
+    corruptValue(1, valueWithHighHorizon);
+    cluster.getBroker(3).getMachine().getDisk().wipe();
+    List.of(1, 2, 3).forEach(brokerId -> cluster.getBroker(brokerId).start());
+    cluster.getSimulator().runFor(Duration.ofSeconds(60));
+    assertThat(cluster.getSimulator().getEventCount("replication.range_repair_completed"))
+        .isPositive();
+    cluster.waitUntilConverged();
+  }
+
+  private void corruptValue(int brokerId, String value) {
+    SimulatedDisk disk = cluster.getBroker(brokerId).getMachine().getDisk();
+    for (String path : disk.listPaths()) {
+      if (path.contains("records/segment-")) {
+        int position =
+            new String(disk.readDurableBytes(path), StandardCharsets.ISO_8859_1).indexOf(value);
+        if (position >= 0) {
+          disk.flipBit(path, position);
+        }
+      }
+    }
   }
 
   @Test

@@ -1,7 +1,7 @@
 package io.quorumlog.broker.fetch;
 
-import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.replication.Replica;
+import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
 import java.util.HashMap;
@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class DiskReads {
   /**
-   * Bounds the time that one request takes from the disk. Its other partitions are left to
-   * later requests.
+   * Bounds the time that one request takes from the disk. Its other partitions are left to later
+   * requests.
    */
   private static final int MAX_READ_COUNT = 64;
 

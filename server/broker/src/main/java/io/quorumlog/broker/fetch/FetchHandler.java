@@ -1,6 +1,5 @@
 package io.quorumlog.broker.fetch;
 
-import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
@@ -8,6 +7,7 @@ import io.quorumlog.broker.request.RequestSettings;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseWorker;
+import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.SliceScheduler;
 import java.util.List;
@@ -37,7 +37,8 @@ public final class FetchHandler {
     worker = new ResponseWorker(loop, "fetch-session");
     maxResponseBytes = services.settings().get(RequestSettings.MAX_FETCH_BYTES);
     shared =
-        new PendingFetch.Shared(new ServedPartitions(), 
+        new PendingFetch.Shared(
+            new ServedPartitions(),
             loop,
             new SliceScheduler(loop),
             new LeaderLookup(services),
@@ -110,7 +111,13 @@ public final class FetchHandler {
             1,
             Math.min(
                 maxResponseBytes, context.getSession().getMaxFetchBytes(context.getClientId())));
-    new PendingFetch(shared, session, context, Math.min(request.minBytes(), maxBytes), maxBytes, request.maxBytes())
+    new PendingFetch(
+            shared,
+            session,
+            context,
+            Math.min(request.minBytes(), maxBytes),
+            maxBytes,
+            request.maxBytes())
         .start(Math.min(request.maxWaitMs(), MAX_WAIT_MILLIS));
   }
 

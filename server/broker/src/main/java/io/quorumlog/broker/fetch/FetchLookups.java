@@ -1,8 +1,8 @@
 package io.quorumlog.broker.fetch;
 
-import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.replication.Replica;
+import io.quorumlog.runtime.DiskReadBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,5 @@
 package io.quorumlog.broker.fetch;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Comparator;
 import io.quorumlog.broker.request.LeaderHint;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.metadata.TopicImage;
@@ -13,7 +10,10 @@ import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.EpochEnd;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,5 @@
 package io.quorumlog.broker.fetch;
 
-import java.util.random.RandomGenerator;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;

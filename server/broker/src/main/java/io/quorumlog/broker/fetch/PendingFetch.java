@@ -1,10 +1,10 @@
 package io.quorumlog.broker.fetch;
 
-import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.SliceScheduler;
 import org.apache.kafka.common.protocol.Errors;
@@ -43,7 +43,12 @@ final class PendingFetch extends Deadlines.Entry {
   private boolean finished;
 
   PendingFetch(
-      Shared shared, FetchSession session, RequestContext context, int minBytes, int maxBytes, int requestedMaxBytes) {
+      Shared shared,
+      FetchSession session,
+      RequestContext context,
+      int minBytes,
+      int maxBytes,
+      int requestedMaxBytes) {
     this.requestedMaxBytes = requestedMaxBytes;
     this.shared = shared;
     this.session = session;
@@ -251,7 +256,12 @@ final class PendingFetch extends Deadlines.Entry {
     context.sendEncodedResponse(
         output ->
             FetchResponseEncoder.encodeResponse(
-                output, context, throttleMillis, Errors.NONE, session.id, pass.listResultsByTopic()));
+                output,
+                context,
+                throttleMillis,
+                Errors.NONE,
+                session.id,
+                pass.listResultsByTopic()));
     if (lookups != null) {
       lookups.close();
     }

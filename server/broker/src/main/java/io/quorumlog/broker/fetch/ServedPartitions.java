@@ -19,7 +19,10 @@ final class ServedPartitions {
   /** Has a fixed size, whatever the topic name. A collision affects only the order. */
   private record Key(long connectionOpenNanos, int topicHash, int partitionIndex) {
     Key(RequestContext context, SessionPartition partition) {
-      this(context.getConnectionOpenNanos(), partition.key.topicName().hashCode() ^ partition.key.topicId().hashCode(), partition.key.partitionIndex());
+      this(
+          context.getConnectionOpenNanos(),
+          partition.key.topicName().hashCode() ^ partition.key.topicId().hashCode(),
+          partition.key.partitionIndex());
     }
   }
 

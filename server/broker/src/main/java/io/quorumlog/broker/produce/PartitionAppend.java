@@ -1,9 +1,9 @@
 package io.quorumlog.broker.produce;
 
-import io.quorumlog.coordinator.api.ClientLibraries;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.broker.request.LeaderHint;
 import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.coordinator.api.ClientLibraries;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.BatchHeader;
 import java.nio.ByteBuffer;

@@ -46,7 +46,10 @@ final class SequenceGaps {
     Gap addRefusal(int sequence) {
       if (isAfter(sequence, baseSequence)) {
         return new Gap(
-            baseSequence, refusalCount, sequence, laterRetryCount + (startsRetry(sequence) ? 1 : 0));
+            baseSequence,
+            refusalCount,
+            sequence,
+            laterRetryCount + (startsRetry(sequence) ? 1 : 0));
       }
       return new Gap(sequence, sequence == baseSequence ? refusalCount + 1 : 1, sequence, 0);
     }

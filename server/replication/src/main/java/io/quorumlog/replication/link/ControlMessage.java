@@ -117,7 +117,9 @@ public sealed interface ControlMessage {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record ProducerBatches(long sessionId, byte[] headers) implements ControlMessage {}
 
-  /** From a follower: frees {@code sizeBytes} of headers in the {@link ProducerTransfers} window. */
+  /**
+   * From a follower: frees {@code sizeBytes} of headers in the {@link ProducerTransfers} window.
+   */
   @WireTag(22)
   record ProducerBatchesAck(int sizeBytes) implements ControlMessage {}
 

@@ -1,6 +1,5 @@
 package io.quorumlog.replication.manager;
 
-import io.quorumlog.replication.partition.RepairBudgets;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.replication.ReplicationEnvironment;
@@ -12,6 +11,7 @@ import io.quorumlog.replication.link.PeerLink;
 import io.quorumlog.replication.partition.FencedLeaders;
 import io.quorumlog.replication.partition.PartitionReplica;
 import io.quorumlog.replication.partition.RangeRepair;
+import io.quorumlog.replication.partition.RepairBudgets;
 import io.quorumlog.replication.retention.RetentionClock;
 import java.util.Map;
 import java.util.UUID;
@@ -38,7 +38,11 @@ record LinkDispatcher(
   @Override
   public void handleReadRange(PeerLink link, ControlMessage.ReadRange request) {
     RangeRepair.serveRead(
-        repairBudgets, () -> replicas.get(request.partitionId()), link, request, environment.config().chunkBytes());
+        repairBudgets,
+        () -> replicas.get(request.partitionId()),
+        link,
+        request,
+        environment.config().chunkBytes());
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.quorumlog.replication.manager;
 
-import io.quorumlog.replication.partition.RepairBudgets;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -23,6 +22,7 @@ import io.quorumlog.replication.partition.DivergedRecords;
 import io.quorumlog.replication.partition.LocalSyncQueue;
 import io.quorumlog.replication.partition.PartitionReplica;
 import io.quorumlog.replication.partition.PartitionServices;
+import io.quorumlog.replication.partition.RepairBudgets;
 import io.quorumlog.replication.partition.TakeoverLog;
 import io.quorumlog.replication.retention.CompactionSweep;
 import io.quorumlog.replication.retention.RetentionClock;
@@ -88,7 +88,8 @@ public final class ReplicaManager implements Replicas {
             environment,
             scheduler,
             tickClock,
-            new LinkDispatcher(environment, replicas, retentionClock, confirmations, repairBudgets));
+            new LinkDispatcher(
+                environment, replicas, retentionClock, confirmations, repairBudgets));
     var catchUp = new CatchUpService(environment, scheduler, peers);
     isolation = new IsolationDetector(environment, peers, replicas.values());
     services =

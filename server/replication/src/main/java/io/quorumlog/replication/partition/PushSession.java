@@ -1,6 +1,5 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.replication.link.ProducerTransfers;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -11,6 +10,7 @@ import io.quorumlog.replication.catchup.CatchUpSession;
 import io.quorumlog.replication.link.AppendEntry;
 import io.quorumlog.replication.link.ControlMessage;
 import io.quorumlog.replication.link.PeerLink;
+import io.quorumlog.replication.link.ProducerTransfers;
 import io.quorumlog.replication.link.SendSession;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;

@@ -1,18 +1,18 @@
 package io.quorumlog.replication.partition;
 
-import java.util.function.Supplier;
-import io.quorumlog.runtime.DiskReadBudget;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.Timing;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.link.ControlMessage;
 import io.quorumlog.replication.link.PeerLink;
 import io.quorumlog.replication.link.Peers;
+import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.runtime.Timer;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,9 +29,13 @@ public final class RangeRepair {
   private final Peers peers;
   private final PartitionReplica replica;
   private final PartitionLog log;
+  private final PrefixCopy prefixCopy;
 
   /** The log is readable below it. */
   private long offset;
+
+  /** What peers are asked for: {@link #offset}, or less during a {@link PrefixCopy}. */
+  private long requestOffset;
 
   /** The index in the replica list of the peer that was asked last. */
   private int replicaIndex;
@@ -50,6 +54,7 @@ public final class RangeRepair {
     this.peers = peers;
     this.replica = replica;
     this.log = replica.getLog();
+    this.prefixCopy = new PrefixCopy(log);
   }
 
   /**
@@ -98,12 +103,7 @@ public final class RangeRepair {
           }
           callback.accept(
               new ControlMessage.RangeData(
-                  request.partitionId(),
-                  offset,
-                  startOffset,
-                  latestEpoch,
-                  horizon,
-                  batches));
+                  request.partitionId(), offset, startOffset, latestEpoch, horizon, batches));
         };
     if (log == null || offset < startOffset || offset >= log.getEndOffset()) {
       responder.accept(null);
@@ -147,8 +147,7 @@ public final class RangeRepair {
           if (offset >= endOffset) {
             readNextRange();
           } else {
-            replicaIndex = -1;
-            reserveAndAskNextPeer();
+            requestRange(offset);
           }
         });
   }
@@ -157,7 +156,7 @@ public final class RangeRepair {
     int[] replicaIds = replica.getState().replicas();
     if (isStopped
         || responseTimer == null
-        || data.offset() != offset
+        || data.offset() != requestOffset
         || replicaIndex >= replicaIds.length
         || replicaIds[replicaIndex] != peerId) {
       return;
@@ -168,23 +167,56 @@ public final class RangeRepair {
       // Only a leader raises a start offset, so the records below the peer's have been deleted.
       log.advanceStartOffset(data.startOffset());
     }
-    if (offset < log.getStartOffset() || offset >= log.getEndOffset()) {
+    if (requestOffset < log.getStartOffset() || offset >= log.getEndOffset()) {
       readNextRange();
+      return;
+    }
+    long sourceHorizon = data.tombstoneHorizon();
+    long prefixHorizon = prefixCopy.getHorizonBefore(requestOffset);
+    // The tombstones of a diverged or longer log have deleted records that are live in this one.
+    boolean hasForeignTombstones =
+        sourceHorizon > Math.max(log.getTombstoneHorizon(), requestOffset)
+            && (sourceHorizon > log.getEndOffset() || !replica.sharesHistory(data.latestEpoch()));
+    if (data.batches().length == 0
+        || hasForeignTombstones
+        || (isCopyingPrefix() && sourceHorizon < prefixHorizon)) {
+      askNextPeer();
       return;
     }
     resizeReservation(data.batches().length);
     log.patchRange(
-        offset,
+        requestOffset,
         Unpooled.wrappedBuffer(data.batches()),
-        data.tombstoneHorizon(),
-        isPatched -> {
-          if (isPatched) {
-            patchCount++;
-            readNextRange();
-          } else {
-            reserveAndAskNextPeer();
-          }
-        });
+        sourceHorizon,
+        prefixHorizon,
+        endOffset -> handlePatchResult(endOffset, sourceHorizon));
+  }
+
+  private void handlePatchResult(long endOffset, long sourceHorizon) {
+    if (endOffset == requestOffset) {
+      if (!isCopyingPrefix()) {
+        prefixCopy.recordRefusal(offset, sourceHorizon);
+      }
+      reserveAndAskNextPeer();
+      return;
+    }
+    patchCount++;
+    prefixCopy.recordPatch(requestOffset, endOffset, sourceHorizon);
+    if (endOffset < offset) {
+      requestRange(endOffset);
+    } else {
+      readNextRange();
+    }
+  }
+
+  private boolean isCopyingPrefix() {
+    return requestOffset < offset;
+  }
+
+  private void requestRange(long fromOffset) {
+    requestOffset = fromOffset;
+    replicaIndex = -1;
+    reserveAndAskNextPeer();
   }
 
   private void reserveAndAskNextPeer() {
@@ -215,10 +247,14 @@ public final class RangeRepair {
     while (++replicaIndex < replicaIds.length) {
       PeerLink link = peers.findLink(replicaIds[replicaIndex]);
       if (link != null) {
-        link.sendControl(new ControlMessage.ReadRange(replica.getPartitionId(), offset));
+        link.sendControl(new ControlMessage.ReadRange(replica.getPartitionId(), requestOffset));
         responseTimer = environment.loop().schedule(Timing.QUERY_TIMEOUT_NANOS, this::askNextPeer);
         return;
       }
+    }
+    if (!isCopyingPrefix() && prefixCopy.prepareCopy(offset)) {
+      requestRange(prefixCopy.getEndOffset());
+      return;
     }
     resizeReservation(0);
     environment.runtime().countEvent("replication.range_unavailable");

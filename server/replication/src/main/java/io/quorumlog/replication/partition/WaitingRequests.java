@@ -71,8 +71,8 @@ public final class WaitingRequests {
 
   /**
    * Fails all requests, except that {@link Errors#NOT_ENOUGH_REPLICAS_AFTER_APPEND} spares the
-   * appends that {@link Replica.AppendCallback#waitsBelowMinIsr}. The caller must already refuse new
-   * requests, which the callbacks may issue.
+   * appends that {@link Replica.AppendCallback#waitsBelowMinIsr}. The caller must already refuse
+   * new requests, which the callbacks may issue.
    */
   void failRequests(Errors error) {
     ArrayDeque<Append> failedAppends = new ArrayDeque<>();

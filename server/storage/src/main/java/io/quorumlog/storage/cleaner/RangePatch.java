@@ -8,6 +8,7 @@ import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentWriter;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
+import io.quorumlog.storage.state.TombstoneState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,9 +20,14 @@ import java.util.List;
  *
  * @param batches consecutive batches, the first of which ends above {@code fromOffset}
  * @param sourceHorizon the tombstone horizon of the log that they were read from
+ * @param prefixHorizon see {@link io.quorumlog.storage.PartitionLog#patchRange}
  */
 public record RangePatch(
-    PartitionId partitionId, long fromOffset, ByteBuf batches, long sourceHorizon) {
+    PartitionId partitionId,
+    long fromOffset,
+    ByteBuf batches,
+    long sourceHorizon,
+    long prefixHorizon) {
   /**
    * Returns the leading {@code batches} that belong to the checkpointed part of {@code log}. Two
    * batches with the same offset and leader epoch are copies of each other.
@@ -48,16 +54,28 @@ public record RangePatch(
     return batches.slice(0, index);
   }
 
+  public long findEndOffset() {
+    long endOffset = fromOffset;
+    for (int index = 0;
+        index < batches.writerIndex();
+        index += BatchHeader.getBatchSizeBytes(batches, index)) {
+      endOffset = BatchHeader.getEndOffset(batches, index);
+    }
+    return endOffset;
+  }
+
   /**
-   * Changes the checkpoint worker's state, unless the two logs have removed different tombstones
-   * from this range on. A key's record from one log could then remain after the other removed its
-   * tombstone.
+   * Changes the checkpoint worker's state, unless a key's record from one log could remain after
+   * the other has removed its tombstone.
    */
   boolean applyPatch(CleanerContext context, ByteBuffer window) throws IOException {
     LogState log = context.state().logs.get(partitionId);
-    if (log == null
-        || (log.getTombstoneHorizon() != sourceHorizon
-            && Math.max(log.getTombstoneHorizon(), sourceHorizon) > fromOffset)) {
+    if (log == null || log.getTombstoneHorizon() > Math.max(sourceHorizon, fromOffset)) {
+      return false;
+    }
+    long patchHorizon = Math.min(sourceHorizon, findEndOffset());
+    boolean removesTombstones = patchHorizon > Math.max(log.getTombstoneHorizon(), fromOffset);
+    if (removesTombstones && prefixHorizon < patchHorizon) {
       return false;
     }
     Extent patch = writeSegment(context, window);
@@ -76,6 +94,11 @@ public record RangePatch(
       }
     }
     log.extents = List.copyOf(extents);
+    if (removesTombstones) {
+      log.tombstones =
+          new TombstoneState(
+              patchHorizon, log.tombstones.pendingOffset(), log.tombstones.pendingMillis());
+    }
     context.runtime().countEvent("storage.range_patched");
     return true;
   }

@@ -1,7 +1,7 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.BatchHeader;
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.state.TailIndex;
 import io.quorumlog.storage.wal.WalBuffer;

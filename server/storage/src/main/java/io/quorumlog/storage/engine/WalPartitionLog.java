@@ -322,20 +322,26 @@ final class WalPartitionLog implements PartitionLog {
 
   @Override
   public void patchRange(
-      long fromOffset, ByteBuf batches, long sourceHorizon, Consumer<Boolean> callback) {
+      long fromOffset,
+      ByteBuf batches,
+      long sourceHorizon,
+      long prefixHorizon,
+      LongConsumer callback) {
     checkRange("fromOffset", fromOffset, state.startOffset, state.endOffset);
     ByteBuf matching = RangePatch.selectMatchingBatches(state, fromOffset, batches.slice());
     if (matching.isReadable()) {
+      var patch = new RangePatch(partitionId, fromOffset, matching, sourceHorizon, prefixHorizon);
+      long endOffset = patch.findEndOffset();
       store
           .getCheckpointer()
-          .applyPatch(new RangePatch(partitionId, fromOffset, matching, sourceHorizon), callback);
+          .applyPatch(patch, isApplied -> callback.accept(isApplied ? endOffset : fromOffset));
       return;
     }
     if (batches.isReadable() && state.getCheckpointedOffset() < state.highWatermark) {
       // Only batches in segments can be replaced, so a later attempt may succeed.
       store.getCheckpointer().requestCheckpoint();
     }
-    callback.accept(false);
+    callback.accept(fromOffset);
   }
 
   @Override

@@ -47,6 +47,27 @@ class DamageIsolationTest {
   }
 
   @Test
+  void patchRaisesTombstoneHorizonOnlyAfterPrefixWithThatHorizon() {
+    List<TestBatch> batches = harness.appendCheckpointed(0, 4, 700);
+    PartitionLog log = harness.openLog(0);
+
+    assertThat(patchBatch(log, 1, batches.get(1), 3, 1)).as("prefix with horizon 1").isEqualTo(1);
+    assertThat(patchBatch(log, 1, batches.get(1), 3, 3)).isEqualTo(2);
+    assertThat(patchBatch(log, 0, batches.get(0), 1, 3)).as("source with horizon 1").isZero();
+
+    harness.restartAfterPowerLoss();
+    assertThat(harness.openLog(0).getTombstoneHorizon()).isEqualTo(2);
+    harness.assertContents(0, batches);
+  }
+
+  private long patchBatch(
+      PartitionLog log, long offset, TestBatch batch, long sourceHorizon, long prefixHorizon) {
+    return harness.<Long>waitForResult(
+        callback ->
+            log.patchRange(offset, batch.encode(), sourceHorizon, prefixHorizon, callback::accept));
+  }
+
+  @Test
   void rewriteAfterPatchReportsNoDamage() {
     List<TestBatch> batches = harness.appendSynced(0, 3, 700);
     harness.openLog(0).advanceHighWatermark(3);
@@ -55,8 +76,8 @@ class DamageIsolationTest {
     harness.restartAfterPowerLoss();
     assertThat(listUnreadableOffsets(0)).containsExactly(1L);
     PartitionLog log = harness.openLog(0);
-    harness.<Boolean>waitForResult(
-        callback -> log.patchRange(1, batches.get(1).encode(), 0, callback));
+    harness.<Long>waitForResult(
+        callback -> log.patchRange(1, batches.get(1).encode(), 0, 0, callback::accept));
     log.markReadable();
 
     harness.store.deleteLog(StoreHarness.getPartitionId(1));
