@@ -8,7 +8,8 @@
 them.
 
 **Fix:** The cleaner counts what it has written and not yet freed. Above `log.segment.bytes`, rewrites include the compaction's inputs. Above a third
-of the space over the reserve, compaction waits, and any dead block justifies a rewrite. A rewrite prefers an output that stays out of the reserve. A
+of the space over the reserve, compaction waits, and any dead block justifies a rewrite. A rewrite prefers an output that stays out of the reserve,
+and joins segments only within half of the space above it. Without that limit, writes were still refused for a second. A
 fixed limit was rejected: it would copy the whole store once for each `log.segment.bytes` that is compacted.
 
 **Cost:** With little free space, such a compaction copies the store several times, and can exceed `max.compaction.lag.ms`. With ample space, replaced

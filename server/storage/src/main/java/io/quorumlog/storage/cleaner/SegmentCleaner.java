@@ -273,12 +273,13 @@ public final class SegmentCleaner {
     List<Segment> segments = context.segmentSet().getSegments();
     // An output that reaches into the reserve makes the broker refuse writes, so it comes last.
     long headroomBytes = usableBytes - minFreeBytes;
+    long preferredBytes = headroomBytes > 0 ? headroomBytes / 2 : availableBytes;
     List<Segment> inputs =
         headroomBytes > 0
-            ? policy.selectInputs(segments, compactionInputs, headroomBytes / 2, urgency)
+            ? policy.selectInputs(segments, compactionInputs, preferredBytes, preferredBytes, urgency)
             : List.of();
     if (inputs.isEmpty() && (headroomBytes <= 0 || context.segmentSet().getRemovedBytes() == 0)) {
-      inputs = policy.selectInputs(segments, compactionInputs, availableBytes, urgency);
+      inputs = policy.selectInputs(segments, compactionInputs, availableBytes, preferredBytes, urgency);
     }
     return inputs.isEmpty()
         ? null

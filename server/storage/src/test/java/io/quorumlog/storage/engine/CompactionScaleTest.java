@@ -1,5 +1,7 @@
 package io.quorumlog.storage.engine;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -64,9 +66,14 @@ class CompactionScaleTest {
     assertLatestRecordsAreStored();
   }
 
-  /** Each compaction frees a sixteenth of every segment, and no record is superseded. */
-  @Test
-  void keepsReserveWhilePartitionsThatShareSegmentsAreCompacted() {
+  /**
+   * Each compaction frees a sixteenth of every segment, and no record is superseded. With the larger
+   * checkpoints, the space above the reserve holds the copy of one segment, but not of two.
+   */
+  @ParameterizedTest
+  @CsvSource({"320, 4096, 10", "1024, 3072, 10", "1024, 2560, 40"})
+  void keepsReserveWhilePartitionsThatShareSegmentsAreCompacted(int checkpointKibibytes, int headroomKibibytes, int timeoutMinutes) {
+    harness.setValue(StorageSettings.CHECKPOINT_BYTES, checkpointKibibytes << 10);
     harness.startStore();
     int partitionCount = 16;
     for (int second = 0; second < 100; second++) {
@@ -78,16 +85,16 @@ class CompactionScaleTest {
       harness.simulator.runFor(Duration.ofSeconds(1));
     }
     harness.waitForCheckpoint();
-    harness.disk.setCapacityBytes(harness.sumFileBytes("") + (9 << 20));
+    harness.disk.setCapacityBytes(harness.sumFileBytes("") + (5 << 20) + (headroomKibibytes << 10));
     harness.simulator.addInvariantCheck(this::measureSegments);
     long initialBytes = harness.sumFileBytes(FileNames.SEGMENT_PREFIX);
 
     for (int partitionIndex = 0; partitionIndex < partitionCount; partitionIndex++) {
       harness.openLog(partitionIndex).requestCompaction(DEFAULT_POLICY);
     }
-    harness.simulator.runFor(Duration.ofMinutes(10));
+    harness.simulator.runFor(Duration.ofMinutes(timeoutMinutes));
 
-    assertThat(maxSegmentBytes - initialBytes).as("extra space").isLessThan(4 << 20);
+    assertThat(maxSegmentBytes - initialBytes).as("extra space").isLessThan(headroomKibibytes << 10);
     assertThat(harness.simulator.getEventCount("storage.log_compacted")).isEqualTo(partitionCount);
   }
 
