@@ -267,7 +267,8 @@ inline electLeader(r) {
 #elif defined(UNPROBED_SUCCESSOR)
 #define SUCCESSORS (elr & unfenced & ~unverified)
 #else
-#define SUCCESSORS (elr & unfenced & ~unverified & UNDAMAGED)
+#define AT_BOUND (REACHES_BOUND(0) + 2 * REACHES_BOUND(1) + 4 * REACHES_BOUND(2))
+#define SUCCESSORS (elr & unfenced & (~unverified | AT_BOUND) & UNDAMAGED)
 #endif
 #ifdef DAMAGE
 #define MOVE_FAULTS 0 /* so that a move can follow the stop that damages a disk */

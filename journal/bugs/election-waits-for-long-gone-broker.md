@@ -10,6 +10,10 @@ ISR became a candidate until the next position was recorded.
 **Fix** Each replication frame carries the sender's synced WAL position. The leader names it in its proposal, and the controller records it in the entry that adds the replica.
 The old rule remains for a recovery election that takes a replica from outside the ELR into the ISR.
 
+Still open: a replica that left within 4 s before the ISR fell below its minimum, or before the controllers failed, is awaited for as long as that lasts. The other replicas' recorded positions
+may precede records that it acknowledged. If one of their disks is then lost and the other rolled back, it holds the only copy, and the two answer as they would without the rollback.
+Electing without it would break the first promise. `doesNotWaitForBrokerThatLeftJustBeforeIsrFellBelowMinimum` is expected to fail.
+
 **Cost** Up to seven bytes per frame, and one record in each entry that expands ISRs.
 
 **Test** `RecoveryProgressTest.doesNotWaitForLongGoneBrokerAfterAnotherHasJoinedIsr`. `ElectionSafetyTest` and `spec/partition.pml` check the new rule.

@@ -13,4 +13,7 @@ entry that unfenced it.
 **Cost** If a broker fails more than a second after a leader lost its link to it, writes resume one metadata entry later. A cut less than a second before all replicas fail can still
 end the follower's eligibility, as its removal from a busy partition would.
 
-**Test** `RecoveryProgressTest.electsIsrMemberDespiteOldRemovalProposal`
+That case stays open. The controller receives the same messages if the follower fails first and the leader just after its proposal. Closing it would take a confirmation from the
+leader after every fencing, which adds a metadata entry to each failover. No record is lost: the follower remains a candidate, and the election waits for the others.
+
+**Test** `RecoveryProgressTest.electsIsrMemberDespiteOldRemovalProposal`, and `electsIsrMemberThatCrashedJustAfterItsLinkWasCut`, which is expected to fail

@@ -8,8 +8,8 @@
 
 **Fix** A leaderless partition remembers the directory, last process and recorded WAL position of an ELR member that starts on another disk, until it has a leader. If that disk returns
 and shows no rollback, it is an unverified ELR member again. Treating every known directory so was rejected: once the partition has had a leader, the disk may lack commits.
-An older copy of the same directory is not covered, because its id cannot tell it from the original.
+A start on an older copy of the same directory counts alike. The copy has the same id, so the partition remembers the WAL position that revealed it, which only the original reaches.
 
 **Cost** A new metadata record, `SetRecoveryHistories`, and a field in the snapshot's header.
 
-**Test** `RecoveryProgressTest.electsReplicaWhoseOwnDiskIsPutBack`
+**Test** `RecoveryProgressTest.electsReplicaWhoseOwnDiskIsPutBack` and `electsReplicaWhoseOwnDiskReplacesOldCopy`

@@ -10,7 +10,7 @@
 another replica's high watermark. Waiting for the range repair was rejected, because a repair can be impossible while an intact replica exists.
 
 If a follower cannot copy the damaged leader's records above its high watermark, the leader resigns and reports that, and the best other log is elected. That state cannot be told from a single
-damaged disk with an uncommitted tail, which must not need an operator. So if the other replicas were rolled back too, readable records after the unreadable ones are lost with them.
+damaged disk with an uncommitted tail, which must not need an operator. So if the other replicas were rolled back too, readable records after the unreadable ones leave the log with them, and are [saved in `diverged/`](readable-records-after-damage-unsaved.md).
 
 **Cost** One more leader change after such an election. Evidence of lost records now stops a partition until `recover`.
 

@@ -10,13 +10,13 @@ import io.quorumlog.metadata.MetadataRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Carries out the {@link DisconnectedLeaderMoves}. The metadata does not show whether an ELR
- * member's log is damaged or being copied again, so each successor is asked first.
+ * member's log is damaged, is being copied again or reaches the commit bound, so each successor is
+ * asked first.
  */
 final class DisconnectedLeaderReplacement {
   private static final Logger LOG = LoggerFactory.getLogger(DisconnectedLeaderReplacement.class);
@@ -47,13 +47,9 @@ final class DisconnectedLeaderReplacement {
       int successorId,
       List<PartitionId> partitionIds,
       List<ReplicaPosition> positions) {
-    List<PartitionId> intactIds =
-        IntStream.range(0, partitionIds.size())
-            .filter(index -> !positions.get(index).damaged())
-            .mapToObj(partitionIds::get)
-            .toList();
     List<MetadataRecord> records =
-        DisconnectedLeaderMoves.planBatch(probedImage, pipeline.getImage(), successorId, intactIds);
+        DisconnectedLeaderMoves.planBatch(
+            probedImage, pipeline.getImage(), successorId, partitionIds, positions);
     if (!records.isEmpty()) {
       LOG.info(
           "Replacing leaders that reach too few replicas for the min ISR: {}",

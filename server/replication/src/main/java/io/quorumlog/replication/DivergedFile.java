@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * format version (int32), then record batches in Kafka's format, each with its own checksum.
  *
  * <p>The offsets and the last batch's leader epoch determine the records, so a file is only ever
- * replaced by an equal one.
+ * replaced by a copy of the same ones. It leaves out batches that were damaged in the log.
  */
 public record DivergedFile(
     PartitionId partitionId, long startOffset, long endOffset, int lastLeaderEpoch) {

@@ -117,6 +117,13 @@ public interface PartitionLog extends ReadableLog {
       long prefixHorizon,
       LongConsumer callback);
 
+  /**
+   * Finds the first offset from {@code fromOffset} on whose batch is not damaged, or the end
+   * offset. The callback runs in a later task. It gets -1 after a read error that may be transient,
+   * or if the log was reset or truncated meanwhile.
+   */
+  void findReadableOffset(long fromOffset, LongConsumer callback);
+
   /** Clears {@link #hasUnreadableRange}, after the caller has read the whole log. */
   void markReadable();
 

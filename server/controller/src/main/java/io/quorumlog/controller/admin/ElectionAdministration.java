@@ -141,6 +141,7 @@ final class ElectionAdministration {
                 partitionId,
                 leaderId,
                 Objects.requireNonNull(positionsByBrokerId.get(leaderId)),
-                state.getReplicaBit(leaderId))));
+                state.getReplicaBit(leaderId),
+                /* mayLackRecords= */ true)));
   }
 }

@@ -39,7 +39,8 @@ public final class BrokerTransitions {
   private final List<RecoveryHistory> changedHistories = new ArrayList<>();
   private @Nullable DiskExchange diskExchange;
 
-  private record DiskExchange(ReplacedDisk previousDisk, Predicate<ReplacedDisk> isBack) {}
+  private record DiskExchange(
+      int brokerId, @Nullable ReplacedDisk previousDisk, Predicate<ReplacedDisk> isBack) {}
 
   /**
    * Successors are chosen by {@code leaderCounts}, which maps a broker id to the number of
@@ -89,12 +90,21 @@ public final class BrokerTransitions {
   }
 
   /**
-   * Follows the registration of a broker that had another disk in {@code previous}. A leaderless
-   * partition commits nothing, so it remembers that disk, and takes it into its ELR again if it
-   * {@code isBack} before the partition has a leader.
+   * Follows the registration that replaces {@code previous}. A leaderless partition commits
+   * nothing, so it remembers a disk that {@code check} shows to be replaced by another one or by an
+   * older copy, and takes it into its ELR again if it {@code isBack} before the partition has a
+   * leader.
    */
-  void exchangeDisk(BrokerRegistration previous, Predicate<ReplacedDisk> isBack) {
-    diskExchange = new DiskExchange(ReplacedDisk.fromRegistration(previous), isBack);
+  void exchangeDisk(BrokerRegistration previous, DiskCheck check, Predicate<ReplacedDisk> isBack) {
+    ReplacedDisk previousDisk =
+        check instanceof DiskCheck.RolledBack(long syncedWalPosition, _)
+            ? new ReplacedDisk(
+                previous.brokerId(),
+                previous.directoryId(),
+                previous.incarnationId(),
+                syncedWalPosition)
+            : null;
+    diskExchange = new DiskExchange(previous.brokerId(), previousDisk, isBack);
   }
 
   /** Returns the batch. Call it once. */
@@ -155,15 +165,13 @@ public final class BrokerTransitions {
       PartitionId partitionId,
       PartitionState state,
       PartitionChange change) {
-    int replicaBit = state.getReplicaBit(exchange.previousDisk().brokerId());
+    int replicaBit = state.getReplicaBit(exchange.brokerId());
     RecoveryHistory history = image.getRecoveryStates().getHistory(partitionId);
     List<ReplacedDisk> disks = new ArrayList<>(history.replacedDisks());
     boolean isBack =
         disks.removeIf(
-            disk ->
-                disk.brokerId() == exchange.previousDisk().brokerId()
-                    && exchange.isBack().test(disk));
-    if ((state.elrMask() & replicaBit) != 0) {
+            disk -> disk.brokerId() == exchange.brokerId() && exchange.isBack().test(disk));
+    if (exchange.previousDisk() != null && (state.elrMask() & replicaBit) != 0) {
       disks.add(exchange.previousDisk());
     }
     if (!disks.equals(history.replacedDisks())) {

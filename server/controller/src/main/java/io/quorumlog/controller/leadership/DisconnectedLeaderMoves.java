@@ -1,6 +1,7 @@
 package io.quorumlog.controller.leadership;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import io.quorumlog.controllerclient.message.Observation;
 import io.quorumlog.controllerclient.message.PeerObservation;
@@ -8,6 +9,7 @@ import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.RecoveryState.CommitBound;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -44,7 +46,7 @@ public final class DisconnectedLeaderMoves {
   }
 
   /**
-   * Returns, by broker id, the partitions that a broker may take over if its log is undamaged. A
+   * Returns, by broker id, the partitions that a broker may take over if its log is complete. A
    * leader without an entry in {@code healthyHeartbeats} is left to the failure detector.
    */
   public static Map<Integer, List<PartitionId>> findMoves(
@@ -58,7 +60,9 @@ public final class DisconnectedLeaderMoves {
     for (PartitionId partitionId : tracker.getLedPartitionsWithElr()) {
       PartitionState state = image.getPartition(partitionId);
       if (state != null) {
-        int successorMask = moves.findSuccessors(state, batch.getMinIsr(partitionId, state));
+        boolean hasBound = image.getRecoveryStates().getState(partitionId).commitBound() != null;
+        int successorMask =
+            moves.findSuccessors(state, batch.getMinIsr(partitionId, state), hasBound);
         for (int brokerId : state.selectReplicas(successorMask)) {
           partitionsBySuccessorId
               .computeIfAbsent(brokerId, _ -> new ArrayList<>())
@@ -69,12 +73,16 @@ public final class DisconnectedLeaderMoves {
     return partitionsBySuccessorId;
   }
 
-  /** Plans the moves that were found in {@code earlierImage}, and that no change has overtaken. */
+  /**
+   * Plans the moves that were found in {@code earlierImage}, that no change has overtaken, and
+   * whose entry in {@code positions} shows the successor's log to be complete.
+   */
   public static List<MetadataRecord> planBatch(
       ClusterImage earlierImage,
       ClusterImage image,
       int successorId,
-      List<PartitionId> partitionIds) {
+      List<PartitionId> partitionIds,
+      List<ReplicaPosition> positions) {
     BrokerRegistration earlierSuccessor =
         Objects.requireNonNull(earlierImage.getBroker(successorId));
     BrokerRegistration successor = image.getBroker(successorId);
@@ -84,10 +92,16 @@ public final class DisconnectedLeaderMoves {
       return List.of();
     }
     var batch = new ChangeBatch(image);
-    for (PartitionId partitionId : partitionIds) {
+    for (int index = 0; index < partitionIds.size(); index++) {
+      PartitionId partitionId = partitionIds.get(index);
+      ReplicaPosition position = positions.get(index);
+      CommitBound bound = image.getRecoveryStates().getState(partitionId).commitBound();
       PartitionState earlierState = Objects.requireNonNull(earlierImage.getPartition(partitionId));
       PartitionState state = image.getPartition(partitionId);
-      if (state != null && state.partitionEpoch() == earlierState.partitionEpoch()) {
+      if (state != null
+          && state.partitionEpoch() == earlierState.partitionEpoch()
+          && !position.damaged()
+          && RecoveryRule.hasProof(state, bound, successorId, position)) {
         batch.addIsrChange(partitionId, state, successorId, state.getReplicaBit(successorId));
       }
     }
@@ -95,14 +109,15 @@ public final class DisconnectedLeaderMoves {
   }
 
   /** Returns the mask of the replicas that may replace the leader, or 0 if the leader stays. */
-  private int findSuccessors(PartitionState state, int minIsr) {
+  private int findSuccessors(PartitionState state, int minIsr, boolean hasCommitBound) {
     if (Integer.bitCount(state.isrMask()) >= minIsr
         || !livePeerIdsByBrokerId.containsKey(state.leaderId())
         || countConnectedReplicas(state, state.leaderId()) >= minIsr) {
       return 0;
     }
     int successorMask = 0;
-    int completeMask = (state.isrMask() | state.elrMask()) & ~state.unverifiedMask();
+    int unprovableMask = hasCommitBound ? 0 : state.unverifiedMask();
+    int completeMask = (state.isrMask() | state.elrMask()) & ~unprovableMask;
     for (int brokerId : state.selectReplicas(completeMask)) {
       if (countConnectedReplicas(state, brokerId) >= minIsr) {
         successorMask |= state.getReplicaBit(brokerId);

@@ -13,8 +13,12 @@ sealed interface DiskCheck {
   /** The final position is unknown, so the disk may be an older copy of itself. */
   record Unverified() implements DiskCheck {}
 
-  /** The disk is empty, or lacks data that was synced. */
-  record RolledBack(String reason) implements DiskCheck {}
+  /**
+   * The disk is empty, or lacks data that was synced.
+   *
+   * @param syncedWalPosition the position that the previous process's disk is known to reach
+   */
+  record RolledBack(long syncedWalPosition, String reason) implements DiskCheck {}
 
   /** Compares {@code request} with the registration that it replaces. */
   static DiskCheck checkDisk(BrokerRegistration previous, Register request) {
@@ -32,6 +36,7 @@ sealed interface DiskCheck {
   private static DiskCheck checkDisk(ReplacedDisk previous, Register request) {
     if (!previous.directoryId().equals(request.directoryId())) {
       return new RolledBack(
+          previous.walPosition(),
           "its directoryId changed from %s to %s"
               .formatted(previous.directoryId(), request.directoryId()));
     }
@@ -47,6 +52,7 @@ sealed interface DiskCheck {
     long syncedWalPosition = Math.max(previous.walPosition(), finalWalPosition);
     if (walPosition < syncedWalPosition) {
       return new RolledBack(
+          syncedWalPosition,
           "its walPosition=%d is below the synced %d".formatted(walPosition, syncedWalPosition));
     }
     return finalWalPosition == EndedIncarnation.UNKNOWN_POSITION

@@ -66,7 +66,16 @@ public final class OperatorElections {
               0,
               0));
     }
-    List<MetadataRecord> records = new ArrayList<>(batch.buildRecords());
+    return addUncleanElections(image, batch.buildRecords(), elections);
+  }
+
+  /** Returns {@code changes} and the records that mark {@code elections} as unclean. */
+  static List<MetadataRecord> addUncleanElections(
+      ClusterImage image, List<MetadataRecord> changes, List<Election> elections) {
+    if (elections.isEmpty()) {
+      return changes;
+    }
+    List<MetadataRecord> records = new ArrayList<>(changes);
     records.add(
         new MetadataRecord.SetRecoveryHistories(
             elections.stream().map(election -> describeElection(image, election)).toList()));

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Without a proof, damaged logs count too. One that reaches further may hold the last copy of
  * acknowledged records, so it leads until a follower has copied them. And no log leads that ends
- * below an offset which is known to be committed.
+ * below an offset which is known to be committed. A log whose last records no follower can copy is
+ * passed over, and saves the readable ones as after an unclean election.
  */
 public final class RecoveryRule {
   private static final Comparator<ReplicaPosition> COMPLETENESS =
@@ -66,9 +67,18 @@ public final class RecoveryRule {
     record NoCompleteReplica() implements Outcome {}
   }
 
-  /** The chosen leader and ISR of a partition. */
+  /**
+   * The chosen leader and ISR of a partition.
+   *
+   * @param mayLackRecords whether another replica may hold acknowledged records that the leader
+   *     lacks, and so must save what it discards
+   */
   public record Election(
-      PartitionId partitionId, int leaderId, ReplicaPosition leaderPosition, int isrMask) {}
+      PartitionId partitionId,
+      int leaderId,
+      ReplicaPosition leaderPosition,
+      int isrMask,
+      boolean mayLackRecords) {}
 
   private RecoveryRule() {}
 
@@ -97,8 +107,9 @@ public final class RecoveryRule {
       } else {
         positions.add(position);
         if (isInElr && !position.damaged()) {
-          if (!isUnverified || reachesBound(position, bound)) {
-            return new Outcome.Electable(createElection(partitionId, state, brokerId, answers));
+          if (hasProof(state, bound, brokerId, position)) {
+            return new Outcome.Electable(
+                createElection(partitionId, state, brokerId, answers, /* mayLackRecords= */ false));
           }
           intactElrCount++;
         }
@@ -117,7 +128,9 @@ public final class RecoveryRule {
         || best.endOffset() < findCommittedOffset(recovery, positions)) {
       return new Outcome.NoCompleteReplica();
     }
-    Election election = createElection(partitionId, state, bestId, answers);
+    boolean skipsLongerLog =
+        COMPLETENESS.compare(Collections.max(positions, COMPLETENESS), best) > 0;
+    Election election = createElection(partitionId, state, bestId, answers, skipsLongerLog);
     return missesInactiveBroker
         ? new Outcome.AwaitsBrokers(election, intactElrCount)
         : new Outcome.Electable(election);
@@ -130,7 +143,8 @@ public final class RecoveryRule {
       PartitionState state = Objects.requireNonNull(image.getPartition(election.partitionId()));
       batch.addIsrChange(election.partitionId(), state, election.leaderId(), election.isrMask());
     }
-    return batch.buildRecords();
+    return OperatorElections.addUncleanElections(
+        image, batch.buildRecords(), elections.stream().filter(Election::mayLackRecords).toList());
   }
 
   /**
@@ -167,7 +181,11 @@ public final class RecoveryRule {
   }
 
   private static Election createElection(
-      PartitionId partitionId, PartitionState state, int leaderId, ReplicaAnswers answers) {
+      PartitionId partitionId,
+      PartitionState state,
+      int leaderId,
+      ReplicaAnswers answers,
+      boolean mayLackRecords) {
     ReplicaPosition leader = Objects.requireNonNull(answers.findPosition(partitionId, leaderId));
     int isrMask = state.getReplicaBit(leaderId);
     for (int brokerId : state.replicas()) {
@@ -176,7 +194,14 @@ public final class RecoveryRule {
         isrMask |= state.getReplicaBit(brokerId);
       }
     }
-    return new Election(partitionId, leaderId, leader, isrMask);
+    return new Election(partitionId, leaderId, leader, isrMask, mayLackRecords);
+  }
+
+  /** Returns whether the undamaged log of an ISR or ELR member is known to be complete. */
+  static boolean hasProof(
+      PartitionState state, @Nullable CommitBound bound, int brokerId, ReplicaPosition position) {
+    return (state.unverifiedMask() & state.getReplicaBit(brokerId)) == 0
+        || reachesBound(position, bound);
   }
 
   private static boolean reachesBound(ReplicaPosition position, @Nullable CommitBound bound) {

@@ -59,7 +59,7 @@ public final class Registrations {
         request.clientEndpoints(),
         registration.brokerEpoch(),
         diskCheck instanceof DiskCheck.Verified);
-    if (diskCheck instanceof DiskCheck.RolledBack(String reason)) {
+    if (diskCheck instanceof DiskCheck.RolledBack(_, String reason)) {
       LOG.warn(
           "Broker {} is no longer a candidate for any partition until it has caught up: {}",
           request.brokerId(),
@@ -72,8 +72,8 @@ public final class Registrations {
     }
     BrokerTransitions transitions = new BrokerTransitions(image, leaderCounts);
     transitions.registerBroker(registration, diskCheck instanceof DiskCheck.Verified);
-    if (previous != null && !previous.directoryId().equals(request.directoryId())) {
-      transitions.exchangeDisk(previous, disk -> DiskCheck.isDiskBack(disk, request));
+    if (previous != null) {
+      transitions.exchangeDisk(previous, diskCheck, disk -> DiskCheck.isDiskBack(disk, request));
     }
     List<MetadataRecord> records =
         new ArrayList<>(EpochSkips.planRegistrationSkip(image, request.lastLeaderEpoch()));

@@ -76,8 +76,9 @@ public final class DivergedRecords {
   }
 
   /**
-   * Returns whether the records of {@code log} that the leader may lack are durable in a file.
-   * Otherwise starts to copy them, and the caller must leave them in the log and ask again later.
+   * Returns whether the readable records of {@code log} that the leader may lack are durable in a
+   * file. Otherwise starts to copy them, and the caller must leave them in the log and ask again
+   * later.
    *
    * @param matchOffset up to where the leader's log is known to be equal, or 0
    */
@@ -133,6 +134,7 @@ public final class DivergedRecords {
     DivergedFile file = pendingCopies.firstEntry().getKey();
     long endPosition = position + bytes.readableBytes();
     boolean isLast = nextOffset >= file.endOffset();
+    boolean hasBatches = endPosition > Integer.BYTES;
     worker.submit(
         () -> {
           Disk directory = runtime.getDisk().openDirectory(DivergedFile.DIRECTORY);
@@ -141,20 +143,30 @@ public final class DivergedRecords {
             output.write(position, bytes.nioBuffer());
             output.sync();
           }
-          if (isLast) {
-            directory.renameFile(TEMPORARY_NAME, file.formatName());
+          if (isLast && hasBatches) {
+            // An earlier copy may hold batches that have been damaged in the log since.
+            if (!directory.containsFile(file.formatName())
+                || getFileBytes(directory, file) <= endPosition) {
+              directory.renameFile(TEMPORARY_NAME, file.formatName());
+            }
             directory.syncDirectory();
           }
           return directory.getPath();
         },
         directoryPath -> {
           if (isLast) {
-            completeCopy(directoryPath);
+            completeCopy(directoryPath, hasBatches);
           } else {
             readBatches(nextOffset, endPosition);
           }
         },
         this::failCopy);
+  }
+
+  private static long getFileBytes(Disk directory, DivergedFile file) throws IOException {
+    try (DiskFile input = directory.openFile(file.formatName())) {
+      return input.getSizeBytes();
+    }
   }
 
   private void readBatches(long offset, long position) {
@@ -172,7 +184,10 @@ public final class DivergedRecords {
 
   private void handleSlice(@Nullable LogSlice slice, long offset, long position) {
     if (slice == null || slice.getSizeBytes() == 0) {
-      failCopy(new IOException("the log is unreadable at offset=" + offset));
+      pendingCopies
+          .firstEntry()
+          .getValue()
+          .findReadableOffset(offset, nextOffset -> skipRange(offset, nextOffset, position));
       return;
     }
     ByteBuf bytes = Unpooled.buffer(slice.getSizeBytes());
@@ -180,9 +195,29 @@ public final class DivergedRecords {
     writeBytes(bytes, position, slice.getEndOffset());
   }
 
-  private void completeCopy(String directoryPath) {
+  private void skipRange(long offset, long nextOffset, long position) {
+    if (nextOffset <= offset) {
+      failCopy(new IOException("a read has failed at offset=" + offset));
+      return;
+    }
+    LOG.warn(
+        "The records of {} at offsets {} to {}, which the leader may lack, are damaged and cannot be saved",
+        describePartition(pendingCopies.firstEntry().getKey().partitionId()),
+        offset,
+        nextOffset - 1);
+    writeBytes(Unpooled.EMPTY_BUFFER, position, nextOffset);
+  }
+
+  private void completeCopy(String directoryPath, boolean hasBatches) {
     DivergedFile file = pendingCopies.pollFirstEntry().getKey();
     savedFiles.add(file);
+    if (hasBatches) {
+      reportCopy(file, directoryPath);
+    }
+    startNextCopy();
+  }
+
+  private void reportCopy(DivergedFile file, String directoryPath) {
     runtime.countEvent("replication.diverged_records_saved");
     LOG.warn(
         "The leader of {} was elected without this replica, and lacks its records at offsets {} to {}, which may have been acknowledged. They are kept in {}/{}, and `quorumlog dump diverged` prints them",
@@ -191,7 +226,6 @@ public final class DivergedRecords {
         file.endOffset() - 1,
         directoryPath,
         file.formatName());
-    startNextCopy();
   }
 
   private void failCopy(IOException cause) {

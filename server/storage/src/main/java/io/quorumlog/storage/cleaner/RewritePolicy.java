@@ -82,17 +82,23 @@ final class RewritePolicy {
    * Returns adjacent segments with at most {@code availableBytes} to copy, or none.
    *
    * @param compactionInputs extents that are about to be replaced, and so are not worth copying
-   * @param maxMergeBytes limits the output of several segments, and is at most {@code availableBytes}
+   * @param maxMergeBytes limits the output of several segments, and is at most {@code
+   *     availableBytes}
    */
   List<Segment> selectInputs(
-      List<Segment> segments, List<Extent> compactionInputs, long availableBytes, long maxMergeBytes, Urgency urgency) {
+      List<Segment> segments,
+      List<Extent> compactionInputs,
+      long availableBytes,
+      long maxMergeBytes,
+      Urgency urgency) {
     BitSet excludedIndexes = new BitSet();
     for (Extent extent : compactionInputs) {
       excludedIndexes.set(
           Segment.findFirstIndex(segments, extent.firstCheckpoint()),
           Segment.findEndIndex(segments, extent));
     }
-    List<Segment> inputs = selectSparseSegments(segments, excludedIndexes, availableBytes, maxMergeBytes, urgency);
+    List<Segment> inputs =
+        selectSparseSegments(segments, excludedIndexes, availableBytes, maxMergeBytes, urgency);
     if (inputs.isEmpty()) {
       inputs = selectMerge(segments, excludedIndexes, maxMergeBytes);
       allowanceBytes -= Math.max(0, sumOutputBytes(inputs) - creditBytes);
@@ -120,7 +126,11 @@ final class RewritePolicy {
   }
 
   private List<Segment> selectSparseSegments(
-      List<Segment> segments, BitSet excludedIndexes, long availableBytes, long maxMergeBytes, Urgency urgency) {
+      List<Segment> segments,
+      BitSet excludedIndexes,
+      long availableBytes,
+      long maxMergeBytes,
+      Urgency urgency) {
     double deadPercent =
         switch (urgency) {
           case NORMAL -> minDeadPercent;

@@ -276,10 +276,12 @@ public final class SegmentCleaner {
     long preferredBytes = headroomBytes > 0 ? headroomBytes / 2 : availableBytes;
     List<Segment> inputs =
         headroomBytes > 0
-            ? policy.selectInputs(segments, compactionInputs, preferredBytes, preferredBytes, urgency)
+            ? policy.selectInputs(
+                segments, compactionInputs, preferredBytes, preferredBytes, urgency)
             : List.of();
     if (inputs.isEmpty() && (headroomBytes <= 0 || context.segmentSet().getRemovedBytes() == 0)) {
-      inputs = policy.selectInputs(segments, compactionInputs, availableBytes, preferredBytes, urgency);
+      inputs =
+          policy.selectInputs(segments, compactionInputs, availableBytes, preferredBytes, urgency);
     }
     return inputs.isEmpty()
         ? null

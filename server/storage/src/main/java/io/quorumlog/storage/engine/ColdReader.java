@@ -10,6 +10,7 @@ import io.quorumlog.runtime.Worker;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import io.quorumlog.storage.StorageSettings;
+import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.file.OpenFiles;
 import io.quorumlog.storage.segment.CopiedSlice;
 import io.quorumlog.storage.segment.PagePool;
@@ -28,7 +29,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -112,6 +115,55 @@ final class ColdReader {
           return slice;
         },
         onFilled,
+        onFailure);
+  }
+
+  /** Implements {@code PartitionLog.findReadableOffset}. */
+  void findReadableOffset(
+      PartitionId partitionId,
+      LogState log,
+      List<Segment> segments,
+      long fromOffset,
+      Consumer<Long> onFound,
+      Consumer<IOException> onFailure) {
+    List<Extent> extents = log.extents;
+    long endOffset = log.endOffset;
+    Map<Long, TailBatch> batchesByOffset = new LinkedHashMap<>();
+    long offset = Math.max(fromOffset, log.getCheckpointedOffset());
+    for (int index = log.tail.findBatch(offset); offset < endOffset; index++) {
+      long position = log.tail.getPosition(index);
+      if (position >= wal.getBuffer().getStartPosition()) {
+        break;
+      }
+      batchesByOffset.put(offset, planFileRead(position, log.tail.getSizeBytes(index)));
+      offset = log.tail.getEndOffset(index);
+    }
+    long cachedOffset = offset;
+    worker.submit(
+        () -> {
+          for (Extent extent : extents) {
+            long minOffset = Math.max(fromOffset, extent.startOffset());
+            if (minOffset >= extent.endOffset()) {
+              continue;
+            }
+            for (Segment segment : Segment.selectSegments(segments, extent)) {
+              long intactOffset = segmentReader.findIntactOffset(segment, partitionId, minOffset);
+              if (intactOffset >= 0 && intactOffset < extent.endOffset()) {
+                return Math.max(minOffset, intactOffset);
+              }
+            }
+          }
+          for (Map.Entry<Long, TailBatch> batch : batchesByOffset.entrySet()) {
+            try {
+              batch.getValue().readBatch();
+              return batch.getKey();
+            } catch (DamagedDataException _) {
+              // A later batch may be intact.
+            }
+          }
+          return cachedOffset;
+        },
+        onFound,
         onFailure);
   }
 

@@ -129,6 +129,21 @@ final class PartitionReader {
             });
   }
 
+  void findReadableOffset(long fromOffset, LongConsumer callback) {
+    int plannedChangeCount = resetCount + truncationCount;
+    store
+        .getColdReader()
+        .findReadableOffset(
+            partitionId,
+            state,
+            store.getCheckpointSegments().getSegments(checkpointNumber),
+            fromOffset,
+            offset ->
+                callback.accept(
+                    resetCount + truncationCount == plannedChangeCount ? offset : SEARCH_FAILED),
+            _ -> callback.accept(SEARCH_FAILED));
+  }
+
   void findExpiredOffset(long cutoffMillis, LongConsumer callback) {
     long highWatermark = state.highWatermark;
     if (state.startOffset == highWatermark

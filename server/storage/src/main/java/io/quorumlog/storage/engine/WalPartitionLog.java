@@ -180,6 +180,11 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   @Override
+  public void findReadableOffset(long fromOffset, LongConsumer callback) {
+    reader.findReadableOffset(fromOffset, callback);
+  }
+
+  @Override
   public void findOffsetByTimestamp(long timestampMillis, Consumer<TimestampSearch> callback) {
     reader.searchTimestamp(TimestampScan.forTimestamp(state, timestampMillis), callback);
   }

@@ -1,7 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -21,6 +19,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One compacted partition, with all sizes and rates at about a hundredth of the defaults. */
 class CompactionScaleTest {
@@ -67,12 +67,13 @@ class CompactionScaleTest {
   }
 
   /**
-   * Each compaction frees a sixteenth of every segment, and no record is superseded. With the larger
-   * checkpoints, the space above the reserve holds the copy of one segment, but not of two.
+   * Each compaction frees a sixteenth of every segment, and no record is superseded. With the
+   * larger checkpoints, the space above the reserve holds the copy of one segment, but not of two.
    */
   @ParameterizedTest
   @CsvSource({"320, 4096, 10", "1024, 3072, 10", "1024, 2560, 40"})
-  void keepsReserveWhilePartitionsThatShareSegmentsAreCompacted(int checkpointKibibytes, int headroomKibibytes, int timeoutMinutes) {
+  void keepsReserveWhilePartitionsThatShareSegmentsAreCompacted(
+      int checkpointKibibytes, int headroomKibibytes, int timeoutMinutes) {
     harness.setValue(StorageSettings.CHECKPOINT_BYTES, checkpointKibibytes << 10);
     harness.startStore();
     int partitionCount = 16;
@@ -94,7 +95,9 @@ class CompactionScaleTest {
     }
     harness.simulator.runFor(Duration.ofMinutes(timeoutMinutes));
 
-    assertThat(maxSegmentBytes - initialBytes).as("extra space").isLessThan(headroomKibibytes << 10);
+    assertThat(maxSegmentBytes - initialBytes)
+        .as("extra space")
+        .isLessThan(headroomKibibytes << 10);
     assertThat(harness.simulator.getEventCount("storage.log_compacted")).isEqualTo(partitionCount);
   }
 

@@ -100,6 +100,26 @@ class ElectionEvidenceTest {
     scenario.assertReplicasHold(VALUES);
   }
 
+  /** Broker 1 cannot know whether the others had synced these records, and were rolled back. */
+  @Test
+  void savesReadableRecordsOfLongerLogThatCannotBeCopied() {
+    scenario.produceValues(VALUES);
+    recovery.losePower(2, 3);
+    scenario.getControllerMachines().forEach(SimulatedMachine::losePower);
+    for (String value : List.of("unreadable", "readable-1", "readable-2")) {
+      scenario.startProduce(1, value);
+      scenario.runForMillis(20);
+    }
+    scenario.runForMillis(5000);
+    recovery.losePower(1);
+    recovery.corruptValue(1, "tail-", "unreadable");
+
+    scenario.startStoppedNodes();
+
+    scenario.assertReplicasHold(VALUES);
+    assertThat(recovery.readDivergedValues(1)).endsWith("readable-2").doesNotContain("unreadable");
+  }
+
   /** Broker 3 is half copied and so ranks last, but it has seen commits that the others lack. */
   @Test
   void electsNoLogThatEndsBelowHighWatermarkOfAnotherReplica() {

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partitions that must get a leader without an operator, and without a broker that stays down. */
 class RecoveryProgressTest {
@@ -83,6 +84,33 @@ class RecoveryProgressTest {
     scenario.waitForIsr(3);
   }
 
+  /** No WAL position is recorded after the copy, so only the bound reveals the rollback. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesDisconnectedLeaderOnlyWithLogThatReachesCommitBound(boolean isRolledBack) {
+    recovery.crashAndForget(3);
+    SimulatedDisk.Snapshot oldCopy = scenario.getDisk(2).takeSnapshot();
+    scenario.produceValues("last");
+    recovery.losePower(2);
+    recovery.waitForCommitBound();
+    scenario.cutLink(1, 2);
+    scenario.cutLink(1, 3);
+    if (isRolledBack) {
+      scenario.getDisk(2).restoreSnapshot(oldCopy);
+    }
+
+    scenario.startBrokers(2, 3);
+    scenario.runForMillis(10_000);
+
+    if (isRolledBack) {
+      assertThat(scenario.getState().elrMask()).isEqualTo(0b010);
+      assertThat(scenario.getState().leaderId()).isOne();
+    } else {
+      assertThat(scenario.getState().isrMask()).isEqualTo(0b110);
+    }
+    assertThat(recovery.fetchValues(VALUES.size())).containsExactly("last");
+  }
+
   /** The partition is idle, so the lost link leaves the ISR as it is. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -139,6 +167,68 @@ class RecoveryProgressTest {
       scenario.waitForIsr(1, 2, 3);
       assertThat(recovery.fetchValues(0)).hasSize(VALUES.size() + 1).endsWith("last");
     }
+  }
+
+  /** Only the position in shared memory, which a reboot erases, shows that the copy is old. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void electsReplicaWhoseOwnDiskReplacesOldCopy(boolean isCopyRestoredAgain) {
+    SimulatedDisk.Snapshot oldCopy = scenario.getDisk(2).takeSnapshot();
+    scenario.produceValues("last");
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().crash());
+    SimulatedDisk.Snapshot ownDisk = scenario.getDisk(2).takeSnapshot();
+    List.of(1, 3).forEach(brokerId -> scenario.getDisk(brokerId).wipe());
+    scenario.getDisk(2).restoreSnapshot(oldCopy);
+    scenario.cluster.getControllers().forEach(scenario::startNode);
+    scenario.startBrokers(1, 3, 4, 5);
+    scenario.waitForIsr();
+    scenario.startBrokers(2);
+    scenario.assertStaysLeaderless();
+    recovery.losePower(2);
+    if (isCopyRestoredAgain) {
+      scenario.getDisk(2).restoreSnapshot(oldCopy);
+    }
+    scenario.startBrokers(2);
+    scenario.assertStaysLeaderless();
+    scenario.crashAndFence(2);
+
+    scenario.getDisk(2).restoreSnapshot(ownDisk);
+    scenario.startBrokers(2);
+
+    scenario.waitForIsr(1, 2, 3);
+    assertThat(recovery.fetchValues(VALUES.size())).containsExactly("last");
+  }
+
+  @Test
+  @ExpectedToFail("the controller cannot tell a recent cut from the crash that follows it")
+  void electsIsrMemberThatCrashedJustAfterItsLinkWasCut() {
+    scenario.cutLink(1, 2);
+    scenario.network.resetConnections(scenario.getMachine(1), scenario.getMachine(2));
+    scenario.runForMillis(500);
+    scenario.getMachine(2).crash();
+    recovery.losePower(1, 3);
+    scenario.network.heal();
+    scenario.runForMillis(5000);
+
+    scenario.startBrokers(2);
+    scenario.runForMillis(10_000);
+
+    assertThat(scenario.getState().leaderId()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("below the min ISR, only a former member can reveal an ELR member's rollback")
+  void doesNotWaitForBrokerThatLeftJustBeforeIsrFellBelowMinimum() {
+    scenario.crashAndFence(3);
+    scenario.produceValues("last");
+    recovery.losePower(1);
+    scenario.runForMillis(20_000);
+    recovery.losePower(2);
+
+    scenario.startBrokers(1, 2);
+    scenario.runForMillis(10_000);
+
+    assertThat(scenario.getState().isrMask()).isEqualTo(0b011);
   }
 
   private void rebuildBroker2WithoutBroker3() {

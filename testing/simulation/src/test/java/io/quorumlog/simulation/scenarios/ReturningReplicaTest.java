@@ -124,6 +124,22 @@ class ReturningReplicaTest {
     assertThat(recovery.readDivergedValues(3)).isEqualTo(LOST_VALUES);
   }
 
+  @Test
+  void savesRecordsOnBothSidesOfUnreadableRange() {
+    replaceHistory(40);
+    recovery.corruptValue(3, "segment-", LOST_VALUES.get(10));
+
+    scenario.startBrokers(3);
+    scenario.waitForIsr(1, 2, 3);
+
+    // A block holds up to two batches.
+    assertThat(recovery.readDivergedValues(3))
+        .startsWith(LOST_VALUES.subList(0, 9).toArray(String[]::new))
+        .endsWith(LOST_VALUES.subList(12, 20).toArray(String[]::new))
+        .doesNotContain(LOST_VALUES.get(10))
+        .doesNotHaveDuplicates();
+  }
+
   /** Returns the values that brokers 1 and 2 have acknowledged from offset 10 on. */
   private List<String> replaceHistory(int newCount) {
     scenario.crashAndFence(3);
