@@ -198,7 +198,7 @@ final class HeartbeatSender {
             latestSample.registeredNanos(),
             nowNanos - latestSample.sampleNanos(),
             stalls.getWorkDelayNanos(nowNanos),
-            latency.getLatencyNanos()),
+            latency.getLatencyNanos(), latency.getWriteLatencyNanos()),
         latestSample.peers());
   }
 

@@ -25,6 +25,10 @@ final class LatencyMeter {
   private final long[] pauseNanos = new long[SAMPLE_COUNT];
   private int nextIndex;
   private long latencyNanos;
+  private long writeLatencyNanos;
+
+  /** The shortest sync of the latest window that had any. */
+  private long minSyncNanos;
 
   /**
    * Records one heartbeat interval.
@@ -45,6 +49,20 @@ final class LatencyMeter {
     latencyNanos =
         Math.max(
             selectRank(pauseNanos, LOW_RANK), selectRank(roundTripNanos, LOW_RANK) + diskNanos);
+    int idleCount = 0;
+    for (long sampleNanos : syncNanos) {
+      idleCount += sampleNanos == 0 ? 1 : 0;
+    }
+    if (idleCount < SAMPLE_COUNT) {
+      minSyncNanos = selectRank(syncNanos, idleCount);
+    }
+    writeLatencyNanos =
+        selectRank(roundTripNanos, LOW_RANK) + Math.max(0, minSyncNanos - cpuWaitNanos);
+  }
+
+  /** Returns the latency without the intervals that had no sync. It may rest on one sample. */
+  long getWriteLatencyNanos() {
+    return writeLatencyNanos;
   }
 
   long getLatencyNanos() {

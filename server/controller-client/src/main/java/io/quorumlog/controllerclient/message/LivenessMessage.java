@@ -44,6 +44,7 @@ public sealed interface LivenessMessage {
    * @param workDelayNanos the longest recent delay of the process, its main event loop or a WAL
    *     sync, including one that has not ended
    * @param latencyNanos what its network, disk and pauses typically add to a write
+   * @param writeLatencyNanos what its network and disk added to its latest writes, however few
    */
   record Timing(
       long sendNanos,
@@ -52,7 +53,7 @@ public sealed interface LivenessMessage {
       long registeredNanos,
       long sampleAgeNanos,
       long workDelayNanos,
-      long latencyNanos) {}
+      long latencyNanos, long writeLatencyNanos) {}
 
   /**
    * The active controller's query about the processes whose heartbeats it lacks. A standby answers

@@ -37,6 +37,7 @@ public final class SlowBrokerDetector {
     long repetitionEndNanos = Long.MIN_VALUE;
 
     long walPosition;
+    long writeLatencyNanos;
 
     /** Until when the broker counts as one that syncs writes. */
     long writeEndNanos = Long.MIN_VALUE;
@@ -123,6 +124,7 @@ public final class SlowBrokerDetector {
             history.walPosition = heartbeat.walPosition();
             history.writeEndNanos = nowNanos + DelayHistory.WINDOW_NANOS;
           }
+          history.writeLatencyNanos = heartbeat.timing().writeLatencyNanos();
           history.latencies.recordDelay(
               nowNanos, latencyNanos >= minLatencyNanos ? latencyNanos : 0);
           latencies.put(
@@ -149,9 +151,13 @@ public final class SlowBrokerDetector {
     List<Long> peerLatenciesNanos = new ArrayList<>();
     for (PeerObservation peer : heartbeat.peers()) {
       Long peerNanos = referenceLatencies.get(peer.brokerId());
-      if (peerNanos != null
-          && (peerNanos >= minLatencyNanos
-              || nowNanos < Objects.requireNonNull(histories.get(peer.brokerId())).writeEndNanos)) {
+      if (peerNanos == null) {
+        continue;
+      }
+      History history = Objects.requireNonNull(histories.get(peer.brokerId()));
+      if (nowNanos < history.writeEndNanos) {
+        peerLatenciesNanos.add(Math.max(peerNanos, history.writeLatencyNanos));
+      } else if (peerNanos >= minLatencyNanos) {
         peerLatenciesNanos.add(peerNanos);
       }
     }

@@ -276,7 +276,7 @@ final class PartitionModel {
                             false,
                             false,
                             false,
-                            new LivenessMessage.Timing(0, 0, 0, 0, 0, 0, 0),
+                            new LivenessMessage.Timing(0, 0, 0, 0, 0, 0, 0, 0),
                             List.of())));
     applyRecords(PositionCheckpoint.planBatch(image, tracker, heartbeats, 0));
   }

@@ -87,7 +87,7 @@ class SlowBrokerDetectorTest {
         /* stalled= */ false,
         /* isDiskNearlyFull= */ false,
         new LivenessMessage.Timing(
-            nowNanos, 0, 0, nowNanos, 0, 0, MILLISECONDS.toNanos(latencyMillis)),
+            nowNanos, 0, 0, nowNanos, 0, 0, MILLISECONDS.toNanos(latencyMillis), 0),
         peers);
   }
 }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.simulation.ClusterNode;
 import java.time.Duration;
+import io.quorumlog.simulation.client.Acks;
+import io.quorumlog.simulation.client.ProducerBatch;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +49,23 @@ class SlowDiskTest {
         .isEqualTo(initialActivationCount + 1);
     assertThat(scenario.cluster.getControllers()).anyMatch(ClusterNode::isActiveController);
     assertPartitionIsUndisturbed();
+  }
+
+  /** Broker 1 syncs in every heartbeat interval, and each of its peers in about half of them. */
+  @Test
+  void findsBusiestBrokerNotSlowUnderSparseWrites() {
+    var otherPartition = scenario.cluster.createPartition("payments", List.of(1, 4, 5));
+    scenario.runForMillis(10_000);
+    setSyncLatency(55, 60);
+
+    for (int index = 0; index < 200; index++) {
+      var partition = index % 10 < 5 ? scenario.partition : otherPartition;
+      var batch = new ProducerBatch(partition, List.of("value-" + index), 0, Acks.ALL, null);
+      scenario.startProduce(1, batch, false);
+      scenario.runForMillis(100);
+    }
+
+    assertThat(scenario.getEventCount("controller.broker_slow")).isZero();
   }
 
   @Test
