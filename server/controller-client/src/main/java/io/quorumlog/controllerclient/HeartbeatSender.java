@@ -198,7 +198,8 @@ final class HeartbeatSender {
             latestSample.registeredNanos(),
             nowNanos - latestSample.sampleNanos(),
             stalls.getWorkDelayNanos(nowNanos),
-            latency.getLatencyNanos(), latency.getWriteLatencyNanos()),
+            latency.getLatencyNanos(),
+            latency.getWriteLatencyNanos()),
         latestSample.peers());
   }
 

@@ -6,6 +6,8 @@ import io.quorumlog.controller.balancer.QueuedMove;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Passes the balancer's decisions to the controller's loop, and appends them in one epoch. */
@@ -16,6 +18,27 @@ record BalancerActions(ControllerContext context, DecisionPipeline pipeline)
     appendRecords(
         "controller.balancer_moves_started",
         image -> context.adminOperations().planMoves(image, moves));
+  }
+
+  @Override
+  public void findLateBrokers(Consumer<Set<Integer>> callback) {
+    long maxDelayNanos = context.config().livenessTimeouts().sessionNanos();
+    context
+        .loop()
+        .execute(
+            () ->
+                context
+                    .liveness()
+                    .collectContacts(
+                        contacts -> {
+                          contacts
+                              .values()
+                              .removeIf(
+                                  contact ->
+                                      contact.heartbeat().timing().workDelayNanos()
+                                          <= maxDelayNanos);
+                          callback.accept(contacts.keySet());
+                        }));
   }
 
   @Override

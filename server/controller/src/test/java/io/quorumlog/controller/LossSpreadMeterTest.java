@@ -48,7 +48,8 @@ class LossSpreadMeterTest {
         new LivenessMessage.Timing(
             clockOffsetNanos + NOW_NANOS - silenceNanos,
             clockOffsetNanos + COMMIT_NANOS + applyDelayNanos,
-            0, 0,
+            0,
+            0,
             0,
             0,
             0,

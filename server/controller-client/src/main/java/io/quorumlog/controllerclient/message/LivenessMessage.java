@@ -53,7 +53,8 @@ public sealed interface LivenessMessage {
       long registeredNanos,
       long sampleAgeNanos,
       long workDelayNanos,
-      long latencyNanos, long writeLatencyNanos) {}
+      long latencyNanos,
+      long writeLatencyNanos) {}
 
   /**
    * The active controller's query about the processes whose heartbeats it lacks. A standby answers

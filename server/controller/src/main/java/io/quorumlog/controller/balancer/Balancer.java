@@ -108,12 +108,13 @@ public final class Balancer {
   }
 
   /** Returns the moves to start now, if the next call follows after {@code periodNanos}. */
-  public List<QueuedMove> pollMoves(ClusterImage image, long nowNanos, long periodNanos) {
+  public List<QueuedMove> pollMoves(
+      ClusterImage image, Set<Integer> lateBrokerIds, long nowNanos, long periodNanos) {
     boolean allowsCopies =
         blockedPlanCount == 0
             && findChangedBrokers(image).isEmpty()
             && image.getSlowBrokerIds().isEmpty();
-    return queue.pollMoves(image, allowsCopies, nowNanos, periodNanos);
+    return queue.pollMoves(image, lateBrokerIds, allowsCopies, nowNanos, periodNanos);
   }
 
   /** Returns whether cells must be stored, and the brokers have not changed since the last plan. */

@@ -8,6 +8,8 @@ import io.quorumlog.metadata.ClusterImages;
 import io.quorumlog.protocol.load.LoadReport;
 import io.quorumlog.runtime.EventLoop;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,11 +27,15 @@ public final class BalancerService {
   private final PlacementConfig placement;
   private final long intervalNanos;
   private volatile ClusterImage image = ClusterImages.createEmpty();
+  private volatile Set<Integer> lateBrokerIds = Set.of();
   private @Nullable Balancer balancer;
 
   /** The active controller's side. It is called on the balancer's loop. */
   public interface Actions {
     void startMoves(List<QueuedMove> moves);
+
+    /** Calls back, on any thread, with the brokers whose work has recently stalled. */
+    void findLateBrokers(Consumer<Set<Integer>> callback);
 
     void storeCells();
 
@@ -101,9 +107,12 @@ public final class BalancerService {
   }
 
   private void startMoves(Balancer current, Actions actions, int remainingBatchCount) {
+    // The result applies from the next batch on.
+    actions.findLateBrokers(brokerIds -> lateBrokerIds = brokerIds);
     if (current.equals(balancer) && current.hasWaitingMoves()) {
       long periodNanos = intervalNanos / MoveQueue.BATCHES_PER_INTERVAL;
-      List<QueuedMove> moves = current.pollMoves(image, loop.getNanos(), periodNanos);
+      List<QueuedMove> moves =
+          current.pollMoves(image, lateBrokerIds, loop.getNanos(), periodNanos);
       if (!moves.isEmpty()) {
         actions.startMoves(moves);
       }

@@ -12,7 +12,10 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +24,9 @@ import java.util.stream.Stream;
  */
 final class MoveQueue {
   private static final int MAX_RUNNING_COUNT_PER_BROKER = 64;
+
+  /** Above 0, because a scattered layout can itself be what overloads the brokers. */
+  private static final int MAX_RUNNING_COUNT_PER_LATE_BROKER = 4;
 
   /**
    * Moves start in this many batches per interval, as each makes clients refresh their metadata.
@@ -109,13 +115,24 @@ final class MoveQueue {
    * the copy rate. A move waits while its partition recovers, and is dropped if another has
    * replaced it.
    *
+   * @param lateBrokerIds the overloaded brokers, which take part in few moves that are not urgent
    * @param periodNanos the time until the next call
    */
   List<QueuedMove> pollMoves(
-      ClusterImage image, boolean allowsCopies, long nowNanos, long periodNanos) {
+      ClusterImage image,
+      Set<Integer> lateBrokerIds,
+      boolean allowsCopies,
+      long nowNanos,
+      long periodNanos) {
     removeEndedMoves(image, nowNanos);
     Map<Integer, Integer> runningCounts = new HashMap<>();
     startedMoves.values().forEach(started -> countReceivers(started.queued, runningCounts));
+    Map<Integer, Integer> participantCounts = new HashMap<>();
+    startedMoves.values().forEach(started -> countParticipants(started.queued, participantCounts));
+    IntPredicate isAtLimit =
+        brokerId ->
+            lateBrokerIds.contains(brokerId)
+                && participantCounts.getOrDefault(brokerId, 0) >= MAX_RUNNING_COUNT_PER_LATE_BROKER;
     List<QueuedMove> released = new ArrayList<>();
     for (boolean isUrgent : new boolean[] {true, false}) {
       Iterator<QueuedMove> waiting = (isUrgent ? urgentMoves : otherMoves).values().iterator();
@@ -126,6 +143,7 @@ final class MoveQueue {
             || !Arrays.equals(state.getTargetReplicas(), queued.move().previousReplicas())) {
           waiting.remove();
         } else if (MoveStarts.isSettled(state)
+            && (isUrgent || streamParticipantIds(queued).noneMatch(isAtLimit))
             && Arrays.stream(queued.move().listReceiverIds())
                 .allMatch(
                     brokerId ->
@@ -137,6 +155,7 @@ final class MoveQueue {
                                     < periodNanos))) {
           waiting.remove();
           countReceivers(queued, runningCounts);
+          countParticipants(queued, participantCounts);
           chargeReceivers(image, queued.move(), nowNanos);
           startedMoves.put(queued.partitionId(), new Started(queued, nowNanos));
           released.add(queued);
@@ -161,6 +180,16 @@ final class MoveQueue {
                   (double) TimeUnit.HOURS.toNanos(1));
       paidUntilNanos.put(brokerId, startNanos + durationNanos);
     }
+  }
+
+  private static IntStream streamParticipantIds(QueuedMove queued) {
+    return IntStream.concat(
+        Arrays.stream(queued.move().previousReplicas()),
+        Arrays.stream(queued.move().listReceiverIds()));
+  }
+
+  private static void countParticipants(QueuedMove queued, Map<Integer, Integer> counts) {
+    streamParticipantIds(queued).forEach(brokerId -> counts.merge(brokerId, 1, Integer::sum));
   }
 
   private static void countReceivers(QueuedMove queued, Map<Integer, Integer> counts) {

@@ -65,6 +65,26 @@ class BalancerLimitsTest {
   }
 
   @Test
+  void limitsRunningMovesOfLateBrokers() {
+    cluster.getImage().getBrokers().forEach(broker -> cluster.lateBrokerIds.add(broker.brokerId()));
+
+    for (int second = 0; second < 60; second++) {
+      cluster.runForSeconds(1);
+      ClusterImage image = cluster.getImage();
+      for (int brokerId : cluster.lateBrokerIds) {
+        assertThat(
+                image.listPartitionsOfBroker(brokerId).stream()
+                    .filter(partitionId -> image.getPartition(partitionId).reassignment() != null)
+                    .count())
+            .as("running moves of broker %d", brokerId)
+            .isLessThanOrEqualTo(4);
+      }
+    }
+
+    assertThat(cluster.copiedReplicaCount).isPositive();
+  }
+
+  @Test
   void copiesNothingToFullDisks() {
     cluster.load.freeDiskBytes = 10 << 20;
 

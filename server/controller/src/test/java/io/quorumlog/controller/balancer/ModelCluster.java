@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ final class ModelCluster {
 
   final AdminFixture admin = new AdminFixture(Map.of("max.partitions.per.request", "100000"));
   final SyntheticLoad load;
+  final Set<Integer> lateBrokerIds = new HashSet<>();
   int elapsedSeconds;
   int lastMoveSeconds;
   long startedCount;
@@ -118,7 +120,8 @@ final class ModelCluster {
         balancer.planMoves(getImage(), reports, nowNanos, 1000L * elapsedSeconds);
         planCpuNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
       }
-      List<QueuedMove> moves = balancer.pollMoves(getImage(), nowNanos, SECOND_NANOS);
+      List<QueuedMove> moves =
+          balancer.pollMoves(getImage(), lateBrokerIds, nowNanos, SECOND_NANOS);
       admin.startMoves(moves);
       for (QueuedMove queued : moves) {
         startedCount++;

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Controller and network faults that have fenced healthy brokers in other systems. */
 class FalseFencingTest {
@@ -103,6 +104,18 @@ class FalseFencingTest {
     assertNobodyWasFenced();
 
     scenario.waitForLeaderOtherThan(1);
+  }
+
+  /** A starved JVM that handled records of 90 MB has paused for this long. */
+  @Test
+  @ExpectedToFail("a first pause above the session timeout is indistinguishable from a power loss")
+  void fencesNobodyForFirstLongPause() {
+    scenario.getMachine(1).pause();
+    scenario.runForMillis(989);
+    scenario.getMachine(1).resume();
+    scenario.runForMillis(1000);
+
+    assertNobodyWasFenced();
   }
 
   /** The work of a failover must not get a broker fenced whose machine is already busy. */

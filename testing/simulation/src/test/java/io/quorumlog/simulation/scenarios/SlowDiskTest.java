@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.simulation.ClusterNode;
-import java.time.Duration;
 import io.quorumlog.simulation.client.Acks;
 import io.quorumlog.simulation.client.ProducerBatch;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
