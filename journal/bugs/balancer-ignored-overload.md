@@ -10,4 +10,14 @@
 
 **Cost.** An overloaded cluster reaches its better layout later.
 
-**Test.** `BalancerLimitsTest.limitsRunningMovesOfLateBrokers`. The benchmarks needed separate machines and were not repeated, so it is not shown that the stalls are gone.
+**Test.** `BalancerLimitsTest.limitsRunningMovesOfLateBrokers`.
+
+**The stalls are shorter, but remain.** One run each of `bench` on four cores of a busy host, with this workload:
+
+    {"brokers":24,"topics":240,"recordsPerSecond":30000,"producers":4,"leanShare":0.97,"leanProducers":12,"warmupSeconds":5,"durationSeconds":60,"randomTopicNames":true,"applicationSizes":[1,1]}
+
+| Balancer | Lean producers' p99 and maximum (ms) | Leader moves | Records shed |
+|---|---|---|---|
+| Before | 6,193 and 13,042 | 2,564 | 1,161 |
+| With the limit | 3,490 and 6,128 | 1,882 | 0 |
+| Inactive (`load.report.interval.ms=600000`) | 1,180 and 2,179 | 0 | 0 |
