@@ -31,6 +31,7 @@ import io.quorumlog.protocol.load.LoadReport;
 import io.quorumlog.raft.Observer;
 import io.quorumlog.raft.RaftObserver;
 import io.quorumlog.raft.RaftSettings;
+import io.quorumlog.raft.log.StoredMetadataLog;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.replication.ReplicationSettings;
 import io.quorumlog.replication.manager.ReplicaManager;
@@ -115,7 +116,13 @@ public final class BrokerNode implements Node {
             runtime.getDisk(), NodeIdentity.Role.BROKER, brokerId, loop.getRandom());
 
     LogStore store = WalLogStore.open(runtime, loop, settings);
-    history = new IncarnationHistory(runtime, loop, identity, store.getSyncedPosition());
+    history =
+        new IncarnationHistory(
+            runtime,
+            loop,
+            identity,
+            store.getSyncedPosition(),
+            StoredMetadataLog.isPresent(runtime.getDisk()));
     // This sync listener must be the first, because the later ones send acknowledgements.
     store.addSyncListener(() -> history.recordSync(store.getSyncedPosition()));
     MetadataLoader metadata =

@@ -56,15 +56,21 @@ public final class IncarnationHistory {
    *
    * @param recoveredWalPosition the WAL position before this process's first write, which could
    *     hide a rollback
+   * @param hasMetadataLog false discards all proofs. The operator deletes that log after the
+   *     controllers have lost entries, so their ISRs may list this broker although it has left them
    */
   public IncarnationHistory(
-      NodeRuntime runtime, EventLoop loop, NodeIdentity identity, long recoveredWalPosition) {
+      NodeRuntime runtime,
+      EventLoop loop,
+      NodeIdentity identity,
+      long recoveredWalPosition,
+      boolean hasMetadataLog) {
     this.runtime = runtime;
     this.loop = loop;
     this.directoryId = identity.directoryId();
     this.incarnationId = Uuids.createRandomUuid(loop.getRandom());
     this.recoveredWalPosition = recoveredWalPosition;
-    this.predecessors = readPredecessors();
+    this.predecessors = hasMetadataLog ? readPredecessors() : List.of();
     // The file is written first, because the new entry replaces the predecessor's position.
     writeFile(UNKNOWN_POSITION);
     this.sharedWalPosition =

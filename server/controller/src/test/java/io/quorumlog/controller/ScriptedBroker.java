@@ -72,7 +72,9 @@ final class ScriptedBroker implements LocalReplicas {
               NodeIdentity identity =
                   NodeIdentity.loadOrCreate(
                       runtime.getDisk(), NodeIdentity.Role.BROKER, id, loop.getRandom());
-              var history = new IncarnationHistory(runtime, loop, identity, walPosition);
+              var history =
+                  new IncarnationHistory(
+                      runtime, loop, identity, walPosition, /* hasMetadataLog= */ true);
               MetadataLoader loader = new MetadataLoader(loop);
               QuorumSession session =
                   new QuorumSession(

@@ -11,6 +11,7 @@ import io.quorumlog.launcher.FreePorts;
 import io.quorumlog.launcher.Signal;
 import io.quorumlog.launcher.TemporaryCluster;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -54,6 +55,16 @@ class LauncherReportsTest {
         var _ = channel.lock()) {
       runQuorumlog("cluster", "stop", "--dir", renamed.path())
           .assertFailsWith("node 1", "is locked");
+    }
+  }
+
+  @Test
+  void runsNodesWithUntranslatedSystemErrors() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 1, Map.of())) {
+      Path environment = Path.of("/proc/%d/environ".formatted(cluster.getNode(1).pid()));
+
+      assertThat(Files.readString(environment, StandardCharsets.ISO_8859_1).split("\0", -1))
+          .contains("LANGUAGE=C");
     }
   }
 

@@ -41,7 +41,7 @@ class OperatorToolsTest {
       Files.move(spareDirectory.resolve("original"), dataDirectory);
       cluster.startStoppedNodes();
 
-      assertThat(runElection(cluster, "unclean").getSuccessfulOutput()).contains("Successfully");
+      waitForLeader(admin, 2);
       assertThat(Clients.readValues(cluster, TOPIC)).containsExactly("acknowledged");
     }
   }

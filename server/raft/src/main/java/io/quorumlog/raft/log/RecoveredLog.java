@@ -25,6 +25,7 @@ record RecoveredLog(
     long commitOffset,
     LogWriter writer) {
   static final String DIRECTORY_NAME = "metadata";
+
   private static final Logger LOG = LoggerFactory.getLogger(RecoveredLog.class);
 
   /**

@@ -95,13 +95,14 @@ final class ReplicaLifecycle {
   /**
    * Deletes the logs that were removed while this broker was down. {@code image} contains this
    * process's registration, so it is newer than any image for which a log was created, and an
-   * absent topic is a committed deletion.
+   * absent topic is a committed deletion. The log of a partition that the controllers have lost
+   * goes too, or it would become the log of one that is added with the same index.
    */
   private void deleteUnassignedLogs(ClusterImage image) {
     int deletedCount = 0;
     for (PartitionId partitionId : environment.store().listPartitions()) {
       PartitionState state = image.getPartition(partitionId);
-      if (image.getTopic(partitionId.topicId()) == null || (state != null && !isAssigned(state))) {
+      if (state == null || !isAssigned(state)) {
         deleteLog(partitionId);
         deletedCount++;
       }

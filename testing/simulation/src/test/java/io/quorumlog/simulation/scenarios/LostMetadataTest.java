@@ -2,18 +2,28 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.check.Observation;
+import io.quorumlog.simulation.client.Acks;
+import io.quorumlog.simulation.client.Outcome;
+import io.quorumlog.simulation.client.ProducerBatch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsAssignment;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All controllers return to a backup, while the brokers keep their records. */
 class LostMetadataTest {
@@ -90,6 +100,83 @@ class LostMetadataTest {
     scenario.produceValues("kept");
 
     assertThat(scenario.getLog(scenario.waitForLeader()).getLastEpoch()).isGreaterThan(lostEpoch);
+  }
+
+  @Test
+  void electsNoReplicaThatLeftTheIsrInTheLostMetadata() throws IOException {
+    scenario.produceValues("first");
+    scenario.cluster.stopCheckingHistory();
+    controllers.forEach(node -> backups.add(node.getMachine().getDisk().takeSnapshot()));
+    scenario.crashAndFence(1);
+    scenario.waitForIsr(2, 3);
+    scenario.produceValues("second");
+    restoreControllers(/* areClocksSetBack= */ false);
+
+    controllers.forEach(scenario::startNode);
+    scenario.startBrokers(1);
+    scenario.runForMillis(10_000);
+    scenario.startStoppedNodes();
+
+    scenario.assertReplicasHold("first", "second");
+  }
+
+  @Test
+  void startsPartitionThatIsAddedAgainWithEmptyLogs() throws IOException {
+    loseAddedPartition();
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+
+    assertThat(addPartitionAndProduce("new")).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("the metadata does not record the leader epoch at which a partition was added")
+  void admitsBrokerThatWasDownWhilePartitionWasAddedAgain() throws IOException {
+    loseAddedPartition();
+    controllers.forEach(scenario::startNode);
+    scenario.startBrokers(1, 2);
+    scenario.runForMillis(10_000);
+    addPartitionAndProduce("new");
+
+    scenario.startBrokers(3);
+    scenario.runForMillis(10_000);
+
+    var addedId = new PartitionId(scenario.partitionId.topicId(), 1);
+    assertThat(scenario.cluster.getImage().getPartition(addedId).isrMask()).isEqualTo(0b111);
+  }
+
+  private void loseAddedPartition() throws IOException {
+    backUpControllers();
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+    addPartitionAndProduce("old");
+    scenario.runForMillis(1000);
+    restoreControllers(/* areClocksSetBack= */ false);
+  }
+
+  /** Adds partition 1 with the leader 1, and returns the offset of {@code value} in it. */
+  private long addPartitionAndProduce(String value) {
+    var request = new CreatePartitionsRequestData().setTimeoutMs(2000);
+    request
+        .topics()
+        .add(
+            new CreatePartitionsTopic()
+                .setName(scenario.partition.topic())
+                .setCount(2)
+                .setAssignments(
+                    List.of(new CreatePartitionsAssignment().setBrokerIds(List.of(1, 2, 3)))));
+    scenario.runForMillis(1000);
+    Outcome<CreatePartitionsResponseData> outcome =
+        scenario.callClient(
+            callback ->
+                scenario.client.sendRequest(
+                    1, request, 3, CreatePartitionsResponseData.class, callback));
+    assertThat(outcome.getResult().results().getFirst().errorCode()).isZero();
+    scenario.runForMillis(1000);
+    var batch =
+        new ProducerBatch(
+            new TopicPartition(scenario.partition.topic(), 1), List.of(value), 0, Acks.ALL, null);
+    return scenario.startProduce(1, batch, false).waitForResult().getResult();
   }
 
   /** Writes one record with a new producer id from each broker. */
