@@ -97,6 +97,8 @@ class LostMetadataTest {
                     .filter(broker -> broker != null && broker.isServingClients())
                     .count()
                 == 2);
+    scenario.assertStaysLeaderless();
+    scenario.electUncleanLeaders(1);
     scenario.produceValues("kept");
 
     assertThat(scenario.getLog(scenario.waitForLeader()).getLastEpoch()).isGreaterThan(lostEpoch);

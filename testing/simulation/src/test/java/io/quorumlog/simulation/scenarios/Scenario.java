@@ -257,6 +257,10 @@ final class Scenario {
 
   /** Requests an unclean election for all leaderless partitions, and returns their results. */
   List<Errors> electUncleanLeaders() {
+    return electUncleanLeaders(4);
+  }
+
+  List<Errors> electUncleanLeaders(int brokerId) {
     var request =
         new ElectLeadersRequestData()
             .setElectionType(ElectionType.UNCLEAN.value)
@@ -264,7 +268,7 @@ final class Scenario {
     Outcome<ElectLeadersResponseData> outcome =
         callClient(
             callback ->
-                client.sendRequest(4, request, 2, ElectLeadersResponseData.class, callback));
+                client.sendRequest(brokerId, request, 2, ElectLeadersResponseData.class, callback));
     return outcome.getResult().replicaElectionResults().stream()
         .flatMap(topic -> topic.partitionResult().stream())
         .map(result -> Errors.forCode(result.errorCode()))
