@@ -13,6 +13,7 @@ expired. A model then read every other place that deletes, truncates or forgets 
 | `FollowerState.applyOffsets`, `LeaderState.adoptOffsets`, `RangeRepair` | Records below another replica's start offset | That offset came from one of the rows above. It counts only within one history: see the [returning replica](bugs/returning-replica-keeps-old-start-offset.md) and the [range repair](bugs/range-repair-adopts-diverged-start-offset.md) |
 | `FollowerState.handleStart` | A diverged tail, or the whole log | Leader epochs and no setting. It refuses to go below the high watermark, and [saves the records](bugs/diverged-records-discarded-unsaved.md) after an unclean election |
 | `FollowerState.adoptTombstoneHorizon` | The whole log, to copy it again | The log ends below the leader's horizon, so the leader has all that it must keep |
+| `FollowerState.isUnfinishedCopy` | The partial log of a replica that a move has added, on a [full disk](bugs/copy-fills-healthy-disk.md) | It has no caught-up epoch, which a follower stores before any acknowledgement that the leader counts. So the leader has not proposed it for the ISR, however stale the metadata is. `handleStart` has saved diverged records and made it a prefix of the leader's log. As for a cancelled move, nothing verifies that the other copies are readable |
 | `ReplicaLifecycle` | The log of a deleted topic or a moved replica | Both are committed facts about a topic id, which no later entry revokes. A replica that is added again cannot join the ISR before it has applied its removal. At start-up the image must contain the process's registration |
 | `RangePatch` | An unreadable range | The replacement must match the log's epochs and tombstone horizon |
 

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.junit.jupiter.api.Test;
 
@@ -47,20 +49,43 @@ class FullBrokerTest {
 
   @Test
   void discardsUnfinishedCopyOnFullBroker() {
-    scenario.produceValues(Scenario.createValues("value", 200));
-    var requests = new AdminRequests(scenario.client, 1);
-    scenario.<IncrementalAlterConfigsResponseData>callClient(
-        callback ->
-            requests.changeConfig(
-                AdminRequests.ALL_BROKERS, "replica.reassignment.rate", "2000", callback));
-    scenario.<AlterPartitionReassignmentsResponseData>callClient(
-        callback -> requests.reassignPartition(scenario.partition, List.of(1, 2, 4), callback));
-    scenario.runForMillis(3000);
-    assertThat(scenario.getLog(4).getSizeBytes()).isPositive();
+    startThrottledCopy();
     setFreeBytes(4, RESERVE_BYTES * 9 / 10);
     scenario.cluster.waitUntil(
         "the copy is discarded", () -> scenario.getLog(4).getSizeBytes() == 0);
     assertThat(scenario.getState().isInSync(3)).isTrue();
+  }
+
+  @Test
+  void keepsCopyThatTheLeaderMayHaveProposedForTheIsr() {
+    startThrottledCopy();
+    scenario.getControllerMachines().forEach(machine -> machine.crash());
+    scenario.runForMillis(120_000);
+    assertThat(scenario.getLog(4).getEndOffset()).isEqualTo(200);
+    setFreeBytes(4, RESERVE_BYTES * 9 / 10);
+    assertThat(scenario.getEventCount("storage.disk_nearly_full")).isPositive();
+    scenario.produceValues("later");
+    scenario.runForMillis(1000);
+    assertThat(scenario.readLog(4)).hasSize(201);
+  }
+
+  @Test
+  void createsTopicThatNeedsTheFullBroker() {
+    setFreeBytes(4, RESERVE_BYTES * 9 / 10);
+    var request = new CreateTopicsRequestData();
+    request
+        .topics()
+        .add(
+            new CreateTopicsRequestData.CreatableTopic()
+                .setName("wide")
+                .setNumPartitions(5)
+                .setReplicationFactor((short) 5));
+    var outcome =
+        scenario.<CreateTopicsResponseData>callClient(
+            callback ->
+                scenario.client.sendRequest(
+                    1, request, 7, CreateTopicsResponseData.class, callback));
+    assertThat(outcome.getResult().topics().find("wide").errorCode()).isZero();
   }
 
   @Test
@@ -103,6 +128,19 @@ class FullBrokerTest {
     setFreeBytes(5, 10 * RESERVE_BYTES);
     scenario.runForMillis(15_000);
     assertThat(scenario.getState().replicas()).containsExactly(5, 2, 3);
+  }
+
+  private void startThrottledCopy() {
+    scenario.produceValues(Scenario.createValues("value", 200));
+    var requests = new AdminRequests(scenario.client, 1);
+    scenario.<IncrementalAlterConfigsResponseData>callClient(
+        callback ->
+            requests.changeConfig(
+                AdminRequests.ALL_BROKERS, "replica.reassignment.rate", "2000", callback));
+    scenario.<AlterPartitionReassignmentsResponseData>callClient(
+        callback -> requests.reassignPartition(scenario.partition, List.of(1, 2, 4), callback));
+    scenario.runForMillis(3000);
+    assertThat(scenario.getLog(4).getSizeBytes()).isPositive();
   }
 
   /** An idle broker measures its disk only after a write, so each has a partition of its own. */
