@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,8 @@ final class CopysetBuilder {
   private final Map<Integer, Member> membersById = new TreeMap<>();
   private final List<Member> members;
   private final Map<Integer, List<Member>> membersByCell;
+  private final long rackCount;
+  private final long hostCount;
   private final int replicationFactor;
   private final int minCopysetCount;
   private final List<List<Member>> copysets = new ArrayList<>();
@@ -82,6 +85,8 @@ final class CopysetBuilder {
         members.stream()
             .collect(
                 Collectors.groupingBy(member -> member.cell, TreeMap::new, Collectors.toList()));
+    this.rackCount = countLabels(members, member -> member.rackIndex);
+    this.hostCount = countLabels(members, member -> member.hostIndex);
     this.replicationFactor = replicationFactor;
     this.minCopysetCount =
         replicationFactor == 1 ? 1 : Math.ceilDiv(peerCount, replicationFactor - 1);
@@ -175,11 +180,46 @@ final class CopysetBuilder {
         .orElse(null);
   }
 
+  /**
+   * A greedy second member can leave no third with both a new rack and a new host, so the others of
+   * the cell are tried then.
+   */
   private List<Member> formCopyset(Member first) {
-    List<Member> copyset = new ArrayList<>(List.of(first));
+    List<Member> best = completeCopyset(List.of(first));
+    for (Member second : membersByCell.getOrDefault(first.cell, List.of())) {
+      if (isWidelySpread(best)) {
+        break;
+      }
+      if (second.rackIndex != first.rackIndex && second.hostIndex != first.hostIndex) {
+        List<Member> copyset = completeCopyset(List.of(first, second));
+        if (computeTotalPenalty(copyset) < computeTotalPenalty(best)) {
+          best = copyset;
+        }
+      }
+    }
+    return best;
+  }
+
+  private boolean isWidelySpread(List<Member> copyset) {
+    return countLabels(copyset, member -> member.rackIndex)
+            >= Math.min(replicationFactor, rackCount)
+        && countLabels(copyset, member -> member.hostIndex)
+            >= Math.min(replicationFactor, hostCount);
+  }
+
+  private static long countLabels(List<Member> brokers, ToIntFunction<Member> label) {
+    return brokers.stream().mapToInt(label).distinct().count();
+  }
+
+  private List<Member> completeCopyset(List<Member> firstMembers) {
+    List<Member> copyset = new ArrayList<>(firstMembers);
+    firstMembers
+        .subList(0, firstMembers.size() - 1)
+        .forEach(member -> member.peers.forEach(peer -> peer.sharedCopysetCount++));
     while (copyset.size() < replicationFactor) {
       copyset.getLast().peers.forEach(peer -> peer.sharedCopysetCount++);
-      Member next = findNextMember(copyset, membersByCell.getOrDefault(first.cell, List.of()));
+      Member next =
+          findNextMember(copyset, membersByCell.getOrDefault(copyset.getFirst().cell, List.of()));
       if (next == null || computePenalty(next, copyset) > 0) {
         next = findNextMember(copyset, members);
       }

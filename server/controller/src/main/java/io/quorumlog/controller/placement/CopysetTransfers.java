@@ -103,13 +103,15 @@ final class CopysetTransfers {
   /**
    * Brings the brokers whose replica or leader count is outside the tolerance to their share. The
    * others change as little as possible.
+   *
+   * @return whether the leader counts are within the tolerance
    */
-  void balanceBrokers() {
+  boolean balanceBrokers() {
     // A corrected broker has the whole tolerance to offer in the next pass.
     for (int pass = 0; pass < MAX_PASS_COUNT; pass++) {
       balanceReplicas();
     }
-    new LeaderBalancer(receivers, assignments, quotas.getTolerance()).balanceLeaders();
+    return new LeaderBalancer(receivers, assignments, quotas.getTolerance()).balanceLeaders();
   }
 
   private void balanceReplicas() {

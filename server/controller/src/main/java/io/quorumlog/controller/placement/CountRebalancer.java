@@ -1,7 +1,6 @@
 package io.quorumlog.controller.placement;
 
 import io.quorumlog.metadata.BrokerConfigs;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -33,7 +32,7 @@ final class CountRebalancer {
     final List<BrokerModel> brokers = new ArrayList<>();
 
     /** The partitions that may move to another region, by topic name. */
-    final ArrayDeque<LedPartitions> movable = new ArrayDeque<>();
+    final List<LedPartitions> movable = new ArrayList<>();
 
     double share;
     int partitionCount;
@@ -55,7 +54,22 @@ final class CountRebalancer {
     Map<Integer, Integer> regionsByCell = findRegions();
     // Group coordinators must span all cells, so the offsets topic is spread by itself.
     balanceRegions(regionsByCell, TopicModel::isOffsetsTopic);
+    List<int[]> assignments = model.listAssignments();
     balanceRegions(regionsByCell, topic -> !topic.isOffsetsTopic());
+    if (!areReplicasSpread(regionsByCell)) {
+      // Equal partition counts give equal replica counts only within one replication factor.
+      model.setAssignments(assignments);
+      for (int factor :
+          assignments.stream()
+              .mapToInt(replicas -> replicas.length)
+              .distinct()
+              .sorted()
+              .toArray()) {
+        balanceRegions(
+            regionsByCell,
+            topic -> !topic.isOffsetsTopic() && topic.getReplicas(0).length == factor);
+      }
+    }
     balanceWithinRegions(findRegions());
   }
 
@@ -69,6 +83,20 @@ final class CountRebalancer {
       regionsByCell.replaceAll((_, region) -> regions.contains(region) ? regions.first() : region);
     }
     return regionsByCell;
+  }
+
+  /** Returns whether each region has its share of the replicas, within the tolerance. */
+  private boolean areReplicasSpread(Map<Integer, Integer> regionsByCell) {
+    double share =
+        model.activeBrokers.stream().mapToInt(broker -> broker.replicaCount).average().orElse(0);
+    return model.activeBrokers.stream()
+        .collect(
+            Collectors.groupingBy(
+                broker -> getRegion(regionsByCell, broker.getId()),
+                Collectors.averagingInt(broker -> broker.replicaCount)))
+        .values()
+        .stream()
+        .allMatch(meanCount -> Math.abs(meanCount - share) <= share * tolerance);
   }
 
   private void balanceRegions(
@@ -102,24 +130,54 @@ final class CountRebalancer {
       region.share = partitionCount * region.brokers.size() / model.activeBrokers.size();
     }
     for (Region region : regions.values()) {
-      if (Math.abs(region.getExcess()) > region.share * tolerance) {
-        correctRegion(region, regions.values());
+      if (isUnbalanced(region)) {
+        correctRegion(region, regions.values(), /* splitsGroups= */ false);
+      }
+    }
+    for (Region region : regions.values()) {
+      if (isUnbalanced(region)) {
+        correctRegion(region, regions.values(), /* splitsGroups= */ true);
       }
     }
   }
 
-  /** Exchanges partitions with the regions that are furthest off in the other direction. */
-  private void correctRegion(Region region, Collection<Region> regions) {
+  private boolean isUnbalanced(Region region) {
+    return Math.abs(region.getExcess()) > region.share * tolerance;
+  }
+
+  /**
+   * Exchanges partitions with the regions that are furthest off in the other direction. A group
+   * that is too large is skipped, or moves in part if {@code splitsGroups}.
+   */
+  private void correctRegion(Region region, Collection<Region> regions, boolean splitsGroups) {
     boolean isGiving = region.getExcess() > 0;
     Comparator<Region> byExcess = Comparator.comparingDouble(Region::getExcess);
     for (Region partner :
         regions.stream().sorted(isGiving ? byExcess : byExcess.reversed()).toList()) {
       Region source = isGiving ? region : partner;
       Region receiver = isGiving ? partner : region;
-      while (!source.movable.isEmpty()
-          && source.movable.getLast().indexes().size()
-              < 2 * Math.min(source.getExcess(), -receiver.getExcess())) {
-        LedPartitions moved = source.movable.removeLast();
+      for (int index = source.movable.size() - 1; index >= 0; index--) {
+        double neededCount = Math.min(source.getExcess(), -receiver.getExcess());
+        if (neededCount <= 0.5) {
+          break;
+        }
+        LedPartitions group = source.movable.get(index);
+        int groupSize = group.indexes().size();
+        int movedCount =
+            splitsGroups ? (int) Math.min(groupSize, Math.round(neededCount)) : groupSize;
+        if (movedCount >= 2 * neededCount) {
+          continue;
+        }
+        var moved =
+            new LedPartitions(
+                group.topic(), group.indexes().subList(groupSize - movedCount, groupSize));
+        if (movedCount == groupSize) {
+          source.movable.remove(index);
+        } else {
+          source.movable.set(
+              index,
+              new LedPartitions(group.topic(), group.indexes().subList(0, groupSize - movedCount)));
+        }
         var change = new TopicChange(model, moved.topic());
         BrokerModel leader =
             Collections.min(
@@ -144,19 +202,42 @@ final class CountRebalancer {
                     index -> getRegion(regionsByCell, assignments.get(index)[0])));
     indexesByRegion.forEach(
         (region, indexes) -> {
-          var transfers =
-              new CopysetTransfers(
-                  model.locations.stream()
-                      .filter(broker -> getRegion(regionsByCell, broker.brokerId()) == region)
-                      .toList(),
-                  indexes.stream().map(assignments::get).toList(),
-                  tolerance);
-          transfers.balanceBrokers();
-          for (int rank = 0; rank < indexes.size(); rank++) {
-            assignments.set(indexes.get(rank), transfers.getAssignments().get(rank));
+          List<BrokerLocation> brokers =
+              model.locations.stream()
+                  .filter(broker -> getRegion(regionsByCell, broker.brokerId()) == region)
+                  .toList();
+          List<int[]> previous = indexes.stream().map(assignments::get).toList();
+          if (!balancePartitions(brokers, indexes, assignments)) {
+            // A broker that has mostly single replicas must lead them all, so each replication
+            // factor is spread by itself first.
+            for (int rank = 0; rank < indexes.size(); rank++) {
+              assignments.set(indexes.get(rank), previous.get(rank));
+            }
+            indexes.stream()
+                .collect(Collectors.groupingBy(index -> assignments.get(index).length))
+                .values()
+                .forEach(
+                    sameFactorIndexes ->
+                        balancePartitions(brokers, sameFactorIndexes, assignments));
+            balancePartitions(brokers, indexes, assignments);
           }
         });
     model.setAssignments(assignments);
+  }
+
+  /**
+   * Replaces {@code assignments} at {@code indexes}, and returns whether their leaders are within
+   * the tolerance.
+   */
+  private boolean balancePartitions(
+      List<BrokerLocation> brokers, List<Integer> indexes, List<int[]> assignments) {
+    var transfers =
+        new CopysetTransfers(brokers, indexes.stream().map(assignments::get).toList(), tolerance);
+    boolean areLeadersBalanced = transfers.balanceBrokers();
+    for (int rank = 0; rank < indexes.size(); rank++) {
+      assignments.set(indexes.get(rank), transfers.getAssignments().get(rank));
+    }
+    return areLeadersBalanced;
   }
 
   private int getRegion(Map<Integer, Integer> regionsByCell, int brokerId) {

@@ -52,18 +52,26 @@ final class LeaderBalancer {
     }
   }
 
-  void balanceLeaders() {
+  /** Returns whether every broker ends within the tolerance. */
+  boolean balanceLeaders() {
     double share =
         leadersById.values().stream().mapToInt(leader -> leader.partitionCount).average().orElse(0);
-    int minCount = (int) Math.floor(share);
-    int maxCount = (int) Math.ceil(share);
-    List<Leader> unbalanced =
-        leadersById.values().stream()
-            .filter(
-                leader ->
-                    leader.partitionCount < ReplicaQuotas.computeMinCount(share, tolerance)
-                        || leader.partitionCount > ReplicaQuotas.computeMaxCount(share, tolerance))
-            .toList();
+    int minCount = ReplicaQuotas.computeMinCount(share, tolerance);
+    int maxCount = ReplicaQuotas.computeMaxCount(share, tolerance);
+    correctLeaders(
+        listLeadersOutside(minCount, maxCount), (int) Math.floor(share), (int) Math.ceil(share));
+    // All the brokers that a path reaches may be on the same side of the share.
+    correctLeaders(listLeadersOutside(minCount, maxCount), minCount, maxCount);
+    return listLeadersOutside(minCount, maxCount).isEmpty();
+  }
+
+  private List<Leader> listLeadersOutside(int minCount, int maxCount) {
+    return leadersById.values().stream()
+        .filter(leader -> leader.partitionCount < minCount || leader.partitionCount > maxCount)
+        .toList();
+  }
+
+  private void correctLeaders(List<Leader> unbalanced, int minCount, int maxCount) {
     for (Leader leader : unbalanced) {
       boolean hasPath = true;
       while (hasPath && leader.partitionCount > maxCount) {

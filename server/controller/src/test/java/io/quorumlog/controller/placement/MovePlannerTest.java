@@ -126,6 +126,80 @@ class MovePlannerTest {
     }
   }
 
+  @Test
+  void balancesLeadersOfMixedReplicationFactors() {
+    for (int oldCount = 3; oldCount < 12; oldCount++) {
+      for (int singleCount = 50; singleCount <= 300; singleCount += 50) {
+        List<int[]> before = new ArrayList<>(placePartitions(createBrokers(oldCount, 1), 200));
+        for (int index = 0; index < singleCount; index++) {
+          before.add(new int[] {index % oldCount});
+        }
+        for (int newCount = oldCount + 1; newCount < oldCount + 4; newCount++) {
+          List<BrokerLocation> brokers = createBrokers(newCount, 1);
+          List<int[]> after = rebalance(brokers, before);
+          assertSharesWithin(brokers, after, TOLERANCE);
+          assertThat(rebalance(brokers, after)).containsExactlyElementsOf(after);
+        }
+      }
+    }
+  }
+
+  @Test
+  void balancesCellsWhoseTopicsAreLargerThanTheExcess() {
+    List<BrokerLocation> brokers = createTwoCells();
+    List<int[]> before = new ArrayList<>(Collections.nCopies(100, new int[] {0, 1, 2}));
+    before.addAll(Collections.nCopies(50, new int[] {3, 4, 5}));
+    assertSharesWithin(brokers, rebalance(brokers, before), TOLERANCE);
+  }
+
+  @Test
+  void balancesCellsWithDifferentReplicationFactors() {
+    List<BrokerLocation> brokers = createTwoCells();
+    List<int[]> before = new ArrayList<>(Collections.nCopies(300, new int[] {0, 1, 2}));
+    for (int index = 0; index < 300; index++) {
+      before.add(new int[] {3 + index % 3});
+    }
+    assertSharesWithin(brokers, rebalance(brokers, before), 2 * TOLERANCE);
+  }
+
+  @Test
+  void separatesBothRacksAndHostsWhereEachHostHasTwoRacks() {
+    List<BrokerLocation> brokers = new ArrayList<>();
+    for (int id = 0; id < 6; id++) {
+      brokers.add(new BrokerLocation(id, "rack-" + id % 3, "host-" + id / 2, 0, true));
+    }
+    assertThat(placePartitions(brokers, 60))
+        .allMatch(replicas -> Arrays.stream(replicas).map(id -> id / 2).distinct().count() == 3);
+  }
+
+  private static List<BrokerLocation> createTwoCells() {
+    List<BrokerLocation> brokers = new ArrayList<>();
+    for (int id = 0; id < 6; id++) {
+      brokers.add(new BrokerLocation(id, "rack-" + id % 3, "host-" + id, id / 3, true));
+    }
+    return brokers;
+  }
+
+  private static void assertSharesWithin(
+      List<BrokerLocation> brokers, List<int[]> assignments, double tolerance) {
+    PlacementLoad load = PlacementLoad.countPartitions(assignments);
+    double leaderShare = (double) assignments.size() / brokers.size();
+    double replicaShare =
+        (double) assignments.stream().mapToInt(replicas -> replicas.length).sum() / brokers.size();
+    for (BrokerLocation broker : brokers) {
+      assertThat(load.getLeaderCount(broker.brokerId()))
+          .as("leaders of broker %d of %d", broker.brokerId(), brokers.size())
+          .isBetween(
+              ReplicaQuotas.computeMinCount(leaderShare, tolerance),
+              ReplicaQuotas.computeMaxCount(leaderShare, tolerance));
+      assertThat(load.getReplicaCount(broker.brokerId()))
+          .as("replicas of broker %d of %d", broker.brokerId(), brokers.size())
+          .isBetween(
+              ReplicaQuotas.computeMinCount(replicaShare, tolerance),
+              ReplicaQuotas.computeMaxCount(replicaShare, tolerance));
+    }
+  }
+
   private static List<BrokerLocation> createBrokers(int brokerCount, int rackCount) {
     return addBrokers(List.of(), brokerCount, rackCount);
   }
