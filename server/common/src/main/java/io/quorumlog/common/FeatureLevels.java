@@ -15,6 +15,9 @@ public final class FeatureLevels {
   /** The lowest level of any release. */
   public static final int INITIAL = 1;
 
+  /** The lowest level whose metadata records which topics an operator has placed. */
+  public static final int RECORDS_EXPLICIT_PLACEMENT = 3;
+
   /**
    * The lowest level at which this release runs. It reads the metadata of the lower levels, and its
    * first active controller raises such a cluster to this level.

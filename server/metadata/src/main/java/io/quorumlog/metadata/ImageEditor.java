@@ -1,6 +1,7 @@
 package io.quorumlog.metadata;
 
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
@@ -113,6 +114,10 @@ final class ImageEditor {
         if (level <= features.level()) {
           throw createViolation(
               "changes the feature level from %d to %d".formatted(features.level(), level));
+        }
+        if (features.level() < FeatureLevels.RECORDS_EXPLICIT_PLACEMENT
+            && level > FeatureLevels.RECORDS_EXPLICIT_PLACEMENT) {
+          pinClientTopics();
         }
         features = new FeatureImage(level, features.rangesByBrokerId());
       }
@@ -287,6 +292,15 @@ final class ImageEditor {
                 getTopicConfigs().getConfig(creation.name(), creation.configOverrides())),
             new BitSet(),
             new BitSet()));
+  }
+
+  /** Any topic of a level that recorded no explicit assignments may have one. */
+  private void pinClientTopics() {
+    for (TopicImage topic : previous.getTopics()) {
+      if (!topic.getName().equals(TopicImage.OFFSETS_TOPIC_NAME)) {
+        editTopic(topic.getId()).editor.pinTopic();
+      }
+    }
   }
 
   private TopicConfigCache getTopicConfigs() {

@@ -11,6 +11,7 @@ import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.admin.AdminRequest.PartitionReassignment;
 import io.quorumlog.protocol.admin.TopicResult;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
@@ -33,15 +34,15 @@ final class ReassignmentAdministration {
         request.isCancellation()
             ? planCancellation(topic, state, request)
             : planStart(image, state, request);
-    if (change == null) {
-      return new Decision<>(List.of(), TopicResult.SUCCESS);
+    List<MetadataRecord> records = new ArrayList<>();
+    if (change != null) {
+      placer.movePartition(state.getTargetReplicas(), request.replicas());
+      records.add(change);
     }
-    placer.movePartition(state.getTargetReplicas(), request.replicas());
-    return new Decision<>(
-        pinsTopic && !topic.isPinned()
-            ? List.of(change, new MetadataRecord.PinTopic(topic.getId()))
-            : List.of(change),
-        TopicResult.SUCCESS);
+    if (pinsTopic && !topic.isPinned()) {
+      records.add(new MetadataRecord.PinTopic(topic.getId()));
+    }
+    return new Decision<>(records, TopicResult.SUCCESS);
   }
 
   private static @Nullable ChangeReplicas planStart(

@@ -225,6 +225,19 @@ class CellPlacementTest {
         .containsExactlyInAnyOrder("explicit", "reassigned");
   }
 
+  @Test
+  void pinsATopicThatIsReassignedToItsCurrentReplicas() {
+    addBrokers(4, 4, 1);
+    TopicImage topic = cluster.createTopic("orders", 1, 2);
+    reassignFirstPartition(topic, /* pinsTopic= */ false);
+    reassignFirstPartition(topic, /* pinsTopic= */ true);
+    assertThat(
+            cluster.image.getTopics().stream()
+                .filter(TopicImage::isPinned)
+                .map(TopicImage::getName))
+        .containsExactly("orders");
+  }
+
   private void reassignFirstPartition(TopicImage topic, boolean pinsTopic) {
     var reassignment =
         new PartitionReassignment(
