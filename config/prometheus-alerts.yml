@@ -10,7 +10,7 @@ groups:
         annotations:
           summary: No controller is active. Healthy leaders still serve, but a broker failure cannot be handled.
       - alert: QuorumlogPartitionsUnavailable
-        expr: max by (condition) (quorumlog_cluster_partitions{condition=~"leaderless|below_min_isr"} and on (instance) quorumlog_controller_active == 1) > 0
+        expr: max by (condition) (quorumlog_cluster_partitions{condition=~"leaderless|below_min_isr|leader_disk_full"} and on (instance) quorumlog_controller_active == 1) > 0
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -13,6 +13,7 @@ import io.quorumlog.coordinator.api.OffsetCommitApi;
 import io.quorumlog.coordinator.api.OffsetFetchApi;
 import io.quorumlog.coordinator.consumer.AssignmentService;
 import io.quorumlog.coordinator.group.BackgroundWork;
+import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.partition.CoordinatorEnvironment;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
@@ -29,6 +30,7 @@ import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.SliceScheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -119,5 +121,12 @@ public final class GroupCoordinator {
   public @Nullable List<StoredGroup> listStoredGroups(int partitionIndex) {
     CoordinatorShard shard = router.getShard(partitionIndex);
     return shard == null ? null : List.copyOf(shard.getStore().getGroups());
+  }
+
+  /** Returns the topics that the members of {@code groupId} are known to subscribe to. */
+  public Set<String> listSubscribedTopics(String groupId) {
+    Group group = router.findGroup(groupId);
+    Set<String> topicNames = group == null ? null : group.findSubscribedTopics();
+    return topicNames == null ? Set.of() : topicNames;
   }
 }

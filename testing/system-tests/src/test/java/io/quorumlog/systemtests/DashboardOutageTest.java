@@ -58,6 +58,7 @@ class DashboardOutageTest {
       browser.waitForText("status", "knows no active controller");
       browser.waitForText("status", "1 broker without heartbeats, but not fenced: 2.");
       browser.waitForText("totals", "Not writable270");
+      browser.waitForText("totals", "Under-replicated270");
       assertThat(browser.countElements("#brokers .healthy, #quorum .standby, #quorum .active"))
           .isZero();
       assertThat(browser.readText("failovers")).contains("Reason: ");

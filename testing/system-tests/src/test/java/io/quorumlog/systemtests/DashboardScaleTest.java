@@ -48,6 +48,8 @@ class DashboardScaleTest {
       browser.waitForText("topics", "Showing 200 of 4,000.");
       browser.waitForText("balancer", "0, 1, 2 and 47 more → 03.0 GB");
       assertThat(browser.countElements("#brokers .broker")).isEqualTo(BROKER_COUNT);
+      assertThat(browser.countElements("#quorum .active")).isEqualTo(1);
+      browser.waitForText("status", "unknown role after an election: 9002.");
 
       browser.driver.findElement(By.cssSelector("#topics th .sort")).click();
       browser.driver.findElement(By.cssSelector("#topics th .sort")).click();
@@ -132,7 +134,8 @@ class DashboardScaleTest {
                 new ControllerStatus(
                     9001 + index,
                     "controller-%d:9093".formatted(index),
-                    index == 0,
+                    // The second one's last report predates its replacement.
+                    index <= 1,
                     nowMillis,
                     nowMillis)),
         ClusterHealth.examineImage(image, Set.of(FENCED_ID)),

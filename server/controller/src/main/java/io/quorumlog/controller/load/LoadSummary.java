@@ -13,12 +13,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The cluster's client traffic in the latest report interval. Each list is sorted by bytes in and
- * out, and all but {@code brokers} are cut at {@link #MAX_ROW_COUNT}.
+ * out, and all but {@code brokers} have only the {@link #MAX_ROW_COUNT} highest rows by that sum
+ * and by each rate that the dashboard can sort by.
  *
  * @param unreportedBrokerIds the active brokers without a current report, whose traffic is missing
  *     from every figure
@@ -132,11 +135,11 @@ public record LoadSummary(
             .toList(),
         selectBusiest(brokers, brokers.size(), row -> row.rates.sumBytes()),
         topics.size(),
-        selectBusiest(topics, MAX_ROW_COUNT, row -> row.rates.sumBytes()),
+        selectBusiestByEachRate(topics, TopicRow::rates),
         partitions.size(),
-        selectBusiest(partitions, MAX_ROW_COUNT, row -> row.rates.sumBytes()),
+        selectBusiestByEachRate(partitions, PartitionRow::rates),
         clients.size(),
-        selectBusiest(clients, MAX_ROW_COUNT, ClientRow::sumBytes));
+        selectBusiestByEachRate(clients, row -> new Rates(0, row.bytesIn, 0, row.bytesOut)));
   }
 
   private static List<PartitionRow> listPartitions(ClusterImage image, LoadReport report) {
@@ -177,6 +180,20 @@ public record LoadSummary(
       }
     }
     return rows.values().stream().filter(row -> row.sumBytes() > 0).toList();
+  }
+
+  private static <T> List<T> selectBusiestByEachRate(List<T> rows, Function<T, Rates> getRates) {
+    List<T> selected =
+        Stream.<ToDoubleFunction<Rates>>of(
+                Rates::sumBytes, Rates::recordsIn, Rates::bytesIn, Rates::bytesOut)
+            .flatMap(
+                rate ->
+                    selectBusiest(
+                        rows, MAX_ROW_COUNT, row -> rate.applyAsDouble(getRates.apply(row)))
+                        .stream())
+            .distinct()
+            .toList();
+    return selectBusiest(selected, selected.size(), row -> getRates.apply(row).sumBytes());
   }
 
   private static <T> List<T> selectBusiest(List<T> rows, int maxCount, ToDoubleFunction<T> load) {

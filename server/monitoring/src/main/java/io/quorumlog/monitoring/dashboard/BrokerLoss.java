@@ -58,6 +58,10 @@ final class BrokerLoss {
   private final @Nullable FencingDecision decision;
   private final long commitNanos;
   private final long commitMillis;
+
+  /** The phases up to the commit, as far as they are known without the last heartbeat's time. */
+  private final List<Failover.Phase> initialPhases;
+
   private final List<Failover.Phase> laterPhases = new ArrayList<>();
   private @Nullable Long lastHeartbeatNanos;
   private Stage stage = Stage.HANDOVER;
@@ -79,6 +83,17 @@ final class BrokerLoss {
     this.decision = decision;
     this.commitNanos = commitNanos;
     stageStartNanos = commitNanos;
+    if (decision != null) {
+      initialPhases =
+          List.of(
+              new Failover.Phase("detection", null),
+              new Failover.Phase("commit", commitNanos - decision.nanos()));
+    } else {
+      initialPhases =
+          cause == Cause.SHUTDOWN
+              ? List.of()
+              : List.of(new Failover.Phase("detection and commit", null));
+    }
     pendingPartitions = new ArrayDeque<>(delta.previousImage().listPartitionsOfBroker(brokerId));
     int ledCount = 0;
     int unwritableCount = 0;
@@ -100,6 +115,51 @@ final class BrokerLoss {
             + (unwritableCount == 0
                 ? ""
                 : " Without it, %d were not writable.".formatted(unwritableCount));
+  }
+
+  private BrokerLoss(
+      Failover failover, Stage stage, ClusterImage image, long nowNanos, long nowMillis) {
+    this.stage = stage;
+    brokerId = failover.nodeId();
+    id = failover.id();
+    title = failover.title();
+    detail = failover.detail();
+    reason = failover.reason();
+    decision = null;
+    initialPhases =
+        failover.phases().stream()
+            .takeWhile(phase -> !phase.name().equals(Stage.HANDOVER.phaseName))
+            .toList();
+    laterPhases.addAll(failover.phases().subList(initialPhases.size(), failover.phases().size()));
+    commitMillis = failover.startMillis() + sumKnownMillis(initialPhases);
+    commitNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(nowMillis - commitMillis);
+    long outageNanos =
+        stage == Stage.CATCH_UP ? Objects.requireNonNull(laterPhases.getLast().nanos()) : 0;
+    stageStartNanos = Math.min(nowNanos, commitNanos + outageNanos);
+    pendingPartitions = new ArrayDeque<>(image.listPartitionsOfBroker(brokerId));
+  }
+
+  /**
+   * Continues another controller's {@code failover}, or returns null unless {@code image} confirms
+   * its current phase. That phase's duration includes the offset between their wall clocks.
+   */
+  static @Nullable BrokerLoss resumeFailover(
+      Failover failover, ClusterImage image, long nowNanos, long nowMillis) {
+    BrokerRegistration broker = image.getBroker(failover.nodeId());
+    if (broker == null) {
+      return null;
+    }
+    Stage stage = broker.state() == State.ACTIVE ? Stage.CATCH_UP : Stage.OUTAGE;
+    if (!stage.phaseName.equals(failover.currentPhase())) {
+      return null;
+    }
+    var loss = new BrokerLoss(failover, stage, image, nowNanos, nowMillis);
+    loss.handleImage(image, nowNanos);
+    return loss.stage == stage ? loss : null;
+  }
+
+  String getId() {
+    return id;
   }
 
   int getBrokerId() {
@@ -139,25 +199,20 @@ final class BrokerLoss {
   }
 
   Failover describeFailover() {
-    List<Failover.Phase> phases = new ArrayList<>();
-    long startNanos = decision == null ? commitNanos : decision.nanos();
-    if (decision != null) {
-      phases.add(new Failover.Phase("commit", commitNanos - startNanos));
-    }
+    List<Failover.Phase> phases = new ArrayList<>(initialPhases);
+    long detectionEndNanos = decision == null ? commitNanos : decision.nanos();
     // A broker that is fenced for a stall, or that has returned, has later heartbeats.
-    if (lastHeartbeatNanos != null && lastHeartbeatNanos < startNanos) {
-      phases.addFirst(
-          new Failover.Phase(
-              decision == null ? "detection and commit" : "detection",
-              startNanos - lastHeartbeatNanos));
-      startNanos = lastHeartbeatNanos;
+    if (!phases.isEmpty() && lastHeartbeatNanos != null && lastHeartbeatNanos < detectionEndNanos) {
+      phases.set(
+          0, new Failover.Phase(phases.getFirst().name(), detectionEndNanos - lastHeartbeatNanos));
     }
+    long startMillis = commitMillis - sumKnownMillis(phases);
     phases.addAll(laterPhases);
     return new Failover(
         id,
         brokerId,
         decision != null,
-        commitMillis - TimeUnit.NANOSECONDS.toMillis(commitNanos - startNanos),
+        startMillis,
         title,
         detail,
         decision == null ? reason : decision.reason(),
@@ -165,8 +220,14 @@ final class BrokerLoss {
         stage == Stage.ENDED ? null : stage.phaseName);
   }
 
+  private static long sumKnownMillis(List<Failover.Phase> phases) {
+    return TimeUnit.NANOSECONDS.toMillis(
+        phases.stream().mapToLong(phase -> Objects.requireNonNullElse(phase.nanos(), 0L)).sum());
+  }
+
   private static boolean lacksReplicas(TopicImage topic, PartitionState partition) {
-    PartitionCondition condition = PartitionCondition.classifyPartition(topic, partition, Set.of());
+    PartitionCondition condition =
+        PartitionCondition.classifyPartition(topic, partition, Set.of(), Set.of());
     return condition == PartitionCondition.LEADERLESS
         || condition == PartitionCondition.BELOW_MIN_ISR;
   }
@@ -191,7 +252,10 @@ final class BrokerLoss {
   }
 
   private void startStage(Stage nextStage, long nowNanos) {
-    laterPhases.add(new Failover.Phase(stage.phaseName, nowNanos - stageStartNanos));
+    // Unless a later entry ends the handover, only the new leaders know when writes resume.
+    boolean isUnknown = stage == Stage.HANDOVER && nowNanos == commitNanos;
+    laterPhases.add(
+        new Failover.Phase(stage.phaseName, isUnknown ? null : nowNanos - stageStartNanos));
     stage = nextStage;
     // The outage includes the handover.
     stageStartNanos = nextStage == Stage.OUTAGE ? commitNanos : nowNanos;

@@ -19,6 +19,7 @@ import java.util.Set;
  * A summary of one metadata image, and of the brokers that send no heartbeats. Without a quorum
  * those stay unfenced. Computing it reads every partition, so it is done on an HTTP thread.
  *
+ * @param underReplicatedCount includes the partitions that also have a worse condition
  * @param partitionsAtRisk a bounded number of unhealthy partitions, the worst first
  */
 public record ClusterHealth(
@@ -26,6 +27,7 @@ public record ClusterHealth(
     List<BrokerHealth> brokers,
     List<TopicHealth> topics,
     Map<PartitionCondition, Integer> partitionCounts,
+    int underReplicatedCount,
     List<PartitionRow> partitionsAtRisk,
     LeaderlessSummary leaderless) {
   private static final int MAX_LISTED_PARTITION_COUNT = 100;
@@ -38,6 +40,7 @@ public record ClusterHealth(
       BrokerRegistration.State state,
       boolean isReachable,
       boolean isSlow,
+      boolean isDiskFull,
       int leaderCount,
       int replicaCount,
       int outOfSyncCount) {}
@@ -60,13 +63,16 @@ public record ClusterHealth(
     List<PartitionRow> atRisk = new ArrayList<>();
     List<PartitionId> leaderlessIds = new ArrayList<>();
     List<TopicHealth> topics = new ArrayList<>();
+    int underReplicatedCount = 0;
     for (TopicImage topic : image.getTopics()) {
       int unhealthyCount = 0;
       for (int index = 0; index < topic.getPartitionCount(); index++) {
         PartitionState partition = topic.getPartition(index);
         countReplicas(partition, countsByBroker);
         PartitionCondition condition =
-            PartitionCondition.classifyPartition(topic, partition, unreachableBrokerIds);
+            PartitionCondition.classifyPartition(
+                topic, partition, unreachableBrokerIds, image.getFullBrokerIds());
+        underReplicatedCount += PartitionCondition.isUnderReplicated(partition) ? 1 : 0;
         int conditionCount = partitionCounts.merge(condition, 1, Integer::sum);
         if (condition == PartitionCondition.LEADERLESS) {
           leaderlessIds.add(new PartitionId(topic.getId(), index));
@@ -92,6 +98,7 @@ public record ClusterHealth(
         describeBrokers(image, countsByBroker, unreachableBrokerIds),
         topics,
         partitionCounts,
+        underReplicatedCount,
         atRisk.stream()
             .sorted(Comparator.comparing(PartitionRow::condition))
             .limit(MAX_LISTED_PARTITION_COUNT)
@@ -125,6 +132,7 @@ public record ClusterHealth(
               broker.state(),
               !unreachableBrokerIds.contains(broker.brokerId()),
               image.getSlowBrokerIds().contains(broker.brokerId()),
+              image.getFullBrokerIds().contains(broker.brokerId()),
               counts.leaderCount,
               counts.replicaCount,
               counts.outOfSyncCount));

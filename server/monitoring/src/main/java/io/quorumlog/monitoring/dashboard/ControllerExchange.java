@@ -134,7 +134,8 @@ public final class ControllerExchange {
     streamPeerReports()
         .filter(ControllerReport::isActive)
         .forEach(report -> history.recordActiveOffset(report.metadataOffset()));
-    history.adoptFailovers(listPeerFailovers());
+    history.recordSample(loop.getNanos());
+    history.adoptFailovers(listPeerFailovers(), image);
     pollVoters();
     loop.schedule(
         Timing.POLL_INTERVAL_NANOS, () -> controller.getLoop().execute(this::sampleController));
@@ -180,7 +181,7 @@ public final class ControllerExchange {
 
     @Override
     public void handleFrame(ByteBuf frame) {
-      // The peers' unfinished failovers are left out: passed on, they would never end.
+      // An unfinished failover that this controller does not follow would never end if passed on.
       List<Failover> failovers = history.listFailovers(List.of());
       connection.sendMessage(
           ControllerReport.CODEC,

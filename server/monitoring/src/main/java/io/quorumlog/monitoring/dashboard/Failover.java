@@ -26,11 +26,11 @@ public record Failover(
     @Nullable String reason,
     List<Phase> phases,
     @Nullable String currentPhase) {
-  /** One step of a failover. */
-  public record Phase(String name, @JsonIgnore long nanos) {
+  /** One step of a failover. {@code nanos} is null if its duration is unknown. */
+  public record Phase(String name, @JsonIgnore @Nullable Long nanos) {
     @JsonProperty("millis")
-    public double getMillis() {
-      return nanos / 1e6;
+    public @Nullable Double getMillis() {
+      return nanos == null ? null : nanos / 1e6;
     }
   }
 

@@ -1,7 +1,9 @@
 package io.quorumlog.monitoring.dashboard;
 
+import io.quorumlog.common.Timing;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
+import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.monitoring.dashboard.BrokerLoss.FencingDecision;
 import io.quorumlog.raft.Voter;
@@ -10,9 +12,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
@@ -25,6 +29,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class FailoverHistory {
   private static final int MAX_FAILOVER_COUNT = 100;
+
+  /**
+   * A longer gap between samples is a pause. Events that follow it this closely may have occurred
+   * during it.
+   */
+  private static final long MAX_SAMPLE_GAP_NANOS = 2 * Timing.POLL_INTERVAL_NANOS;
 
   /** A controller that was paused or cut off dates a failover too late, and never too early. */
   private static final Comparator<Failover> MOST_ACCURATE_FIRST =
@@ -46,6 +56,9 @@ final class FailoverHistory {
 
   /** The metadata below this offset was committed before this process knew an active controller. */
   private long replayEndOffset = Long.MAX_VALUE;
+
+  private @Nullable Long lastSampleNanos;
+  private @Nullable Long lastPauseEndNanos;
 
   FailoverHistory(int nodeId, EventLoop loop) {
     this.nodeId = nodeId;
@@ -73,8 +86,11 @@ final class FailoverHistory {
         .toList();
   }
 
-  /** Keeps what stays true of {@code peerFailovers} after their controllers have stopped. */
-  void adoptFailovers(List<Failover> peerFailovers) {
+  /**
+   * Keeps the completed {@code peerFailovers} and follows the unfinished ones, because their
+   * controllers may stop.
+   */
+  void adoptFailovers(List<Failover> peerFailovers, ClusterImage image) {
     for (Failover failover : peerFailovers) {
       if (failover.reason() != null) {
         reasonsById.putIfAbsent(failover.id(), failover.reason());
@@ -86,6 +102,51 @@ final class FailoverHistory {
     latest.stream()
         .filter(failover -> failover.currentPhase() == null)
         .forEach(completedFailovers::add);
+    if (image.getEndOffset() >= replayEndOffset) {
+      resumeLosses(latest, image);
+    }
+  }
+
+  /** Follows each broker's newest loss in {@code latest}, unless this controller already does. */
+  private void resumeLosses(List<Failover> latest, ClusterImage image) {
+    Set<Integer> visitedNodeIds = new HashSet<>();
+    for (Failover failover : latest) {
+      if (visitedNodeIds.add(failover.nodeId())
+          && losses.stream().noneMatch(loss -> loss.getId().equals(failover.id()))) {
+        BrokerLoss loss =
+            BrokerLoss.resumeFailover(failover, image, loop.getNanos(), loop.getWallClockMillis());
+        if (loss != null) {
+          addLoss(loss);
+        }
+      }
+    }
+  }
+
+  private void addLoss(BrokerLoss loss) {
+    losses.addLast(loss);
+    if (losses.size() > MAX_FAILOVER_COUNT) {
+      losses.removeFirst();
+    }
+  }
+
+  /** Records that this process runs. Called every {@link Timing#POLL_INTERVAL_NANOS}. */
+  void recordSample(long nanos) {
+    if (isSampleOverdue(nanos)) {
+      lastPauseEndNanos = nanos;
+    }
+    lastSampleNanos = nanos;
+  }
+
+  /**
+   * Returns whether a pause of this process may have falsified a duration from {@code startNanos}.
+   */
+  boolean wasPausedSince(long startNanos) {
+    return isSampleOverdue(loop.getNanos())
+        || (lastPauseEndNanos != null && startNanos - lastPauseEndNanos < MAX_SAMPLE_GAP_NANOS);
+  }
+
+  private boolean isSampleOverdue(long nanos) {
+    return lastSampleNanos != null && nanos - lastSampleNanos > MAX_SAMPLE_GAP_NANOS;
   }
 
   /** Records how much metadata the active controller has applied. */
@@ -131,10 +192,7 @@ final class FailoverHistory {
                 isFencing ? decision : null,
                 nanos,
                 convertToWallClock(nanos)));
-        losses.addLast(newLosses.getLast());
-        if (losses.size() > MAX_FAILOVER_COUNT) {
-          losses.removeFirst();
-        }
+        addLoss(newLosses.getLast());
       }
     }
     losses.forEach(loss -> loss.handleImage(delta.image(), nanos));
@@ -152,18 +210,19 @@ final class FailoverHistory {
       recordActiveOffset(0);
     }
     if (lastLeaderId != Voter.NO_LEADER && leaderEpoch != lastLeaderEpoch) {
+      boolean wasPaused = wasPausedSince(startNanos);
       completedFailovers.add(
           new Failover(
               "epoch-" + leaderEpoch,
               leaderId,
-              leaderId == nodeId,
+              leaderId == nodeId && !wasPaused,
               convertToWallClock(startNanos),
               "Controller %d was elected".formatted(leaderId),
               "It leads epoch %d, after controller %d.".formatted(leaderEpoch, lastLeaderId),
               null,
               leaderLossNanos == null
                   ? List.of()
-                  : List.of(new Failover.Phase("election", nanos - startNanos)),
+                  : List.of(new Failover.Phase("election", wasPaused ? null : nanos - startNanos)),
               null));
     }
     lastLeaderId = leaderId;

@@ -66,7 +66,9 @@ final class FailoverRecorder implements ControllerObserver {
               () -> {
                 for (BrokerLoss loss : losses) {
                   BrokerContact contact = contacts.get(loss.getBrokerId());
-                  if (contact != null && !contact.isAlive()) {
+                  if (contact != null
+                      && !contact.isAlive()
+                      && !history.wasPausedSince(nanos - contact.overdueNanos())) {
                     loss.setLastHeartbeatNanos(nanos - contact.overdueNanos());
                   }
                 }

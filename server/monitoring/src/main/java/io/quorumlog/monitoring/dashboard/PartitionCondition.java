@@ -16,11 +16,16 @@ public enum PartitionCondition {
   BELOW_MIN_ISR,
   /** Its writes wait for a member of the ISR that sends no heartbeats. */
   FOLLOWER_UNREACHABLE,
+  /** Its leader refuses producers for lack of disk space. */
+  LEADER_DISK_FULL,
   UNDER_REPLICATED,
   HEALTHY;
 
   static PartitionCondition classifyPartition(
-      TopicImage topic, PartitionState partition, Set<Integer> unreachableBrokerIds) {
+      TopicImage topic,
+      PartitionState partition,
+      Set<Integer> unreachableBrokerIds,
+      Set<Integer> fullBrokerIds) {
     int isrSize = Integer.bitCount(partition.isrMask());
     if (partition.leaderId() == PartitionState.NO_LEADER) {
       return LEADERLESS;
@@ -36,7 +41,16 @@ public enum PartitionCondition {
         return FOLLOWER_UNREACHABLE;
       }
     }
-    return isrSize < partition.replicas().length ? UNDER_REPLICATED : HEALTHY;
+    if (fullBrokerIds.contains(partition.leaderId())) {
+      return LEADER_DISK_FULL;
+    }
+    return isUnderReplicated(partition) ? UNDER_REPLICATED : HEALTHY;
+  }
+
+  /** The replicas that a reassignment is adding do not raise the expected ISR size. */
+  static boolean isUnderReplicated(PartitionState partition) {
+    return Integer.bitCount(partition.isrMask())
+        < partition.replicas().length - Integer.bitCount(partition.getAddedMask());
   }
 
   /** Returns whether the metadata alone never shows this condition. */

@@ -60,6 +60,9 @@ public record PartitionLookup(int matchCount, List<PartitionRow> partitions) {
         topic,
         id.partitionIndex(),
         PartitionCondition.classifyPartition(
-            topic, topic.getPartition(id.partitionIndex()), unreachableBrokerIds));
+            topic,
+            topic.getPartition(id.partitionIndex()),
+            unreachableBrokerIds,
+            image.getFullBrokerIds()));
   }
 }

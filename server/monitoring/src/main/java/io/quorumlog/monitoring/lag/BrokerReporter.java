@@ -131,5 +131,12 @@ public final class BrokerReporter implements ConnectionHandler {
           new GroupOffsets(
               group.getGroupId(), topic.topicId(), topic.partitionIndexes(), topic.offsets()));
     }
+    for (String topicName : broker.getCoordinator().listSubscribedTopics(group.getGroupId())) {
+      TopicImage topic = broker.getMetadataView().getImage().getTopic(topicName);
+      if (topic != null && !group.getTopicIds().contains(topic.getId())) {
+        remainingTopics.add(
+            new GroupOffsets(group.getGroupId(), topic.getId(), new int[0], new long[0]));
+      }
+    }
   }
 }

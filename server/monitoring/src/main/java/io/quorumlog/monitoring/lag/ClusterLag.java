@@ -6,7 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The lag of every group in every topic for which it has committed offsets.
+ * The lag of every group in every topic that it subscribes to or has committed offsets for.
  *
  * @param groups in descending order of their lag's lower bound
  * @param endOffsetSumsByTopic only for topics whose partitions were all reported, so that a sum

@@ -4,6 +4,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.quorumlog.controller.load.LoadSummary;
 import io.quorumlog.controller.load.LoadSummary.Rates;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The cluster's traffic, with a series for at most {@link LoadSummary#MAX_ROW_COUNT} of a kind. */
@@ -32,11 +33,12 @@ public final class LoadMetrics {
         utilizations);
 
     Map<Labels, Rates> topics = new HashMap<>();
-    load.topics().forEach(row -> topics.put(Labels.of("topic", row.topic()), row.rates()));
+    limitRows(load.topics())
+        .forEach(row -> topics.put(Labels.of("topic", row.topic()), row.rates()));
     addRates(metrics, "topic", topics);
 
     Map<Labels, Rates> partitions = new HashMap<>();
-    for (LoadSummary.PartitionRow row : load.partitions()) {
+    for (LoadSummary.PartitionRow row : limitRows(load.partitions())) {
       // A partition that has just moved is listed for two brokers, the busier one first.
       partitions.putIfAbsent(
           Labels.of("topic", row.topic(), "partition", Integer.toString(row.partition())),
@@ -45,13 +47,17 @@ public final class LoadMetrics {
     addRates(metrics, "partition", partitions);
 
     Map<Labels, Double> clientBytes = new HashMap<>();
-    for (LoadSummary.ClientRow row : load.clients()) {
+    for (LoadSummary.ClientRow row : limitRows(load.clients())) {
       Labels labels =
           Labels.of("principal", row.principal(), "client_id", row.clientId(), "host", row.host());
       putDirections(clientBytes, labels, row.bytesIn(), row.bytesOut());
     }
     addRate(metrics, "client", "bytes", clientBytes);
     return metrics;
+  }
+
+  private static <T> List<T> limitRows(List<T> rows) {
+    return rows.subList(0, Math.min(rows.size(), LoadSummary.MAX_ROW_COUNT));
   }
 
   private static void addRates(MetricList metrics, String kind, Map<Labels, Rates> rows) {

@@ -92,11 +92,11 @@ function createCell(column, row) {
 }
 
 /** Renders a table whose {@code rows} are the first of {@code totalCount}, and says so if it shows fewer than all. */
-export function renderTable(id, { rows, columns, emptyText, totalCount = rows.length, notes = [] }) {
+export function renderTable(id, { rows, columns, emptyText, totalCount = rows.length, maxRowCount = MAX_ROW_COUNT, notes = [] }) {
   const order = sortOrders.get(id);
   const getKey = columns[order?.heading]?.getValue;
   const sortedRows = getKey ? rows.toSorted((first, second) => order.direction * compareValues(getKey(first), getKey(second))) : rows;
-  const shownRows = sortedRows.slice(0, MAX_ROW_COUNT);
+  const shownRows = sortedRows.slice(0, maxRowCount);
   const headings = Object.entries(columns).map(([heading, column]) =>
     setAttributes(createElement("th", column.className, createElement("button", "sort", heading)),
       { "aria-sort": order?.heading !== heading ? "none" : order.direction > 0 ? "ascending" : "descending" }));

@@ -7,16 +7,21 @@ import {
 export const NO_LEADER = -1;
 // The phases during which some partitions cannot be written, or no metadata can change.
 const STALL_PHASES = new Set(["detection", "detection and commit", "commit", "handover", "election"]);
+const isMeasuredStall = (phase) => STALL_PHASES.has(phase.name) && phase.millis !== null;
 // Each condition of a partition, the worst first, with its severity and its effect.
 const CONDITIONS = {
   leaderless: ["error", "without a leader: no reads or writes"],
   leader_unreachable: ["error", "led by a broker that sends no heartbeats"],
   below_min_isr: ["error", "below min.insync.replicas: no writes"],
   follower_unreachable: ["error", "waiting for an in-sync replica that sends no heartbeats: no writes"],
+  leader_disk_full: ["error", "led by a broker that lacks disk space: no writes"],
   under_replicated: ["warning", "under-replicated"],
 };
 
-const hasQuorum = (view) => view.quorum.leaderId !== NO_LEADER;
+export const hasQuorum = (view) => view.quorum.leaderId !== NO_LEADER;
+/** While no partition is at risk, only a move can leave a replica out of sync. */
+const describeSync = ({ health }) =>
+  `is in sync${health.brokers.some((broker) => broker.outOfSyncCount > 0) ? ", except for those being moved" : ""}.`;
 
 /** Returns a button that lists the partitions of {@code query}. */
 export const createLookupLink = (className, text, query) =>
@@ -31,12 +36,24 @@ function classifyBroker(view, broker) {
   if (!broker.isReachable) return "unreachable";
   if (broker.state === "SHUTTING_DOWN") return "shutting_down";
   if (!hasQuorum(view)) return "unknown";
+  if (broker.isDiskFull) return "disk_full";
   if (broker.isSlow) return "slow";
   return broker.outOfSyncCount > 0 ? "catching_up" : "healthy";
 }
 
+function classifyController(view, peer) {
+  if (peer.metadataOffset === null) return "unreachable";
+  if (peer.id === view.quorum.leaderId) return "active";
+  // A peer's last report may predate its replacement, so it counts only if nothing contradicts it.
+  const activePeers = view.controllers.filter((other) => other.id !== view.nodeId && other.isActive);
+  if (activePeers.includes(peer)) return hasQuorum(view) || activePeers.length > 1 ? "unknown" : "active";
+  return hasQuorum(view) ? "standby" : "no_quorum";
+}
+
 function listProblems(view) {
   const { health, controllers } = view;
+  const counts = { ...health.partitionCounts, under_replicated: health.underReplicatedCount };
+  const listControllerIds = (role) => controllers.filter((peer) => classifyController(view, peer) === role).map((peer) => peer.id);
   const listBrokerIds = (condition) =>
     health.brokers.filter((broker) => classifyBroker(view, broker) === condition).map((broker) => broker.id);
   const describeNodes = (severity, ids, role, state) =>
@@ -45,13 +62,15 @@ function listProblems(view) {
   return [
     !hasQuorum(view) && ["error", `Controller ${view.nodeId} knows no active controller. Without one, no leader or ISR can change. ` +
       "This page shows the last known state and the current heartbeats."],
-    ...Object.entries(CONDITIONS).map(([condition, [severity, effect]]) => health.partitionCounts[condition] > 0 &&
-      [severity, `${formatQuantity(health.partitionCounts[condition], "partition")} ${effect}.`]),
+    ...Object.entries(CONDITIONS).map(([condition, [severity, effect]]) => counts[condition] > 0 &&
+      [severity, `${formatQuantity(counts[condition], "partition")} ${effect}.`]),
     describeNodes("error", blockingIds, "broker", "must return before leaders can be elected"),
     describeNodes("error", listBrokerIds("unreachable"), "broker", "without heartbeats, but not fenced"),
+    describeNodes("error", listBrokerIds("disk_full"), "broker", "refusing producers for lack of disk space"),
     describeNodes("warning", listBrokerIds("fenced"), "broker", "fenced"),
     describeNodes("warning", listBrokerIds("slow"), "broker", "slow, and relieved of leaderships"),
-    describeNodes("warning", controllers.filter((peer) => peer.metadataOffset === null).map((peer) => peer.id), "controller", "unreachable"),
+    describeNodes("warning", listControllerIds("unreachable"), "controller", "unreachable"),
+    describeNodes("warning", listControllerIds("unknown"), "controller", "with an unknown role after an election"),
     health.brokers.length === 0 && ["warning", "No broker has registered."],
   ].filter(Boolean);
 }
@@ -59,7 +78,7 @@ function listProblems(view) {
 export function renderStatus(view) {
   const problems = listProblems(view);
   renderSection("status", ...(problems.length === 0
-    ? [createElement("p", "healthy", "Healthy: every node runs, and every replica is in sync.")]
+    ? [createElement("p", "healthy", `Healthy: every node runs, and every replica ${describeSync(view)}`)]
     : ["error", "warning"].map((severity) => {
       const texts = problems.filter((problem) => problem[0] === severity).map((problem) => problem[1]);
       return texts.length === 0 ? "" : createElement("p", severity, ...texts.map((text) => createElement("span", "", `${text} `)));
@@ -80,7 +99,7 @@ export function renderTotals(view, lag) {
     Topics: [formatCount(health.topics.length)],
     Partitions: [formatCount(sumValues(Object.values(counts)))],
     "Not writable": describeFaults(sumValues(Object.values(counts)) - counts.healthy - counts.under_replicated, "error"),
-    "Under-replicated": describeFaults(counts.under_replicated, "warning"),
+    "Under-replicated": describeFaults(health.underReplicatedCount, "warning"),
     Groups: lag
       ? [(lag.unavailableOffsetsPartitionCount > 0 ? "≥ " : "") + formatCount(new Set(lag.groups.map((group) => group.groupId)).size)]
       : ["unknown", "muted"],
@@ -123,11 +142,7 @@ export function renderBrokers(view) {
 }
 
 export function renderControllers(view) {
-  const classifyController = (peer) => {
-    if (peer.metadataOffset === null) return "unreachable";
-    if (peer.id === view.quorum.leaderId || (peer.id !== view.nodeId && peer.isActive)) return "active";
-    return hasQuorum(view) ? "standby" : "no_quorum";
-  };
+  const getRole = (peer) => classifyController(view, peer);
   renderTable("quorum", {
     rows: view.controllers,
     emptyText: "The voters are not known yet.",
@@ -135,7 +150,7 @@ export function renderControllers(view) {
     columns: {
       Id: textColumn((peer) => peer.id),
       Address: nameColumn((peer) => peer.address),
-      Role: textColumn(classifyController, (peer) => createBadge(classifyController(peer))),
+      Role: textColumn(getRole, (peer) => createBadge(getRole(peer))),
       "Metadata offset": numberColumn((peer) => peer.metadataOffset),
       "Last contact": numberColumn((peer) => peer.lastContactMillis, (millis, peer) =>
         (peer.metadataOffset === null ? `${formatDuration(Math.max(0, view.timeMillis - millis))} ago` : "now")),
@@ -164,7 +179,7 @@ export function renderPartitionsAtRisk(view) {
   renderTable("partitions", {
     rows: view.health.partitionsAtRisk,
     totalCount: sumValues(Object.values(counts)) - counts.healthy,
-    emptyText: hasQuorum(view) ? "Every replica is in sync." : "Unknown without an active controller.",
+    emptyText: hasQuorum(view) ? `Every replica ${describeSync(view)}` : "Unknown without an active controller.",
     columns,
   });
 }
@@ -184,8 +199,8 @@ function createFailoverRow(view, failover, longestStallMillis) {
   const labels = createElement("p", "legend");
   for (const phase of failover.phases) {
     const className = phase.name.split(" ")[0];
-    const label = labels.appendChild(createElement("span", "phase", `${phase.name} ${formatDuration(phase.millis)}`));
-    if (STALL_PHASES.has(phase.name)) {
+    const label = labels.appendChild(createElement("span", "phase", `${phase.name} ${phase.millis === null ? "unknown" : formatDuration(phase.millis)}`));
+    if (isMeasuredStall(phase)) {
       timeline.appendChild(createElement("span", className)).style.width = `${(100 * phase.millis) / longestStallMillis}%`;
       label.prepend(createElement("span", `swatch ${className}`));
     }
@@ -203,7 +218,7 @@ function createFailoverRow(view, failover, longestStallMillis) {
 
 export function renderFailovers(view) {
   const longestStallMillis = Math.max(1, ...view.failovers.map((failover) =>
-    sumValues(failover.phases.filter((phase) => STALL_PHASES.has(phase.name)).map((phase) => phase.millis))));
+    sumValues(failover.phases.filter(isMeasuredStall).map((phase) => phase.millis))));
   renderSection("failovers",
     createNote(view.failovers.length === 0 ? "The running controllers have seen none."
       : `The latest ${view.failovers.length} that the running controllers have seen.`),

@@ -2,8 +2,10 @@
 import {
   formatByteRate, formatBytes, formatCount, formatIds, formatTime, nameColumn, numberColumn, proseColumn, renderTable, textColumn,
 } from "./elements.js";
-import { createLookupLink, createPartitionName, NO_LEADER } from "./health.js";
+import { createLookupLink, createPartitionName, hasQuorum, NO_LEADER } from "./health.js";
 
+// The controller sends this many of the highest rows by each rate, so a longer ranking would have gaps.
+const MAX_RANKED_COUNT = 20;
 const RATE_COLUMNS = {
   "Records/s": numberColumn((row) => row.rates.recordsIn),
   Produced: numberColumn((row) => row.rates.bytesIn, formatByteRate),
@@ -26,11 +28,11 @@ export function renderLoad({ load, health }) {
       `Without the traffic of brokers ${formatIds(load.unreportedBrokerIds, 4)}, which have not reported.`],
   };
   renderTable("busy-topics", {
-    ...common, rows: load.topics, totalCount: load.topicCount,
+    ...common, rows: load.topics, totalCount: load.topicCount, maxRowCount: MAX_RANKED_COUNT,
     columns: { Topic: linkColumn((row) => row.topic), ...RATE_COLUMNS },
   });
   renderTable("busy-partitions", {
-    ...common, rows: load.partitions, totalCount: load.partitionCount,
+    ...common, rows: load.partitions, totalCount: load.partitionCount, maxRowCount: MAX_RANKED_COUNT,
     columns: {
       Partition: nameColumn(getPartitionName, (row) =>
         createLookupLink("link", createPartitionName(row.topic, row.partition), getPartitionName(row))),
@@ -48,7 +50,7 @@ export function renderLoad({ load, health }) {
     },
   });
   renderTable("busy-clients", {
-    ...common, rows: load.clients, totalCount: load.clientCount,
+    ...common, rows: load.clients, totalCount: load.clientCount, maxRowCount: MAX_RANKED_COUNT,
     columns: {
       Client: nameColumn((row) => row.clientId + (row.groupId ? ` (group ${row.groupId})` : "")),
       From: nameColumn((row) => `${row.principal.replace(/^User:(ANONYMOUS$)?/, "")}@${row.host}`.replace(/^@/, "")),
@@ -83,7 +85,8 @@ export function renderBalancer(view, status) {
   });
 }
 
-export function renderTopics({ health }, lag) {
+export function renderTopics(view, lag) {
+  const { health } = view;
   const recordCounts = new Map(Object.entries(lag?.endOffsetSumsByTopic ?? {}));
   renderTable("topics", {
     rows: filterRows("topic-filter", health.topics, (topic) => topic.name),
@@ -92,7 +95,7 @@ export function renderTopics({ health }, lag) {
       Name: linkColumn((topic) => topic.name),
       Partitions: numberColumn((topic) => topic.partitionCount),
       Replicas: numberColumn((topic) => topic.replicationFactor),
-      "At risk": numberColumn((topic) => topic.unhealthyCount),
+      "At risk": numberColumn((topic) => (topic.unhealthyCount === 0 && !hasQuorum(view) ? null : topic.unhealthyCount)),
       "Records written": numberColumn((topic) => recordCounts.get(topic.name)),
     },
   });
@@ -110,7 +113,7 @@ export function renderGroups(lag) {
   renderTable("groups", {
     rows: filterRows("group-filter", lag?.groups ?? [], (group) => `${group.groupId} ${group.topic}`),
     emptyText: !lag ? "Unknown: the brokers have not answered yet." : lag.groups.length > 0 ? "No group matches."
-      : unavailableCount > 0 ? "No group is known." : "No group has committed offsets.",
+      : unavailableCount > 0 ? "No group is known." : "No group has subscribed or committed offsets.",
     notes: [unavailableCount > 0 && `Groups may be missing: ${unavailableCount} partitions of the offsets topic are unavailable.`],
     columns: {
       Group: nameColumn((group) => group.groupId),

@@ -15,6 +15,7 @@ import io.quorumlog.monitoring.dashboard.BrokerLoss.FencingDecision;
 import io.quorumlog.monitoring.dashboard.Failover.Phase;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,8 +90,41 @@ class BrokerLossTest {
     loss.handleImage(image, MILLISECONDS.toNanos(22_000));
 
     assertThat(loss.describeFailover().phases())
-        .contains(new Phase("outage", MILLISECONDS.toNanos(22_000)));
+        .containsExactly(
+            new Phase("detection and commit", null),
+            new Phase("handover", null),
+            new Phase("outage", MILLISECONDS.toNanos(22_000)),
+            new Phase("catch-up", 0L));
     assertThat(loss.describeFailover().detail()).endsWith("1 were not writable.");
+  }
+
+  @Test
+  void resumesAnotherControllersLossOnlyWhileItsPhaseLasts() {
+    var original =
+        new BrokerLoss(
+            applyRecords(changeBroker(State.FENCED)),
+            1,
+            BrokerLoss.Cause.FENCING,
+            new FencingDecision(1, MILLISECONDS.toNanos(350), "silence"),
+            MILLISECONDS.toNanos(360),
+            1360);
+    original.setLastHeartbeatNanos(0);
+    original.handleImage(image, MILLISECONDS.toNanos(360));
+    Failover reported = original.describeFailover();
+
+    BrokerLoss resumed =
+        Objects.requireNonNull(BrokerLoss.resumeFailover(reported, image, 0, 5360));
+    assertThat(resumed.describeFailover())
+        .usingRecursiveComparison()
+        .ignoringFields("isObservedByActive")
+        .isEqualTo(reported);
+    resumed.handleImage(
+        applyRecords(changeBroker(State.ACTIVE)).image(), MILLISECONDS.toNanos(1000));
+
+    assertThat(resumed.describeFailover().currentPhase()).isNull();
+    assertThat(resumed.describeFailover().phases())
+        .contains(new Phase("outage", MILLISECONDS.toNanos(5000)));
+    assertThat(BrokerLoss.resumeFailover(reported, image, 0, 7000)).isNull();
   }
 
   private static MetadataRecord changeSoleReplica(int leaderId, int isrMask, int elrMask) {
