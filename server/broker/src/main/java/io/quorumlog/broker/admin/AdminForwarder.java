@@ -164,6 +164,20 @@ final class AdminForwarder {
       long deadlineNanos,
       Consumer<List<ItemResult<T>>> onTimeout,
       Runnable action) {
+    runWithCurrentMetadata(
+        context, deadlineNanos, () -> onTimeout.accept(createTimeouts(items)), action);
+  }
+
+  static <T> List<ItemResult<T>> createTimeouts(List<T> items) {
+    return items.stream().map(item -> new ItemResult<>(item, TIMED_OUT)).toList();
+  }
+
+  /**
+   * Runs {@code action} once the local image is current, or {@code onTimeout} at {@code
+   * deadlineNanos}.
+   */
+  void runWithCurrentMetadata(
+      RequestContext context, long deadlineNanos, Runnable onTimeout, Runnable action) {
     session.sendAdminRequest(
         AdminRequest.CODEC.encodeToBytes(new AdminRequest.Synchronize()),
         getRemainingNanos(deadlineNanos),
@@ -172,8 +186,7 @@ final class AdminForwarder {
                 () -> {
                   if (response == null) {
                     runtime.countEvent("admin.request_timed_out");
-                    onTimeout.accept(
-                        items.stream().map(item -> new ItemResult<>(item, TIMED_OUT)).toList());
+                    onTimeout.run();
                   } else {
                     action.run();
                   }
@@ -210,7 +223,7 @@ final class AdminForwarder {
     return topic;
   }
 
-  private <T, F> void sendItems(
+  <T, F> void sendItems(
       RequestContext context,
       Translation<T, F> translation,
       long deadlineNanos,
@@ -318,7 +331,7 @@ final class AdminForwarder {
     }
   }
 
-  private long computeDeadline(int timeoutMillis) {
+  long computeDeadline(int timeoutMillis) {
     return loop.getNanos()
         + (timeoutMillis <= DEFAULT_TIMEOUT
             ? defaultTimeoutNanos

@@ -42,17 +42,40 @@ final class ElectionHandler {
           new ElectLeadersResponseData().setErrorCode(Errors.INVALID_REQUEST.code()));
       return;
     }
-    ClusterImage image = view.getImage();
+    long deadlineNanos = controller.computeDeadline(request.timeoutMs());
+    controller.runWithCurrentMetadata(
+        context,
+        deadlineNanos,
+        () -> sendTimeout(request, context),
+        () -> {
+          ClusterImage image = view.getImage();
+          worker.submitTask(
+              context,
+              () ->
+                  request.topicPartitions() == null
+                      ? listPartitions(isPreferred, image)
+                      : listNamedPartitions(request),
+              partitions -> electLeaders(partitions, isPreferred, deadlineNanos, context));
+        });
+  }
+
+  private void sendTimeout(ElectLeadersRequestData request, RequestContext context) {
+    if (request.topicPartitions() == null) {
+      context.sendResponse(
+          new ElectLeadersResponseData().setErrorCode(Errors.REQUEST_TIMED_OUT.code()));
+      return;
+    }
     worker.submitTask(
         context,
-        () -> listPartitions(request, isPreferred, image),
-        partitions -> electLeaders(partitions, isPreferred, request.timeoutMs(), context));
+        () -> AdminForwarder.createTimeouts(listNamedPartitions(request)),
+        results ->
+            worker.sendSizedResponse(context, results.size(), () -> createResponse(results)));
   }
 
   private void electLeaders(
       List<TopicPartition> partitions,
       boolean isPreferred,
-      int timeoutMillis,
+      long deadlineNanos,
       RequestContext context) {
     Translation<TopicPartition, PartitionId> translation =
         new Translation<>(
@@ -62,10 +85,10 @@ final class ElectionHandler {
                     controller.getTopic(partition.topic()).getId(), partition.partition()),
             _ -> 1,
             partitionIds -> new AdminRequest.ElectLeaders(partitionIds, isPreferred));
-    controller.resolveAndForwardItems(
+    controller.sendItems(
         context,
         translation,
-        timeoutMillis,
+        deadlineNanos,
         results ->
             worker.sendSizedResponse(context, results.size(), () -> createResponse(results)));
   }
@@ -96,18 +119,18 @@ final class ElectionHandler {
     return brokerId;
   }
 
-  /** Returns the named partitions, or without names all that need the election. */
-  private static List<TopicPartition> listPartitions(
-      ElectLeadersRequestData request, boolean isPreferred, ClusterImage image) {
+  private static List<TopicPartition> listNamedPartitions(ElectLeadersRequestData request) {
+    return request.topicPartitions().stream()
+        .flatMap(
+            topic ->
+                topic.partitions().stream().map(index -> new TopicPartition(topic.topic(), index)))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns all partitions that need the election. */
+  private static List<TopicPartition> listPartitions(boolean isPreferred, ClusterImage image) {
     List<TopicPartition> partitions = new ArrayList<>();
-    if (request.topicPartitions() != null) {
-      for (ElectLeadersRequestData.TopicPartitions topic : request.topicPartitions()) {
-        topic
-            .partitions()
-            .forEach(index -> partitions.add(new TopicPartition(topic.topic(), index)));
-      }
-      return partitions.stream().distinct().toList();
-    }
     for (TopicImage topic : image.getTopics()) {
       for (int index = 0; index < topic.getPartitionCount(); index++) {
         int leaderId = topic.getLeaderId(index);
