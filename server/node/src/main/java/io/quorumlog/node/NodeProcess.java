@@ -6,6 +6,8 @@ import io.quorumlog.node.config.NodeConfigFiles;
 import io.quorumlog.node.logging.LoggingConfigurator;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +24,25 @@ final class NodeProcess {
    */
   static void runNode(NodeRole role, @Nullable Path configFile, Map<String, String> overrides)
       throws InterruptedException {
+    var startedNode = new AtomicReference<@Nullable RunningNode>();
+    var hook = new Thread(() -> shutDownNode(startedNode.get()), "shutdown");
+    Runtime.getRuntime().addShutdownHook(hook);
+    try {
+      startAndWatchNode(role, configFile, overrides, startedNode::set);
+    } finally {
+      if (startedNode.get() == null) {
+        // The hook would replace the exit status of the failed start-up.
+        Runtime.getRuntime().removeShutdownHook(hook);
+      }
+    }
+  }
+
+  private static void startAndWatchNode(
+      NodeRole role,
+      @Nullable Path configFile,
+      Map<String, String> overrides,
+      Consumer<RunningNode> onStarted)
+      throws InterruptedException {
     ConfigReport report = ConfigReport.checkStart(role, configFile, overrides);
     Settings settings = report.getSettings();
     report.logRemarks();
@@ -36,14 +57,15 @@ final class NodeProcess {
                     .getSettings(),
             configFile);
     RunningNode node = RunningNode.start(role, settings);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(node), "shutdown"));
+    onStarted.accept(node);
     ClassPreloader.preloadClasses(role);
     reloader.watchFiles(node);
   }
 
-  private static void shutDownNode(RunningNode node) {
+  /** {@code node} is null during the start-up, when there is nothing to hand over. */
+  private static void shutDownNode(@Nullable RunningNode node) {
     LOG.info("Shutting down");
-    boolean isComplete = node.shutDown();
+    boolean isComplete = node == null || node.shutDown();
     LOG.info(isComplete ? "Stopped" : "Stopped without completing the controlled shutdown");
     LoggingConfigurator.flushLogs();
     // Without this the exit status would be the signal's, which service managers report as a
