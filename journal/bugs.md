@@ -164,17 +164,18 @@ All are fixed unless the last section lists them.
 
 ## Still open
 
+The [known issues](../README.md#known-issues) list every open defect, and [bugs/](bugs) has one file for each that was fixed in whole or in part. This table has the
+observations from before feature level 4.
+
 | Defect | State |
 |---|---|
-| With 400 brokers on one machine of 32 cores, creating 200,000 partitions fences live brokers, and `bench control-plane -w fleet` fails. | Both runs of d2bcc586: 479 and 439 fencings, and 63 and 64 s until writable. One run of 0d59a36 on a quieter host had none and took 18 s. Most were for overdue heartbeats, or by the rule for a rack with a failed broker. Idle, a broker has 191 MB resident instead of 160, and the active controller 460 instead of 231. Not diagnosed. |
+| With 400 brokers on one machine of 32 cores, creating 200,000 partitions fences live brokers, and `bench control-plane -w fleet` fails. | Both runs of d2bcc586: 479 and 439 fencings, and 63 and 64 s until writable. One run of 0d59a36 on a quieter host had none and took 18 s. Most were for overdue heartbeats, or by the rule for a rack with a failed broker. Idle, a broker has 191 MB resident instead of 160, and the active controller 460 instead of 231. [Fixed](bugs/mass-fencing-on-shared-host.md) at 50 brokers; the full run has not been repeated. |
 | `verify --operations --seed 710018` at d2bcc586 exceeded its failover bound once: 1,323 ms after a controller's pause. Every other promise held over 30 faults and 1.49 million records. | The machine had a load average near 110 on 32 cores. The successor's loop ran tasks of 165 and 248 ms that had 0 and 51 ms of CPU time. Not repeated on a quiet machine. |
-| Brokers that share a file system can exit with "No space left on device" instead of refusing writes. | One run at d2bcc586: 7 brokers on a 2 GiB tmpfs, with the reserve and the file sizes at a quarter of their defaults, under unthrottled producers. Five began to refuse appends, and six exited within seconds. `DiskSpaceMonitor` deducts only its own broker's checkpoint from the free space, and any I/O error of a checkpoint or a cleaner job halts the node. The log does not say which write failed. The manual's remedy, a reserve multiplied by the number of brokers, was not run. This probably explains one broker's exit in a full-size run, whose log was lost. |
-| If every disk takes 50 ms or more per sync and writes are sparse, the busiest brokers can be found slow, and lose their leaderships for some seconds. | Three of twelve brokers, [while topics were created](slow-machines-and-noise.md#noise). Raising `broker.slow.latency.ms` avoids it. |
 | With records of 90 MB and too little CPU, a live broker is sometimes fenced, which fails `LargeRecordTest`. No record was lost or duplicated. | 1 of 5 runs on two contended cores: the heartbeat thread stood still for 989 ms. A checkpoint copied each batch that exceeded its window through a new heap array (`BatchMover.flushWindow`, `CheckpointWriter.writeTailFile`; about 15 per broker and run). Each array started a G1 cycle, and in another run that cycle's next pause waited 533 ms for a safepoint while the array was allocated. Such batches now pass in pieces, but the starved run has not been repeated. |
 | The first acknowledgement after a controller failover can take over 1 s if the nodes share a saturated scheduler group with other processes. | 4 of 60 trials. None with the scheduling of `cluster start` or of the systemd unit: see [saturated machines](saturated-machines.md#where-the-second-goes). |
 | A librdkafka 2.14 consumer hung in a synchronous commit while brokers failed. | Probably a [deadlock in the client](dependency-contracts.md#a-librdkafka-consumer-that-hangs-in-a-commit), which scripted brokers reproduce. |
 | With 12 brokers per core, overload or noise still causes an occasional election or false fencing. | See [the measurements of 0.1](measurements-of-0.1.md#400-brokers-on-one-machine). |
-| A cold cluster that gets its full load on a scattered layout stalls writes for 5 to 80 s in its first minutes, while the balancer moves 10,000 partitions a minute. After an upgrade from 0.1.0, consumers then fell behind a retention of 120 s in two runs. | The balancer does not slow down for saturated machines. In a profile of one, the compilers took 22% of the time, garbage collection 14% and the event loops 28%. A live broker was fenced in three such cold starts. A third run after an upgrade, with a retention of 400 s, failed too. |
+| A cold cluster that gets its full load on a scattered layout stalls writes for 5 to 80 s in its first minutes, while the balancer moves 10,000 partitions a minute. After an upgrade from 0.1.0, consumers then fell behind a retention of 120 s in two runs. | The balancer now [slows down](bugs/balancer-ignored-overload.md) for saturated machines, which shortens the stalls. In a profile of one, the compilers took 22% of the time, garbage collection 14% and the event loops 28%. A live broker was fenced in three such cold starts. A third run after an upgrade, with a retention of 400 s, failed too. |
 | With 200 producers that each write to every topic, the p99 is 4 to 11 s, and worse than the 3 to 4 s of 0.1.0, although the median is a quarter. | Placement cannot narrow such a load: each of 9,600 connections carries 26 records/s. The tail was not diagnosed. New producers wait when their state grows fast, which is a candidate. |
 | At full size, a rack that failed a minute after a machine's power loss stalled one generator for 102 s. | Its partitions lacked two replicas. Why their return took so long is [not established](full-size.md#the-third-keyed-run). |
 | 20,000 producer restarts in ten minutes delay an unrelated producer by 106 to 169 ms. | Requests of 1,500 batches and collector pauses on three brokers [add up](stress-latency.md#what-delays-a-record-during-producer-restarts), mostly in the load's first 15 s. Shorter pauses did not lower the worst latency. |

@@ -54,7 +54,7 @@ The only other choice is to give up the tolerance of one rollback, as Raft does.
 | A request that failed or timed out may take effect, and a write may be acknowledged after its leader was replaced | A lost or late response cannot be told from a lost request. |
 | After a power loss of all replicas, a partition waits for each candidate | Two equal logs are the same whether the third is equal too, or both were rolled back: see [recovery on proof](recovery-on-proof.md#what-no-rule-can-do). `-DTIMEOUT_RULE` loses a record. |
 | If every ISR and ELR member has lost data, an operator must elect | A former member's log is the same whether or not the leader committed more without it. |
-| An ELR member that has lost power does not replace a leader that it cannot reach | Its disk may have been rolled back (`-DUNVERIFIED_SUCCESSOR`). A leader that was elected below the min ISR does not know how much of its log is committed, so it can give no bound. See also the last section. |
+| Without a commit bound, an ELR member that has lost power does not replace a leader that it cannot reach | Its disk may have been rolled back (`-DUNVERIFIED_SUCCESSOR`). A leader that was elected below the min ISR does not know how much of its log is committed, so it can give no bound. |
 | Two controller rollbacks can lose a change | Two quorums may share only two nodes. Any overlap fails under as many rollbacks as it has nodes, and a larger one needs more nodes to be running. |
 | One or two controllers tolerate no rollback | One has no second copy. For two it is a choice: see the last section. |
 | With four faulty controller disks, the fifth must return | It may hold the only copy of a change. |
@@ -72,8 +72,6 @@ These could be narrowed or removed. They are costs that were not paid.
 
 | Limit | What removing it would take |
 |---|---|
-| An ELR member that has lost power stays a follower of an unreachable leader even if its log reaches a recorded commit bound | A probe of followers in partitions that have a leader. It takes a power loss of one replica and a cut around another. |
-| Two of the four cases of a late offset commit: after a coordinator change, and after another client's commit | The order of each client's connections, stored with every commit. |
 | The original offset of only five batches, one day of producer state, and 1,000 producers of deleted batches | Storage without a bound. The first two are Kafka's limits too. |
 | A request for several topics is not atomic | Entries without a size bound. Kafka's protocol reports each topic separately. |
 | The high watermark of a Fetch response, DescribeGroups and ListGroups can be stale | A round trip for each of them, as ListOffsets has. |

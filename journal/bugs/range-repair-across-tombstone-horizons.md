@@ -15,3 +15,5 @@ Its copy would have to replace everything up to the higher horizon in one step, 
 
 **Test.** `CompactionScenarioTest.repairsRangeFromReplicaThatHasRemovedMoreTombstones`, and `DamageIsolationTest.patchRaisesTombstoneHorizonOnlyAfterPrefixWithThatHorizon`.
 `CompactionScenarioTest.repairsRangeFromDamagedReplicaThatHasRemovedFewerTombstones` is expected to fail.
+
+**Open again.** The scenario passed with this fix alone. Together with the other changes of feature level 4, no repair completes in it. That is not diagnosed, and the test is expected to fail.
