@@ -122,6 +122,26 @@ class OperationCommandsTest {
   }
 
   @Test
+  void decommissionsDespiteUnrelatedStuckReassignment() throws Exception {
+    runCommand("decommission", 4).getSuccessfulOutput();
+    admin.createTopics(List.of(new NewTopic("stuck", Map.of(0, List.of(2))))).all().get();
+    cluster.killNode(2);
+    // Without a leader there is nothing to copy from.
+    admin
+        .alterPartitionReassignments(
+            Map.of(
+                new TopicPartition("stuck", 0),
+                Optional.of(new NewPartitionReassignment(List.of(3)))))
+        .all()
+        .get();
+
+    Commands.Result result = runCommand("decommission", "--timeout", 30, 4);
+    assertThat(result.exitStatus()).isZero();
+    assertThat(result.errorOutput()).contains("empty and cordoned");
+    assertThat(admin.listPartitionReassignments().reassignments().get()).hasSize(1);
+  }
+
+  @Test
   void drainsRefillsAndUnregistersBroker() throws Exception {
     runCommand("decommission", 2).assertFailsWith("fewer racks");
     runCommand("decommission", 1, 4).assertFailsWith("more replicas than there are other brokers");

@@ -49,7 +49,7 @@ public record Decommission(
     ClusterState state = ClusterState.readBrokers(admin);
     for (MovePlan next = plan; ; next = planMoves(state)) {
       List<Integer> cordonedIds = changeCordons(state, AlterConfigOp.OpType.SET);
-      executor.executePlan(next);
+      executor.executePlan(next, move -> !Collections.disjoint(move.replicas(), brokerIds));
       state = ClusterState.readState(admin);
       // A broker that has returned meanwhile has no cordon yet.
       if (brokerIds.stream().filter(state::isRunning).allMatch(cordonedIds::contains)

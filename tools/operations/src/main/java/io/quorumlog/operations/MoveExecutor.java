@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterPartitionReassignmentsOptions;
@@ -22,18 +23,25 @@ import org.apache.kafka.common.TopicPartition;
 public record MoveExecutor(Admin admin, int maxMovesPerBroker, Progress progress) {
   private static final int MAX_MOVES_PER_REQUEST = 5000;
 
+  /** Also waits for all other moves in the cluster, which {@code plan} counts at their targets. */
+  public boolean executePlan(MovePlan plan) throws InterruptedException {
+    return executePlan(plan, _ -> true);
+  }
+
   /**
-   * Returns once the moves of {@code plan}, and all others in the cluster, have ended. A move is
-   * skipped if its partition's replicas have changed since the plan was made.
+   * Returns once the moves of {@code plan}, and all others that match {@code isAwaited}, have
+   * ended. A move is skipped if its partition's replicas have changed since the plan was made.
    *
+   * @param isAwaited must match the moves of {@code plan}
    * @return whether no move was skipped
    */
-  public boolean executePlan(MovePlan plan) throws InterruptedException {
+  public boolean executePlan(MovePlan plan, Predicate<PartitionReassignment> isAwaited)
+      throws InterruptedException {
     List<Move> queuedMoves = new ArrayList<>(plan.partitions());
     boolean isComplete = true;
     while (true) {
       Map<TopicPartition, PartitionReassignment> running = ClusterState.listReassignments(admin);
-      if (queuedMoves.isEmpty() && running.isEmpty()) {
+      if (queuedMoves.isEmpty() && running.values().stream().noneMatch(isAwaited)) {
         return isComplete;
       }
       Map<Integer, Integer> countsByReceiverId = new TreeMap<>();
