@@ -167,7 +167,7 @@ public final class TopicConfigCatalog {
           RETENTION_BYTES,
           defineDisabledFeature(
               "unclean.leader.election.enable",
-              "a replica that may lack acknowledged records is never elected"),
+              "a replica that may lack acknowledged records is elected only on an operator's instruction"),
           defineDisabledFeature("remote.storage.enable", NO_TIERED_STORAGE),
           defineBoolean("remote.log.copy.disable", describeIgnored(NO_TIERED_STORAGE)),
           defineBoolean("remote.log.delete.on.disable", describeIgnored(NO_TIERED_STORAGE)),

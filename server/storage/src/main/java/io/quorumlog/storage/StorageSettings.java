@@ -71,7 +71,7 @@ public final class StorageSettings {
           25,
           1,
           100,
-          "The share of deleted records at which a segment is rewritten. A lower value frees space earlier and copies more.");
+          "The share of deleted records at which a segment is rewritten, once such records make up 10% of the store. A lower value frees space earlier and copies more.");
   public static final Setting<Integer> CLEANER_BYTES_PER_SECOND =
       Setting.ofInt(
           "log.cleaner.io.max.bytes.per.second",

@@ -71,7 +71,12 @@ class LauncherReportsTest {
   @Test
   void runsNodesWithoutReducedAllocationMerges() throws Exception {
     try (var cluster = TemporaryCluster.start(1, 1, Map.of())) {
-      assertThat(ProcessHandle.of(cluster.getNode(1).pid()).orElseThrow().info().arguments().orElseThrow())
+      assertThat(
+              ProcessHandle.of(cluster.getNode(1).pid())
+                  .orElseThrow()
+                  .info()
+                  .arguments()
+                  .orElseThrow())
           .contains("-XX:-ReduceAllocationMerges");
     }
   }

@@ -41,7 +41,7 @@ final class ConfigReferenceCommand implements Runnable {
         <!-- Generated: bin/quorumlog config-reference > docs/configuration.md -->
 
         A node reads a UTF-8 properties file (`--config`), and `--set KEY=VALUE` overrides single keys. A key has
-        Kafka's name where it has Kafka's meaning. Only `partition.recovery.wait.ms` can weaken durability.
+        Kafka's name where it has Kafka's meaning. No key turns syncing off. Only `partition.recovery.wait.ms`, and fewer copies through `min.insync.replicas` or a replication factor, weaken durability.
         [topics.md](topics.md) has the keys of topics, and [security.md](security.md#quotas-and-limits) what exceeding a limit does.
 
         `quorumlog broker --config FILE --check` lists each key of a file as applied, ignored or refused, with the reason
