@@ -6,12 +6,15 @@
 
 **Cause.** Requests before version 10 name their topics, and the coordinator's image can lag behind the client's.
 
-**Fix.** OffsetFetch first waits for current metadata. A consumer fetches before it commits, and a later coordinator has applied at least as much metadata, so that covers its commits.
-A commit that creates or lowers an offset also waits before its response, and gets a retriable error if its topic is gone.
+**First fix.** OffsetFetch, and a commit that creates or lowers an offset, wait for current metadata. That left out commits that raise an offset. It also failed for all three whenever
+the lag exceeded `metadata.response.max.wait.ms`, because groups must work without controllers. It remains for an active controller of an earlier release.
 
-Still open: a commit by name that exceeds the old topic's offset, with no OffsetFetch since the recreation. Checking every commit would double the active controller's load at 8,000 groups,
-and delay all commits during a controller failover.
+**Fix.** The controllers reserve a deleted name until every unfenced broker has reported that it has applied the deletion and all fencings (`DeletedTopicNames`). Making every commit wait
+for the controllers was rejected: it would stop all groups during a controller failover, to protect a rare operation.
 
-**Cost.** One shared request to the controller for these requests, and up to `metadata.response.max.wait.ms` during a failover.
+Still open: a fenced coordinator that is cut off, with its whole ISR, from every node that knows. That is the [impossible case](fenced-leader-of-recreated-topic.md) of a partition's leader.
+A controller that knows the deletion only from a snapshot waits only for the brokers that are alive, since it would otherwise refuse all names while most brokers are down.
 
-**Test.** `OffsetLifecycleTest`, the three cases on a recreation that has not arrived.
+**Cost.** A creation just after the deletion of its name waits for a heartbeat and a check, 100 ms each, or until a silent broker is fenced. While most brokers are unreachable, it times out.
+
+**Test.** `TopicRecreationTest`, whose last case is expected to fail, and `OffsetLifecycleTest`.

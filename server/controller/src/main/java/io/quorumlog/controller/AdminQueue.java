@@ -6,6 +6,7 @@ import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ final class AdminQueue {
   private final EventLoop loop;
   private final DecisionPipeline pipeline;
   private final AdminOperations operations;
+  private final DeletedTopicNames deletedNames;
   private final ReplicaAnswers answers;
   private final int capacity;
   private final ArrayDeque<QueuedRequest> requests = new ArrayDeque<>();
@@ -38,12 +40,14 @@ final class AdminQueue {
       EventLoop loop,
       DecisionPipeline pipeline,
       AdminOperations operations,
+      DeletedTopicNames deletedNames,
       ReplicaAnswers answers,
       int capacity) {
     this.answers = answers;
     this.loop = loop;
     this.pipeline = pipeline;
     this.operations = operations;
+    this.deletedNames = deletedNames;
     this.capacity = capacity;
   }
 
@@ -97,6 +101,11 @@ final class AdminQueue {
       return new Decision<>(List.of(), new ControllerResponse.AdminResult(firstResponse));
     }
     try {
+      if (deletedNames.createsReservedName(
+          image, AdminRequest.CODEC.decodeFromBytes(administer.request()))) {
+        // The broker repeats the request until its timeout.
+        return new Decision<>(List.of(), new ControllerResponse.Unavailable());
+      }
       Decision<byte[]> decision = operations.decideRequest(image, answers, administer.request());
       List<MetadataRecord> records = new ArrayList<>(decision.records());
       if (!records.isEmpty()) {

@@ -17,5 +17,6 @@ record ControllerContext(
     MetadataView committed,
     PartitionTracker tracker,
     LivenessMonitor liveness,
+    DeletedTopicNames deletedNames,
     LoadReports loadReports,
     AdminOperations adminOperations) {}

@@ -114,6 +114,7 @@ public final class ControllerNode implements Node {
             loader,
             new PartitionTracker(),
             liveness,
+            new DeletedTopicNames(loop, loader, liveness),
             loadReports,
             adminOperations);
 
@@ -207,6 +208,7 @@ public final class ControllerNode implements Node {
     context.tracker().applyDelta(delta, context.loop().getNanos());
     context.adminOperations().applyDelta(delta, context.loop().getNanos());
     context.liveness().handleDelta(delta);
+    context.deletedNames().applyDelta(delta);
     balancer.setImage(delta.image());
 
     if (leadership != null) {

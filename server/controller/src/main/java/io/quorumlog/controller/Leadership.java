@@ -67,6 +67,7 @@ final class Leadership {
             context.loop(),
             pipeline,
             context.adminOperations(),
+            context.deletedNames(),
             recovery,
             context.config().adminQueueSize());
     pipeline.appendRecords(

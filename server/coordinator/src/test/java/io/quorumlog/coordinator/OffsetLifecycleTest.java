@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OffsetLifecycleTest {
   private final CoordinatorFixture fixture =
@@ -61,17 +60,6 @@ class OffsetLifecycleTest {
     assertThat(member.commitOffset(0, 3)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     assertThat(member.commitOffset(0, 3)).isEqualTo(Errors.NONE);
     assertThat(member.readOffset(0)).isEqualTo(3);
-  }
-
-  @Test
-  @ExpectedToFail("a commit that raises an offset does not wait for the controllers")
-  void keepsRaisingCommitToTopicWhoseRecreationHasNotArrived() {
-    member.maxVersion = 9;
-    member.commitOffset(0, 42);
-    recreateTopicAtNextCatchUp();
-
-    Errors error = member.commitOffset(0, 50);
-    assertThat(member.readOffset(0)).isEqualTo(error == Errors.NONE ? 50 : -1);
   }
 
   private void recreateTopicAtNextCatchUp() {

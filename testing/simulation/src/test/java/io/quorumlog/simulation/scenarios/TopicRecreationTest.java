@@ -1,0 +1,163 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.coordinator.partition.GroupRouter;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.simulation.client.AdminRequests;
+import io.quorumlog.simulation.client.OffsetRequests;
+import io.quorumlog.simulation.client.Outcome;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A topic is deleted and created again while a broker receives no metadata. */
+class TopicRecreationTest {
+  private static final String GROUP_ID = "group";
+  private static final int MAX_CREATION_ATTEMPT_COUNT = 10;
+
+  private Scenario scenario;
+  private int coordinatorId;
+  private AdminRequests admin;
+
+  @BeforeEach
+  void startReplicatedCluster() {
+    startCluster(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3, 50})
+  void keepsAcknowledgedCommitToNewTopic(long offset) {
+    cutFromControllers(coordinatorId);
+    deleteTopic();
+    createTopicWithRetries();
+
+    assertCommitIsKeptOrRefused(offset);
+  }
+
+  @Test
+  void keepsAcknowledgedCommitIfAnotherControllerCreatesTheTopic() {
+    cutFromControllers(coordinatorId);
+    deleteTopic();
+    var controller = scenario.waitForActiveController();
+    controller.getMachine().crash();
+    createTopicWithRetries();
+    scenario.startNode(controller);
+
+    assertCommitIsKeptOrRefused(50);
+  }
+
+  @Test
+  void returnsNoOffsetOfOldTopic() {
+    cutFromControllers(coordinatorId);
+    deleteTopic();
+    createTopicWithRetries();
+
+    Outcome<Long> outcome = readOffset(coordinatorId);
+    assertThat(outcome.isSuccess() ? outcome.getResult() : -1).isEqualTo(-1);
+  }
+
+  @Test
+  void delaysOnlyTheDeletedName() {
+    cutFromControllers(coordinatorId);
+    deleteTopic();
+
+    assertThat(createTopic("other")).isEqualTo(Errors.NONE);
+    assertThat(createTopic("orders")).isEqualTo(Errors.REQUEST_TIMED_OUT);
+  }
+
+  @Test
+  void createsTopicAtFirstAttemptWhileAFencedBrokerIsDown() {
+    scenario.crashAndFence(coordinatorId);
+    deleteTopic();
+
+    assertThat(createTopic("orders")).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  @ExpectedToFail("the coordinator observes the same as in an outage of all other nodes")
+  void keepsAcknowledgedCommitWhenNoReachableNodeKnowsTheFencing() {
+    startCluster(1);
+    cutFromControllers(coordinatorId);
+    IntStream.rangeClosed(1, 5)
+        .filter(brokerId -> brokerId != coordinatorId)
+        .forEach(brokerId -> scenario.cutLink(coordinatorId, brokerId));
+    deleteTopic();
+    createTopicWithRetries();
+
+    assertCommitIsKeptOrRefused(50);
+  }
+
+  private void startCluster(int offsetsReplicaCount) {
+    scenario =
+        new Scenario(
+            Scenario.createBuilder()
+                .setting("offsets.topic.replication.factor", offsetsReplicaCount));
+    // The checkers identify a topic by its name.
+    scenario.cluster.stopCheckingHistory();
+    coordinatorId = getCoordinatorId();
+    admin = new AdminRequests(scenario.client, coordinatorId == 5 ? 4 : 5);
+    assertThat(commitOffset(42).error()).isEqualTo(Errors.NONE);
+  }
+
+  private void assertCommitIsKeptOrRefused(long offset) {
+    boolean isAcknowledged = commitOffset(offset).isSuccess();
+    scenario.network.heal();
+    scenario.waitUntilConverged();
+
+    assertThat(readOffset(getCoordinatorId()).getResult()).isEqualTo(isAcknowledged ? offset : -1);
+  }
+
+  private int getCoordinatorId() {
+    TopicImage topic =
+        Objects.requireNonNull(scenario.cluster.getImage().getTopic(TopicImage.OFFSETS_TOPIC_NAME));
+    return topic.getLeaderId(
+        GroupRouter.computePartitionIndex(GROUP_ID, topic.getPartitionCount()));
+  }
+
+  private Outcome<Long> commitOffset(long offset) {
+    var requests = new OffsetRequests(scenario.client, coordinatorId);
+    return scenario.callClient(
+        callback -> requests.commitOffset(GROUP_ID, scenario.partition, offset, callback));
+  }
+
+  private Outcome<Long> readOffset(int brokerId) {
+    var requests = new OffsetRequests(scenario.client, brokerId);
+    return scenario.callClient(
+        callback -> requests.readCommittedOffset(GROUP_ID, scenario.partition, callback));
+  }
+
+  private void cutFromControllers(int brokerId) {
+    scenario.network.partition(
+        List.of(scenario.getMachine(brokerId)), scenario.getControllerMachines());
+  }
+
+  private void deleteTopic() {
+    Outcome<String> outcome =
+        scenario.callClient(callback -> admin.deleteTopic("orders", callback));
+    assertThat(outcome.error()).isEqualTo(Errors.NONE);
+  }
+
+  private void createTopicWithRetries() {
+    Errors error = Errors.REQUEST_TIMED_OUT;
+    for (int attempt = 0;
+        attempt < MAX_CREATION_ATTEMPT_COUNT && error == Errors.REQUEST_TIMED_OUT;
+        attempt++) {
+      error = createTopic("orders");
+    }
+    assertThat(error).isEqualTo(Errors.NONE);
+  }
+
+  private Errors createTopic(String name) {
+    var topic =
+        new CreatableTopic().setName(name).setNumPartitions(1).setReplicationFactor((short) 3);
+    return scenario.<String>callClient(callback -> admin.createTopic(topic, callback)).error();
+  }
+}
