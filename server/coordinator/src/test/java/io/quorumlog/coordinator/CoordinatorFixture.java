@@ -16,6 +16,7 @@ import io.quorumlog.metadata.MetadataRecord.NewPartition;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.protocol.Authorizer;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;
@@ -69,6 +70,9 @@ final class CoordinatorFixture {
 
   /** Each resolution of a subscription by pattern looks up its owner's rights. */
   int accessLookupCount;
+
+  /** The rights of those owners. Any other than the default turns the enforcement of ACLs on. */
+  Access patternAccess = Access.UNRESTRICTED;
 
   CoordinatorFixture() {
     this(1, Map.of());
@@ -141,9 +145,17 @@ final class CoordinatorFixture {
               action.run();
             },
             new SingleReplica(replica),
-            (_, _) -> {
-              accessLookupCount++;
-              return Access.UNRESTRICTED;
+            new Authorizer() {
+              @Override
+              public Access getAccess(String principal, String host) {
+                accessLookupCount++;
+                return patternAccess;
+              }
+
+              @Override
+              public boolean enforcesAcls() {
+                return !patternAccess.equals(Access.UNRESTRICTED);
+              }
             }));
     return replica;
   }

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorumlog.coordinator.state.ConsumerMembership;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.PartitionSet;
+import io.quorumlog.protocol.Access;
 import java.util.List;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +58,36 @@ class SubscriptionPatternTest {
     var response = member.startHeartbeat().waitForResponse();
     assertThat(response.errorCode()).isEqualTo(Errors.INVALID_REGULAR_EXPRESSION.code());
     assertThat(response.errorMessage()).contains("limit of");
+  }
+
+  @Test
+  void revokesHiddenTopicsOnceAReloadEnforcesAcls() {
+    member.topicNames = List.of();
+    member.topicRegex = ".*";
+    sendHeartbeatsForFiveSeconds();
+    assertThat(member.countPartitions()).isEqualTo(CoordinatorFixture.PARTITION_COUNT);
+
+    fixture.patternAccess =
+        new Access() {
+          @Override
+          public boolean isAllowed(AclOperation operation, ResourceType resourceType, String name) {
+            return false;
+          }
+
+          @Override
+          public boolean isAllowedOnAnyTopic(AclOperation operation) {
+            return false;
+          }
+        };
+    sendHeartbeatsForFiveSeconds();
+    assertThat(member.countPartitions()).isZero();
+  }
+
+  private void sendHeartbeatsForFiveSeconds() {
+    for (int count = 0; count < 5; count++) {
+      assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+      fixture.runForMillis(1000);
+    }
   }
 
   @Test

@@ -78,6 +78,7 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
   }
 
   /** May be called on any thread. */
+  @Override
   public boolean enforcesAcls() {
     return policy.enforcesAcls;
   }

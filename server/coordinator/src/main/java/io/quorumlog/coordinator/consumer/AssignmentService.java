@@ -78,9 +78,12 @@ public final class AssignmentService {
     metadata.addListener(this::handleMetadataDelta);
   }
 
-  /** Returns a number that changes when topics are created, extended or deleted, or ACLs change. */
+  /**
+   * Returns a number that changes when topics are created, extended or deleted, or when ACLs change
+   * or start to be enforced.
+   */
   long getTopicsVersion() {
-    return topicsVersion;
+    return topicsVersion + (authorizer.enforcesAcls() ? 1 : 0);
   }
 
   GroupMemory getMemory() {
@@ -151,7 +154,7 @@ public final class AssignmentService {
       Supplier<Result> computation,
       Consumer<Result> callback) {
     ClusterImage image = metadata.getImage();
-    long version = topicsVersion;
+    long version = getTopicsVersion();
     background
         .worker()
         .<Optional<Result>>computeResult(
