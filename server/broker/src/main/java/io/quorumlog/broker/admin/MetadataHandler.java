@@ -86,7 +86,12 @@ final class MetadataHandler {
   }
 
   void handleRequest(MetadataRequestData request, RequestContext context) {
-    if (isProducerRefresh(request, context)) {
+    boolean namesOnlyExistingTopics = namesOnlyExistingTopics(request);
+    if (namesOnlyExistingTopics) {
+      // It creates no topic, so later requests can share its wait for current metadata.
+      context.allowPipelining();
+    }
+    if (namesOnlyExistingTopics && namesWrittenTopic(request, context)) {
       refreshBarrier.waitForLeaders(
           () ->
               context.runContained(
@@ -102,20 +107,17 @@ final class MetadataHandler {
     }
   }
 
-  /** Returns whether all requested topics exist, and the client has written to one of them. */
-  private boolean isProducerRefresh(MetadataRequestData request, RequestContext context) {
-    if (request.topics() == null) {
-      return false;
-    }
-    boolean hasWrittenTopic = false;
-    for (MetadataRequestTopic requested : request.topics()) {
-      TopicImage topic = findTopic(view.getImage(), requested);
-      if (topic == null) {
-        return false;
-      }
-      hasWrittenTopic |= context.getProducerProfile().hasWrittenTopic(topic.getId());
-    }
-    return hasWrittenTopic;
+  private boolean namesOnlyExistingTopics(MetadataRequestData request) {
+    return request.topics() != null
+        && request.topics().stream().allMatch(topic -> findTopic(view.getImage(), topic) != null);
+  }
+
+  /** Returns whether the client has written to one of the requested topics. */
+  private boolean namesWrittenTopic(MetadataRequestData request, RequestContext context) {
+    return request.topics().stream()
+        .map(requested -> findTopic(view.getImage(), requested))
+        .anyMatch(
+            topic -> topic != null && context.getProducerProfile().hasWrittenTopic(topic.getId()));
   }
 
   private void answerRequest(MetadataRequestData request, RequestContext context, boolean current) {

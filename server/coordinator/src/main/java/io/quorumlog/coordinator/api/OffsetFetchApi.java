@@ -52,6 +52,7 @@ public final class OffsetFetchApi {
   }
 
   public void fetchOffsets(OffsetFetchRequestData request, RequestContext context) {
+    context.allowPipelining();
     metadataBarrier.runWithCurrentMetadata(
         () -> context.runContained(() -> readOffsets(request, context)));
   }
