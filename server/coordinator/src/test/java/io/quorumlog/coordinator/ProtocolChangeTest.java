@@ -69,6 +69,23 @@ class ProtocolChangeTest {
   }
 
   @Test
+  void rebalanceDoesNotWaitForStaticMemberThatHasReturnedWithTheOtherProtocol() {
+    classicMembers.addAll(
+        List.of(new ClassicConsumer(fixture, false), new ClassicConsumer(fixture, false)));
+    classicMembers.getLast().client.instanceId = "instance";
+    convergeGroup();
+    classicMembers.set(1, new ClassicConsumer(fixture, false));
+    runSteps(5);
+    ConsumerClient successor = new ConsumerClient(fixture, "successor");
+    successor.instanceId = "instance";
+    consumerMembers.add(successor);
+
+    runSteps(20);
+    assertThat(successor.countPartitions()).isEqualTo(2);
+    assertThat(streamOwnedIndexes()).hasSize(CoordinatorFixture.PARTITION_COUNT);
+  }
+
+  @Test
   void removesSilentClassicMemberAfterItsOwnSessionTimeout() {
     classicMembers.add(new ClassicConsumer(fixture, false));
     convergeGroup();
@@ -138,13 +155,17 @@ class ProtocolChangeTest {
 
   /** Runs for longer than a rebalance timeout, after which members that never joined are gone. */
   private void convergeGroup() {
-    for (int round = 0; round < 150; round++) {
+    runSteps(150);
+    assertThat(streamOwnedIndexes()).hasSize(CoordinatorFixture.PARTITION_COUNT);
+  }
+
+  private void runSteps(int roundCount) {
+    for (int round = 0; round < roundCount; round++) {
       classicMembers.forEach(ClassicConsumer::takeStep);
       consumerMembers.forEach(ConsumerClient::sendHeartbeat);
       assertThat(streamOwnedIndexes()).doesNotHaveDuplicates();
       fixture.runForMillis(200);
     }
-    assertThat(streamOwnedIndexes()).hasSize(CoordinatorFixture.PARTITION_COUNT);
   }
 
   private Stream<Integer> streamOwnedIndexes() {

@@ -127,6 +127,7 @@ public final class ConsumerGroupApis {
     if (!router.admitMember(groupId, request.memberId(), request.instanceId())) {
       throw GroupMemory.EXHAUSTED.exception("the coordinator has no memory for further members");
     }
+    shard.removeRebalancingPredecessor(groupId, request.instanceId());
     return shard.openConsumerGroup(groupId);
   }
 

@@ -7,6 +7,7 @@ import io.quorumlog.coordinator.group.MemberSessions;
 import io.quorumlog.coordinator.state.ClassicMembership;
 import io.quorumlog.coordinator.state.ClassicMembership.Phase;
 import io.quorumlog.coordinator.state.ClassicMembership.Profile;
+import io.quorumlog.coordinator.state.ConsumerMembership;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.HeapSizes;
 import io.quorumlog.coordinator.state.TopicOffsets;
@@ -115,6 +116,13 @@ public final class ClassicGroup extends Group implements ClassicProtocolHandler 
       rebalance.removeMembers(
           List.copyOf(leavingMembers), "left", error -> callback.accept(error, memberErrors));
     }
+  }
+
+  /** Returns whether the members are consumers, and a rebalance is in progress. */
+  public boolean isRebalancingConsumers() {
+    return hasMembers()
+        && rebalance.getPhase() != Phase.STABLE
+        && rebalance.getProtocolType().equals(ConsumerMembership.PROTOCOL_TYPE);
   }
 
   public ClassicMembership captureMembership() {

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -150,6 +151,20 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups {
     return existing instanceof ClassicGroup || (existing != null && existing.hasMembers())
         ? existing
         : replaceGroup(ClassicGroup.createEmpty(groupId, this, getGeneration(groupId)));
+  }
+
+  /**
+   * Removes the static member that a consumer with {@code instanceId} replaces, if its classic
+   * group is rebalancing. The consumer waits for that rebalance, which would wait for its
+   * predecessor.
+   */
+  public void removeRebalancingPredecessor(String groupId, @Nullable String instanceId) {
+    if (instanceId != null
+        && getGroup(groupId) instanceof ClassicGroup classic
+        && classic.isRebalancingConsumers()) {
+      classic.leaveGroup(
+          List.of(new MemberIdentity().setGroupInstanceId(instanceId)), (_, _) -> {});
+    }
   }
 
   /**
