@@ -82,7 +82,7 @@ public final class GroupCoordinator {
     var batches = new BatchRunner(background.slices(), new ResponseWorker(loop, "group-response"));
     var discovery = new FindCoordinatorApi(metadata, replicas, batches);
     var classic = new ClassicGroupApis(router, batches, environment.groupLimits());
-    var consumer = new ConsumerGroupApis(router, batches);
+    var consumer = new ConsumerGroupApis(router, batches, environment.groupLimits());
     var commits =
         new OffsetCommitApi(
             router,

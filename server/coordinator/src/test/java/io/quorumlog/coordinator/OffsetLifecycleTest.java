@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OffsetLifecycleTest {
   private final CoordinatorFixture fixture =
@@ -173,6 +175,27 @@ class OffsetLifecycleTest {
     assertThat(waitForCommit(commit)).isEqualTo(Errors.NONE);
     assertThat(fixture.simulator.getEventCount("coordinator.offsets_expired")).isPositive();
     assertThat(administrator.readOffset(0)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10000, NONE", "58000, NOT_COORDINATOR"})
+  void newLeaderBelowMinIsrServesOffsetUnlessUndecidedRecordsExpireIt(
+      int ageMillis, Errors expectedError) {
+    administrator.commitOffset(0, 42);
+    fixture.runForMillis(ageMillis);
+    fixture.partition.setStalled(true);
+    fixture.runForMillis(4000);
+    assertThat(fixture.partition.getUncommittedCount()).isGreaterThan(1);
+    fixture.changeLeader(fixture.partition.getUncommittedCount());
+    fixture.runForMillis(10);
+    // The first request starts the read of the undecided records.
+    administrator.fetchOffset(0);
+    fixture.runForMillis(100);
+
+    assertThat(administrator.fetchOffset(0).error()).isEqualTo(expectedError);
+    fixture.partition.setStalled(false);
+    fixture.runForMillis(10);
+    assertThat(administrator.readOffset(0)).isEqualTo(expectedError == Errors.NONE ? 42 : -1);
   }
 
   @Test

@@ -105,6 +105,20 @@ class StaticMembershipTest {
     assertThat(follower.sendHeartbeat()).isEqualTo(Errors.NONE);
   }
 
+  @Test
+  void removesStaticMemberThatStopsBeforeItsSyncAfterAFailover() {
+    leader.startJoin();
+    follower.joinGroup();
+    leader.finishJoin();
+    fixture.failOver();
+    leader.startSync().waitForResponse();
+    assertThat(leader.describeGroup().members()).hasSize(2);
+
+    assertThat(leader.sendHeartbeatsFor(GroupClient.SESSION_TIMEOUT_MILLIS + 1000))
+        .isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    assertThat(leader.describeGroup().members()).hasSize(1);
+  }
+
   private GroupClient createStaticClient(String instanceId) {
     GroupClient client = new GroupClient(fixture, "group");
     client.instanceId = instanceId;

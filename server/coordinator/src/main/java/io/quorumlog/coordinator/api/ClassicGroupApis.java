@@ -71,7 +71,19 @@ public final class ClassicGroupApis {
   }
 
   public void handleHeartbeat(HeartbeatRequestData request, RequestContext context) {
-    router.runGroupChange(request.groupId(), () -> applyHeartbeat(request, context));
+    if (request.groupId().isEmpty() || router.findShard(request.groupId()) != null) {
+      router.runGroupChange(request.groupId(), () -> applyHeartbeat(request, context));
+      return;
+    }
+    router.<HeartbeatResponseData>answerStableHeartbeat(
+        request.groupId(),
+        membership ->
+            membership instanceof ClassicMembership classic
+                    && classic.hasStableMember(request.memberId(), request.generationId())
+                ? new HeartbeatResponseData()
+                : null,
+        error -> new HeartbeatResponseData().setErrorCode(error.code()),
+        context.containFailures(context::sendResponse));
   }
 
   private void applyHeartbeat(HeartbeatRequestData request, RequestContext context) {

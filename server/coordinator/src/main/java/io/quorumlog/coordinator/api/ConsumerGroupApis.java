@@ -2,6 +2,7 @@ package io.quorumlog.coordinator.api;
 
 import io.quorumlog.coordinator.consumer.ConsumerGroup;
 import io.quorumlog.coordinator.consumer.ConsumerMessages;
+import io.quorumlog.coordinator.group.GroupLimits;
 import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.group.GroupSummary;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
@@ -11,6 +12,7 @@ import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.RequestContext;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.ApiException;
@@ -34,12 +36,14 @@ public final class ConsumerGroupApis {
 
   private final GroupRouter router;
   private final BatchRunner batches;
+  private final GroupLimits limits;
 
   /** The results of the work on a heartbeat that does not depend on its group. */
   private record PreparedHeartbeat(
       @Nullable ConsumerGroupHeartbeatResponseData refusal, @Nullable PartitionSet owned) {}
 
-  public ConsumerGroupApis(GroupRouter router, BatchRunner batches) {
+  public ConsumerGroupApis(GroupRouter router, BatchRunner batches, GroupLimits limits) {
+    this.limits = limits;
     this.router = router;
     this.batches = batches;
   }
@@ -89,32 +93,38 @@ public final class ConsumerGroupApis {
       ConsumerGroupHeartbeatRequestData request,
       @Nullable PartitionSet owned,
       RequestContext context) {
+    Consumer<ConsumerGroupHeartbeatResponseData> responder =
+        response ->
+            batches
+                .worker()
+                .sendSizedResponse(
+                    context, ConsumerMessages.countEntries(response), () -> response);
+    CoordinatorShard shard = router.findShard(request.groupId());
+    if (shard == null) {
+      router.<ConsumerGroupHeartbeatResponseData>answerStableHeartbeat(
+          request.groupId(),
+          membership ->
+              ConsumerMessages.createStableResponse(
+                  membership, request, context, limits.consumerHeartbeatInterval()),
+          error -> ConsumerMessages.createError(error, error.message()),
+          context.containFailures(responder));
+      return;
+    }
     ConsumerGroup group;
     try {
-      group = openGroup(request);
+      group = openGroup(shard, request);
     } catch (ApiException e) {
       context.sendResponse(
           ConsumerMessages.createError(Errors.forException(e), String.valueOf(e.getMessage())));
       return;
     }
-    group.handleHeartbeat(
-        request,
-        owned,
-        context,
-        response ->
-            batches
-                .worker()
-                .sendSizedResponse(
-                    context, ConsumerMessages.countEntries(response), () -> response));
+    group.handleHeartbeat(request, owned, context, responder);
   }
 
   /** Throws the {@link ApiException} that refuses the request. */
-  private ConsumerGroup openGroup(ConsumerGroupHeartbeatRequestData request) {
+  private ConsumerGroup openGroup(
+      CoordinatorShard shard, ConsumerGroupHeartbeatRequestData request) {
     String groupId = request.groupId();
-    CoordinatorShard shard = router.findShard(groupId);
-    if (shard == null) {
-      throw router.getRoutingError(groupId).exception();
-    }
     if (request.memberEpoch() != ConsumerMessages.JOIN_EPOCH) {
       if (shard.getGroup(groupId) instanceof ConsumerGroup group) {
         return group;

@@ -1,15 +1,18 @@
 package io.quorumlog.coordinator.consumer;
 
+import io.quorumlog.coordinator.state.ConsumerMembership;
 import io.quorumlog.coordinator.state.ConsumerMembership.Member;
 import io.quorumlog.coordinator.state.ConsumerMembership.Profile;
 import io.quorumlog.coordinator.state.ConsumerMembership.RegexOwner;
 import io.quorumlog.coordinator.state.ConsumerMembership.Subscription;
+import io.quorumlog.coordinator.state.Membership;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.ClientAddresses;
 import io.quorumlog.protocol.KafkaUuids;
 import io.quorumlog.protocol.RequestContext;
+import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -201,5 +204,38 @@ public final class ConsumerMessages {
           }
         });
     return assignment;
+  }
+
+  /** A member sends all its fields when it joins, and after a request that had no response. */
+  static boolean isFullRequest(ConsumerGroupHeartbeatRequestData request) {
+    return request.rebalanceTimeoutMs() >= 0;
+  }
+
+  /**
+   * Returns the response to a heartbeat that changes nothing in {@code membership}, and null for
+   * any other.
+   */
+  public static @Nullable ConsumerGroupHeartbeatResponseData createStableResponse(
+      Membership membership,
+      ConsumerGroupHeartbeatRequestData request,
+      RequestContext context,
+      Duration heartbeatInterval) {
+    Member member =
+        membership instanceof ConsumerMembership consumers
+            ? consumers.findMember(request.memberId())
+            : null;
+    if (member == null
+        || request.memberEpoch() <= JOIN_EPOCH
+        || request.memberEpoch() != membership.generation()
+        || !Reconciliation.isConverged(member, membership.generation())
+        || !updateProfile(member.profile(), request, context).equals(member.profile())) {
+      return null;
+    }
+    return new ConsumerGroupHeartbeatResponseData()
+        .setMemberId(member.memberId())
+        .setMemberEpoch(request.memberEpoch())
+        .setHeartbeatIntervalMs(Math.toIntExact(heartbeatInterval.toMillis()))
+        .setAssignment(
+            isFullRequest(request) ? createAssignment(member.progress().assigned()) : null);
   }
 }

@@ -43,15 +43,58 @@ public final class UndecidedRecords {
 
   /** Returns true until all records have been read, which this call starts or resumes. */
   public boolean mayChangeOffsets(String groupId, GroupStore store) {
-    readNextSlice();
-    return stopped
-        || readOffset < endOffset
-        || recordsByGroup.getOrDefault(groupId, List.of()).stream()
-            .anyMatch(record -> mayChangeOffsets(record, store.getGroup(groupId)));
+    List<GroupRecord> records = findRecords(groupId);
+    if (records == null) {
+      return true;
+    }
+    StoredGroup group = store.getGroup(groupId);
+    long maxAgeMillis =
+        group == null ? 0 : group.getAgesMillis().values().stream().reduce(0L, Math::max);
+    for (GroupRecord record : records) {
+      if (record instanceof GroupRecord.AgeOffsets aging) {
+        maxAgeMillis += aging.elapsedMillis();
+        if (maxAgeMillis >= aging.retentionMillis()) {
+          return true;
+        }
+      } else if (mayChangeOffsets(record, group)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Like {@link #mayChangeOffsets(String, GroupStore)}, for the members of a group that has some.
+   */
+  public boolean mayChangeMembership(String groupId) {
+    List<GroupRecord> records = findRecords(groupId);
+    return records == null || !records.stream().allMatch(UndecidedRecords::keepsMembership);
   }
 
   public void stopReading() {
     stopped = true;
+  }
+
+  /** Returns null until all records have been read. */
+  private @Nullable List<GroupRecord> findRecords(String groupId) {
+    readNextSlice();
+    return stopped || readOffset < endOffset
+        ? null
+        : recordsByGroup.getOrDefault(groupId, List.of());
+  }
+
+  private static boolean keepsMembership(GroupRecord record) {
+    return switch (record) {
+      case GroupRecord.CommitOffsets _,
+          GroupRecord.CommitOffsetsWithRetention _,
+          GroupRecord.DeleteOffsetsV2 _,
+          GroupRecord.DeleteTopics _,
+          GroupRecord.AgeOffsets _,
+          GroupRecord.ResetAges _,
+          GroupRecord.SetSilences _ ->
+          true;
+      default -> false;
+    };
   }
 
   private static boolean mayChangeOffsets(GroupRecord record, @Nullable StoredGroup group) {

@@ -5,8 +5,8 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * The committed state of an offsets partition, on a leader that knows the acknowledged offsets of
- * the group that it was found for.
+ * The committed state of an offsets partition, on a leader that knows the acknowledged offsets, or
+ * membership, of the group that it was found for.
  */
 public interface CommittedGroups {
   GroupStore getStore();

@@ -6,6 +6,8 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Timing;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.state.HeapSizes;
+import io.quorumlog.coordinator.state.Membership;
+import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.TopicImage;
@@ -16,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,12 +69,37 @@ public final class GroupRouter {
    * than {@link #findShard}.
    */
   public @Nullable CommittedGroups findCommittedGroups(String groupId) {
-    OffsetsPartition partition =
-        offsetsTopic == null
-            ? null
-            : partitionsByIndex.get(
-                computePartitionIndex(groupId, offsetsTopic.getPartitionCount()));
+    OffsetsPartition partition = findPartition(groupId);
     return partition == null ? null : partition.findCommittedGroups(groupId);
+  }
+
+  /**
+   * Answers a heartbeat from the committed membership while {@link #findShard} finds nothing. Below
+   * the min ISR that lasts, and librdkafka stops reading after a session timeout of errors.
+   *
+   * @param responseFactory returns null unless the member may continue without any change
+   */
+  public <R> void answerStableHeartbeat(
+      String groupId,
+      Function<Membership, @Nullable R> responseFactory,
+      Function<Errors, R> errorFactory,
+      Consumer<R> callback) {
+    OffsetsPartition partition = findPartition(groupId);
+    CommittedGroups groups = partition == null ? null : partition.findCommittedMembership(groupId);
+    StoredGroup group = groups == null ? null : groups.getStore().getGroup(groupId);
+    R response = group == null ? null : responseFactory.apply(group.getMembership());
+    if (groups == null || response == null) {
+      callback.accept(errorFactory.apply(getRoutingError(groupId)));
+    } else {
+      groups.confirmLeadership(
+          error -> callback.accept(error == Errors.NONE ? response : errorFactory.apply(error)));
+    }
+  }
+
+  private @Nullable OffsetsPartition findPartition(String groupId) {
+    return offsetsTopic == null
+        ? null
+        : partitionsByIndex.get(computePartitionIndex(groupId, offsetsTopic.getPartitionCount()));
   }
 
   /** Returns null if {@link #findShard} or {@link CoordinatorShard#getGroup} does. */

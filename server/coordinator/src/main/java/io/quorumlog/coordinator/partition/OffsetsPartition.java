@@ -9,6 +9,7 @@ import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.ReadableLog;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -70,9 +71,23 @@ final class OffsetsPartition implements Replica.Listener {
    * below the min ISR.
    */
   @Nullable CommittedGroups findCommittedGroups(String groupId) {
-    if (shard != null) {
-      return shard;
-    }
+    return shard != null
+        ? shard
+        : findStoreView((undecided, store) -> undecided.mayChangeOffsets(groupId, store));
+  }
+
+  /**
+   * Returns null unless this replica leads without a shard, and knows the last membership of {@code
+   * groupId} that a member can have been told.
+   */
+  @Nullable CommittedGroups findCommittedMembership(String groupId) {
+    return shard != null
+        ? null
+        : findStoreView((undecided, _) -> undecided.mayChangeMembership(groupId));
+  }
+
+  private @Nullable StoreView findStoreView(
+      BiPredicate<UndecidedRecords, GroupStore> mayBeOutdated) {
     GroupStore store = reader.getStore();
     if (store == null
         || !replica.isLeader()
@@ -85,7 +100,7 @@ final class OffsetsPartition implements Replica.Listener {
             new UndecidedRecords(
                 environment.background().logWorker(), replica.getLog(), reader.getAppliedOffset());
       }
-      if (undecidedRecords.mayChangeOffsets(groupId, store)) {
+      if (mayBeOutdated.test(undecidedRecords, store)) {
         return null;
       }
     }

@@ -76,6 +76,13 @@ public record ClassicMembership(
     return members.stream().map(Member::memberId).collect(Collectors.toSet());
   }
 
+  /** Returns whether the group is stable in {@code generationId}, and has {@code memberId}. */
+  public boolean hasStableMember(String memberId, int generationId) {
+    return phase == Phase.STABLE
+        && generation == generationId
+        && members.stream().anyMatch(member -> member.memberId().equals(memberId));
+  }
+
   /** Returns the membership after all members but {@code remaining} were removed. */
   ClassicMembership retainMembers(List<Member> remaining) {
     return new ClassicMembership(

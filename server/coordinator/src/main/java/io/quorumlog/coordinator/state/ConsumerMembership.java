@@ -101,7 +101,7 @@ public record ConsumerMembership(int generation, List<Member> members) implement
         change.groupEpoch(), Collections.unmodifiableList(changedMembers));
   }
 
-  @Nullable Member findMember(String memberId) {
+  public @Nullable Member findMember(String memberId) {
     int index = findIndex(members, memberId);
     return index < 0 ? null : members.get(index);
   }
