@@ -33,6 +33,40 @@ class PartitionOwnershipTest {
     assertThat(successor.countPartitions()).isEqualTo(CoordinatorFixture.PARTITION_COUNT / 2);
   }
 
+  /** A consumer reports new partitions only after its assignment callback has returned. */
+  @Test
+  void passesOnNoPartitionThatItsOwnerIsStillAdopting() {
+    ConsumerClient first = new ConsumerClient(fixture, "first");
+    ConsumerClient second = new ConsumerClient(fixture, "second");
+    first.sendHeartbeat();
+    PartitionSet adopted = first.owned;
+    second.sendHeartbeat();
+    fixture.failOver();
+
+    first.owned = PartitionSet.EMPTY;
+    first.startHeartbeat().waitForResponse();
+    second.sendHeartbeat();
+    assertThat(second.countPartitions()).isZero();
+
+    first.owned = adopted;
+    ConsumerClient.convergeGroup(List.of(first, second));
+    assertThat(List.of(first.countPartitions(), second.countPartitions())).containsOnly(3L);
+  }
+
+  @Test
+  void passesOnPartitionsThatTheirOwnerNeverReports() {
+    ConsumerClient first = new ConsumerClient(fixture, "first");
+    ConsumerClient second = new ConsumerClient(fixture, "second");
+    first.sendHeartbeat();
+    second.sendHeartbeat();
+
+    first.owned = PartitionSet.EMPTY;
+    first.startHeartbeat().waitForResponse();
+    first.startHeartbeat().waitForResponse();
+    second.sendHeartbeat();
+    assertThat(second.countPartitions()).isEqualTo(3);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void rebalancesAfterStaticMemberCrashedDuringARevocation(boolean changesCoordinator) {

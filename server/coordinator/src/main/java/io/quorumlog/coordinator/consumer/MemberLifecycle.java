@@ -18,8 +18,10 @@ import io.quorumlog.coordinator.state.HeapSizes;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.protocol.RequestContext;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -45,6 +47,9 @@ final class MemberLifecycle {
   private final LongConsumer deadlineScheduler;
   private final AssignmentHolds holds;
   private final Map<String, Long> revocationDeadlinesNanos = new HashMap<>();
+
+  /** The members whose last heartbeat got their assignment again, in place of a revocation. */
+  private final Set<String> adoptingMemberIds = new HashSet<>();
 
   /** Whether a member may have been removed since the last join. */
   private boolean wasRemoved = true;
@@ -92,6 +97,7 @@ final class MemberLifecycle {
     roster.removeMember(member);
     target.handleRemoval(member);
     wasRemoved = true;
+    adoptingMemberIds.remove(member.memberId());
     sessions.removeSession(member.memberId());
     holds.removeHold(member.memberId());
     revocationDeadlinesNanos.remove(member.memberId());
@@ -252,6 +258,11 @@ final class MemberLifecycle {
     boolean isHeld =
         holds.continueHold(memberId, owned != null, host.getLoop().getNanos())
             && previous.progress().revoking().isEmpty();
+    // Only once in a row, because a member may be unable to adopt a partition.
+    if (!adoptingMemberIds.remove(memberId) && mayBeAdoptingPartitions(previous, request, owned)) {
+      adoptingMemberIds.add(memberId);
+      isHeld = true;
+    }
     Progress progress =
         isHeld
             ? previous.progress()
@@ -272,14 +283,27 @@ final class MemberLifecycle {
             .setMemberId(memberId)
             .setMemberEpoch(progress.memberEpoch())
             .setHeartbeatIntervalMs((int) intervalMillis);
-    // A member sends all its fields when it joins, and after a request that had no response.
-    boolean isFullRequest = request.rebalanceTimeoutMs() >= 0;
-    if (isFullRequest
+    if (ConsumerMessages.isFullRequest(request)
         || request.memberEpoch() != progress.memberEpoch()
         || !progress.assigned().equals(previous.progress().assigned())) {
       response.setAssignment(ConsumerMessages.createAssignment(progress.assigned()));
     }
     return response;
+  }
+
+  /**
+   * Returns whether {@code owned} omits partitions that the member may have received and must give
+   * up. It reports new partitions only after its assignment callback, so they cannot be passed on.
+   * Nor can they be revoked before it is sure to know them, since it would never report that.
+   */
+  private static boolean mayBeAdoptingPartitions(
+      Member member, ConsumerGroupHeartbeatRequestData request, @Nullable PartitionSet owned) {
+    Progress progress = member.progress();
+    return owned != null
+        && ConsumerMessages.isFullRequest(request)
+        && request.memberEpoch() == progress.memberEpoch()
+        && progress.revoking().isEmpty()
+        && !progress.assigned().subtract(member.target()).subtract(owned).isEmpty();
   }
 
   private boolean gainsPartitionWithoutOffset(
