@@ -84,7 +84,7 @@ The cost of the accounting per request has not been measured.
   consumers too; smaller responses under pressure would be better.
 - OffsetFetch answers a repeated group or partition each time, so its response can be far larger than its request.
 - The guard admits up to 300 million probes for a request with 20,000 keys, because consecutive integer keys need that many.
-- Node-to-node frames have no checksum of their own. A changed frame that still decodes is believed, apart from record batches.
+- A changed node-to-node frame with a recomputed [checksum](bugs/node-frames-without-checksum.md) is believed if it still decodes.
 
 ## The targets
 

@@ -8,6 +8,7 @@ import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.Service;
 import io.quorumlog.runtime.system.ClusterSecret;
+import io.quorumlog.runtime.system.FrameChecksum;
 import io.quorumlog.runtime.system.Handshake;
 import io.quorumlog.runtime.system.NetworkSecurity;
 import io.quorumlog.runtime.system.SystemRuntime;
@@ -72,10 +73,11 @@ final class SocketTarget implements Target {
     ByteBuf stream = Unpooled.buffer();
     for (int frameCount = input.readIndex(6); frameCount > 0; frameCount--) {
       int sizeBytes = input.readIndex(input.readOneIn(8) ? 40_000 : 20);
+      int startIndex = stream.writeInt(sizeBytes + FrameChecksum.SIZE_BYTES).writerIndex();
       stream
-          .writeInt(sizeBytes)
           .writeBytes(input.readBytes(Math.min(sizeBytes, 20)))
           .writeZero(Math.max(0, sizeBytes - 20));
+      FrameChecksum.appendChecksum(stream, startIndex);
     }
     byte[] frames = ByteBufUtil.getBytes(stream);
     try (Socket socket = new Socket(LOOPBACK_HOST, port)) {

@@ -17,6 +17,7 @@ final class FrameReader {
 
   private final ByteBufAllocator allocator;
   private final int maxFrameBytes;
+  private final boolean hasChecksums;
 
   /** The unconsumed bytes, or null if there are none. */
   private @Nullable ByteBuf buffer;
@@ -29,9 +30,10 @@ final class FrameReader {
   /** A peer that has sent a frame of this size gets as much memory for its next one at once. */
   private int lastFrameBytes;
 
-  FrameReader(ByteBufAllocator allocator, int maxFrameBytes) {
+  FrameReader(ByteBufAllocator allocator, int maxFrameBytes, boolean hasChecksums) {
     this.allocator = allocator;
     this.maxFrameBytes = maxFrameBytes;
+    this.hasChecksums = hasChecksums;
   }
 
   /**
@@ -101,7 +103,11 @@ final class FrameReader {
     lastFrameBytes = frameBytes;
     int frameEndIndex = frames.readerIndex() + frameBytes;
     int writerIndex = frames.writerIndex();
-    handler.handleFrame(frames.writerIndex(frameEndIndex));
+    frames.writerIndex(frameEndIndex);
+    if (hasChecksums) {
+      FrameChecksum.removeChecksum(frames);
+    }
+    handler.handleFrame(frames);
     frames.setIndex(frameEndIndex, writerIndex);
   }
 

@@ -75,7 +75,8 @@ final class SystemConnection implements Connection {
     this.isClient = isClient;
     this.loop = loop;
     this.remoteHost = remoteHost;
-    this.reader = new FrameReader(loop.getAllocator(), maxFrameBytes);
+    this.reader =
+        new FrameReader(loop.getAllocator(), maxFrameBytes, /* hasChecksums= */ !isClient);
   }
 
   static void configureChannel(Channel channel, SystemEventLoop loop) {
@@ -191,6 +192,9 @@ final class SystemConnection implements Connection {
       buffer.writerIndex(lengthIndex);
       throw e;
     }
+    if (!isClient) {
+      FrameChecksum.appendChecksum(buffer, lengthIndex + Integer.BYTES);
+    }
     buffer.setInt(lengthIndex, buffer.writerIndex() - lengthIndex - Integer.BYTES);
     if (buffer.readableBytes() > MAX_OUTPUT_BYTES) {
       if (channel != null && !channel.isMoving() && sharedFrame == null) {
@@ -214,7 +218,10 @@ final class SystemConnection implements Connection {
     }
     ByteBuf start = output != null ? output : loop.getAllocator().directBuffer(Integer.BYTES);
     output = null;
-    sharedFrame = new SharedFrame(ByteBufUtil.getBytes(start.writeInt(frameBytes)), parts);
+    start.writeInt(isClient ? frameBytes : frameBytes + FrameChecksum.SIZE_BYTES);
+    sharedFrame =
+        new SharedFrame(
+            ByteBufUtil.getBytes(start), isClient ? parts : FrameChecksum.copyWithChecksum(parts));
     start.release();
     writable = false;
     loop.scheduleSharedChunk(this::writeSharedChunk, false);

@@ -6,11 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.ConnectionHandler.CloseReason;
 import io.quorumlog.runtime.Service;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -88,7 +89,8 @@ class NodeAuthenticationTest {
     try (Socket socket = connect(server)) {
       recordedProof = handshake.computeConnectorProof(sendRequest(socket, handshake));
       sendProofAndFrame(socket, recordedProof);
-      assertThat(new DataInputStream(socket.getInputStream()).readInt()).isZero();
+      assertThat(socket.getInputStream().readNBytes(encodeEmptyFrame().length))
+          .isEqualTo(encodeEmptyFrame());
     }
     try (Socket replay = connect(server);
         Socket reflection = connect(server)) {
@@ -219,7 +221,13 @@ class NodeAuthenticationTest {
     return socket.getInputStream().readNBytes(Handshake.RESPONSE_BYTES);
   }
 
+  private static byte[] encodeEmptyFrame() {
+    return SystemRuntimeTest.encodeNodeFrame(new byte[0]);
+  }
+
   private static void sendProofAndFrame(Socket socket, byte[] proof) throws IOException {
-    socket.getOutputStream().write(Arrays.copyOf(proof, proof.length + Integer.BYTES));
+    socket
+        .getOutputStream()
+        .write(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(proof, encodeEmptyFrame())));
   }
 }

@@ -12,7 +12,6 @@ import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Network;
 import io.quorumlog.runtime.Service;
-import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -20,12 +19,16 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -185,22 +188,60 @@ class SystemRuntimeTest {
     Endpoint endpoint = findFreeEndpoint();
     try (SystemRuntime runtime = startEchoServer(endpoint, transport);
         Socket socket = connect(endpoint)) {
-      Handshake handshake =
-          Handshake.createRequest(
-              runtime.getSecurity().getSecrets().getFirst(),
-              runtime.getSecureRandom(),
-              Service.RAFT,
-              /* nodeId= */ 1,
-              endpoint,
-              (InetSocketAddress) socket.getRemoteSocketAddress());
-      socket.getOutputStream().write(handshake.getRequest());
-      byte[] response = socket.getInputStream().readNBytes(Handshake.RESPONSE_BYTES);
-      assertThat(handshake.isAuthenticResponse(response)).isTrue();
-      for (byte value : handshake.computeConnectorProof(response)) {
-        socket.getOutputStream().write(value);
+      sendHandshakeInPieces(runtime, endpoint, socket);
+      byte[] frame = encodeNodeFrame(new byte[0]);
+      socket.getOutputStream().write(frame);
+      assertThat(socket.getInputStream().readNBytes(frame.length)).isEqualTo(frame);
+    }
+  }
+
+  @Test
+  void closesNodeConnectionInsteadOfDeliveringChangedFrame() throws IOException {
+    Endpoint endpoint = findFreeEndpoint();
+    byte[] frame = encodeNodeFrame(new byte[] {1, 2, 3});
+    try (SystemRuntime runtime = startEchoServer(endpoint, Transport.selectFastest())) {
+      // From the last byte of the length, which becomes too short for a checksum.
+      for (int index = Integer.BYTES - 1; index < frame.length; index++) {
+        try (Socket socket = connect(endpoint)) {
+          sendHandshakeInPieces(runtime, endpoint, socket);
+          socket.getOutputStream().write(frame);
+          assertThat(socket.getInputStream().readNBytes(frame.length)).isEqualTo(frame);
+
+          byte[] changedFrame = frame.clone();
+          changedFrame[index] ^= 4;
+          socket.getOutputStream().write(changedFrame);
+
+          assertThat(socket.getInputStream().read()).as("changed index %d", index).isEqualTo(-1);
+        }
       }
-      new DataOutputStream(socket.getOutputStream()).writeInt(0);
-      assertThat(new DataInputStream(socket.getInputStream()).readInt()).isZero();
+    }
+  }
+
+  static byte[] encodeNodeFrame(byte[] payload) {
+    var checksum = new CRC32C();
+    checksum.update(payload);
+    return ByteBuffer.allocate(payload.length + 2 * Integer.BYTES)
+        .putInt(payload.length + Integer.BYTES)
+        .put(payload)
+        .putInt((int) checksum.getValue())
+        .array();
+  }
+
+  private static void sendHandshakeInPieces(SystemRuntime runtime, Endpoint endpoint, Socket socket)
+      throws IOException {
+    Handshake handshake =
+        Handshake.createRequest(
+            runtime.getSecurity().getSecrets().getFirst(),
+            runtime.getSecureRandom(),
+            Service.RAFT,
+            /* nodeId= */ 1,
+            endpoint,
+            (InetSocketAddress) socket.getRemoteSocketAddress());
+    socket.getOutputStream().write(handshake.getRequest());
+    byte[] response = socket.getInputStream().readNBytes(Handshake.RESPONSE_BYTES);
+    assertThat(handshake.isAuthenticResponse(response)).isTrue();
+    for (byte value : handshake.computeConnectorProof(response)) {
+      socket.getOutputStream().write(value);
     }
   }
 
