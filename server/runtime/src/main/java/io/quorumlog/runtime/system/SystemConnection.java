@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.quorumlog.common.Timing;
@@ -87,10 +86,9 @@ final class SystemConnection implements Connection {
             new FixedRecvByteBufAllocator(READ_BUFFER_BYTES)
                 .maxMessagesPerRead(MAX_READS_PER_ITERATION))
         .setWriteBufferWaterMark(WATERMARK);
-    // Netty enables TCP_NODELAY by default. Keep-alive reclaims the sockets of peers that lost
-    // power.
+    // Netty enables TCP_NODELAY by default.
     if (channel.isOpen()) {
-      channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+      Transport.enableKeepalive(channel);
     }
   }
 

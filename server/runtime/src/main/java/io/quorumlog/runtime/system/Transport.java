@@ -1,6 +1,7 @@
 package io.quorumlog.runtime.system;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -9,14 +10,17 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import jdk.net.ExtendedSocketOptions;
 
 /** The Netty transports. */
 enum Transport {
   EPOLL,
   NIO;
 
+  private static final int KEEPALIVE_IDLE_SECONDS = 10;
   private static final long MAX_UNSENT_KERNEL_BYTES = 256 << 10;
 
   /**
@@ -27,6 +31,22 @@ enum Transport {
     if (channel instanceof EpollSocketChannel socket && socket.isOpen()) {
       socket.config().setTcpNotSentLowAt(MAX_UNSENT_KERNEL_BYTES);
     }
+  }
+
+  /**
+   * Reclaims the sockets of peers that lost power, and keeps a firewall from forgetting an idle
+   * connection, such as the one on which a broker will reach the next active controller.
+   */
+  static void enableKeepalive(Channel channel) {
+    if (channel instanceof EpollSocketChannel socket) {
+      socket.config().setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS);
+    } else {
+      channel
+          .config()
+          .setOption(
+              NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_IDLE_SECONDS);
+    }
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
   }
 
   static Transport selectFastest() {

@@ -217,6 +217,41 @@ class SystemRuntimeTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("listTransports")
+  void schedulesKeepaliveOfIdleNodeConnectionWithinTenSeconds(Transport transport)
+      throws IOException {
+    assumeTrue(Files.exists(Path.of("/proc/net/tcp")));
+    Endpoint endpoint = findFreeEndpoint();
+    try (SystemRuntime runtime = startEchoServer(endpoint, transport);
+        Socket socket = connect(endpoint)) {
+      sendHandshakeInPieces(runtime, endpoint, socket);
+
+      long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+      List<Duration> delays = List.of();
+      while (delays.isEmpty() && System.nanoTime() < deadlineNanos) {
+        delays = readKeepaliveDelays(endpoint.port());
+      }
+
+      assertThat(delays).isNotEmpty();
+      assertThat(delays.getFirst()).isLessThanOrEqualTo(Duration.ofSeconds(10));
+    }
+  }
+
+  /** Returns the remaining time of each keep-alive timer, which proc(5) lists as timer type 2. */
+  private static List<Duration> readKeepaliveDelays(int localPort) throws IOException {
+    List<Duration> delays = new ArrayList<>();
+    for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
+      for (String line : Files.exists(table) ? Files.readAllLines(table) : List.<String>of()) {
+        String[] columns = line.trim().split(" +", -1);
+        if (columns[1].endsWith(":%04X".formatted(localPort)) && columns[5].startsWith("02:")) {
+          delays.add(Duration.ofMillis(10 * Long.parseLong(columns[5].substring(3), 16)));
+        }
+      }
+    }
+    return delays;
+  }
+
   static byte[] encodeNodeFrame(byte[] payload) {
     var checksum = new CRC32C();
     checksum.update(payload);
