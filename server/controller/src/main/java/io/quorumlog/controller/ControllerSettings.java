@@ -29,7 +29,7 @@ public final class ControllerSettings {
           "controller.stall.timeout.ms",
           3000,
           100,
-          "An active controller resigns if its decision thread makes no progress for this long.");
+          "An active controller resigns if its decision thread makes no progress for this long, or has work and uses no CPU time for a sixth of it.");
 
   public static final Setting<Duration> FAILBACK_DELAY =
       Setting.ofMillis(

@@ -34,6 +34,7 @@ public final class SimulatedEventLoop implements EventLoop, Network {
   private boolean awake;
 
   private long busyUntilNanos;
+  private long blockedUntilNanos;
 
   SimulatedEventLoop(SimulatedProcess process, RandomGenerator random) {
     this.process = process;
@@ -127,6 +128,17 @@ public final class SimulatedEventLoop implements EventLoop, Network {
   /** Delays the next iteration until {@code durationNanos} from now. */
   void stallFor(long durationNanos) {
     busyUntilNanos = queue.getNanos() + durationNanos;
+  }
+
+  void blockThread(long durationNanos) {
+    stallFor(durationNanos);
+    blockedUntilNanos = busyUntilNanos;
+  }
+
+  /** CPU time is not simulated, except that it is a positive constant in a blocked thread. */
+  @Override
+  public long getCpuNanos() {
+    return queue.getNanos() < blockedUntilNanos ? blockedUntilNanos : 0;
   }
 
   /** Schedules an iteration. Safe to call from the code of any process. */

@@ -209,8 +209,17 @@ public final class SimulatedMachine {
    * Keeps the event loop {@code loopName} busy for {@code duration}, while the other threads run.
    */
   public void stallEventLoop(String loopName, Duration duration) {
-    SimulatedEventLoop loop = Objects.requireNonNull(process).eventLoops.get(loopName);
-    Objects.requireNonNull(loop, loopName).stallFor(duration.toNanos());
+    getEventLoop(loopName).stallFor(duration.toNanos());
+  }
+
+  /** Like {@link #stallEventLoop}, but the thread uses no CPU time, as in a deadlock. */
+  public void blockEventLoop(String loopName, Duration duration) {
+    getEventLoop(loopName).blockThread(duration.toNanos());
+  }
+
+  private SimulatedEventLoop getEventLoop(String loopName) {
+    return Objects.requireNonNull(
+        Objects.requireNonNull(process).eventLoops.get(loopName), loopName);
   }
 
   @Override

@@ -8,6 +8,11 @@ import io.quorumlog.runtime.PauseAwareClock;
  * loop, so such a controller would otherwise stay the leader and decide nothing.
  */
 final class LoopWatchdog {
+  /**
+   * A thread that uses no CPU time is not merely busy, so its timeout is this many times shorter.
+   */
+  private static final int BLOCKED_TIMEOUT_DIVISOR = 6;
+
   private final EventLoop loop;
   private final EventLoop watchedLoop;
   private final PauseAwareClock clock;
@@ -15,6 +20,8 @@ final class LoopWatchdog {
   private volatile boolean hasProgressed;
   private boolean probePending;
   private long timeoutStartNanos;
+  private long lastCpuNanos;
+  private long lastRunningNanos;
 
   LoopWatchdog(EventLoop loop, EventLoop watchedLoop, PauseAwareClock clock, long timeoutNanos) {
     this.loop = loop;
@@ -33,7 +40,7 @@ final class LoopWatchdog {
 
   /**
    * Probes the watched loop, and returns true once for each {@code timeoutNanos} in which it has
-   * not answered. A pause of the whole process does not count.
+   * not answered, or sooner if its thread is blocked. A pause of the whole process does not count.
    */
   boolean detectStall() {
     if (!probePending) {
@@ -46,7 +53,14 @@ final class LoopWatchdog {
       hasProgressed = false;
       timeoutStartNanos = clock.getNanos();
     }
-    if (clock.getNanos() - timeoutStartNanos < timeoutNanos) {
+    long cpuNanos = watchedLoop.getCpuNanos();
+    if (cpuNanos == 0 || cpuNanos != lastCpuNanos) {
+      lastCpuNanos = cpuNanos;
+      lastRunningNanos = clock.getNanos();
+    }
+    long blockedNanos = clock.getNanos() - Math.max(timeoutStartNanos, lastRunningNanos);
+    if (clock.getNanos() - timeoutStartNanos < timeoutNanos
+        && blockedNanos < timeoutNanos / BLOCKED_TIMEOUT_DIVISOR) {
       return false;
     }
     timeoutStartNanos = clock.getNanos();

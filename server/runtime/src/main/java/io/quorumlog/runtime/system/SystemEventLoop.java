@@ -130,7 +130,7 @@ final class SystemEventLoop implements EventLoop {
 
   @Override
   public long getCpuNanos() {
-    return Math.max(0, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+    return Math.max(0, ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()));
   }
 
   @Override

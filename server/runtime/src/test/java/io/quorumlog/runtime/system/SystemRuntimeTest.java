@@ -280,6 +280,33 @@ class SystemRuntimeTest {
     }
   }
 
+  @Test
+  @Timeout(60)
+  void reportsCpuTimeOfLoopToAnotherThread() throws Exception {
+    try (SystemRuntime runtime = startEchoServer(findFreeEndpoint(), Transport.NIO)) {
+      EventLoop loop = runtime.createEventLoop("watched");
+      var thread = new CompletableFuture<Thread>();
+      var release = new CompletableFuture<Boolean>();
+      loop.execute(
+          () -> {
+            thread.complete(Thread.currentThread());
+            release.join();
+          });
+      runtime.startLoops();
+      long blockedCpuNanos;
+      do {
+        blockedCpuNanos = loop.getCpuNanos();
+        Thread.sleep(20);
+      } while (thread.get().getState() != Thread.State.WAITING
+          || loop.getCpuNanos() != blockedCpuNanos);
+
+      release.complete(true);
+      CompletableFuture.runAsync(() -> {}, loop).join();
+
+      assertThat(blockedCpuNanos).isPositive().isLessThanOrEqualTo(loop.getCpuNanos());
+    }
+  }
+
   private SystemRuntime open(Endpoint endpoint, Transport transport) {
     return SystemRuntime.open(
         directory,

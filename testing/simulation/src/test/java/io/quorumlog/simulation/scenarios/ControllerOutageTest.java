@@ -14,6 +14,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the cluster does while the active controller, or a majority of controllers, is lost. */
 class ControllerOutageTest {
@@ -26,6 +27,7 @@ class ControllerOutageTest {
     PAUSE,
     ISOLATION,
     STALLED_RAFT_LOOP,
+    BLOCKED_CONTROLLER_LOOP,
     POWER_LOSS_WITH_STANDBY,
     /** The remaining majority has two unverified voters. */
     POWER_LOSS_WITH_STANDBY_AFTER_TWO_RESTARTS
@@ -43,6 +45,8 @@ class ControllerOutageTest {
       case PAUSE -> active.getMachine().pause();
       case ISOLATION -> scenario.cluster.isolateNode(active);
       case STALLED_RAFT_LOOP -> active.getMachine().stallEventLoop("raft", Duration.ofSeconds(10));
+      case BLOCKED_CONTROLLER_LOOP ->
+          active.getMachine().blockEventLoop("controller", Duration.ofSeconds(10));
       case POWER_LOSS_WITH_STANDBY ->
           List.of(active, standbys.getFirst()).forEach(node -> node.getMachine().losePower());
       case POWER_LOSS_WITH_STANDBY_AFTER_TWO_RESTARTS -> {
@@ -72,6 +76,20 @@ class ControllerOutageTest {
 
     scenario.simulator.waitUntil(
         "broker 1 is fenced", Duration.ofSeconds(4), () -> scenario.cluster.isFenced(1));
+  }
+
+  @Test
+  @ExpectedToFail("an endless computation looks like a long one, which a successor would repeat")
+  void acknowledgesChangeWithinOneSecondOfEndlessComputation() {
+    scenario
+        .waitForActiveController()
+        .getMachine()
+        .stallEventLoop("controller", Duration.ofHours(1));
+
+    var creation = startTopicCreation("after");
+    scenario.runForMillis(1000);
+
+    assertThat(creation.isDone()).isTrue();
   }
 
   @Test
