@@ -103,7 +103,11 @@ final class FencingRule {
       return describeSilence(silenceNanos, "and it was shutting down or has a successor");
     }
     if (!fleet.reachesMostBrokers()) {
-      return null;
+      // Without a controller, the broker cannot remove that peer from an ISR, so its writes wait.
+      return silenceNanos >= fleet.maxSessionTimeoutNanos()
+              && isMissedByAnyPeer(broker, fleet.maxSessionTimeoutNanos())
+          ? describeSilence(silenceNanos, "and one of its peers cannot reach it")
+          : null;
     }
     if (peerBalance == 0) {
       return describeSilence(silenceNanos, "while most brokers are alive");
@@ -127,6 +131,15 @@ final class FencingRule {
       }
     }
     return balance;
+  }
+
+  private static boolean isMissedByAnyPeer(BrokerReports broker, long timeoutNanos) {
+    for (Observation peer : broker.peers()) {
+      if (peer.status() != Status.ALIVE && peer.silenceNanos() >= timeoutNanos) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static int countStatus(List<Observation> observations, Status status) {

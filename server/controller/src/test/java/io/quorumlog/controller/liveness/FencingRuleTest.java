@@ -29,6 +29,9 @@ class FencingRuleTest {
     "one silence is too short, S900 S900 S299,  S900,       false, true,  false",
     "dead half of the fleet,           S300 S300 S300,   S400 S400,  false, false, true",
     "controllers are cut off,          S9000 S9000 S9000, '',        false, false, false",
+    "half of the fleet is cut off,     S9000 S9000 S9000, A0 A0,     false, false, false",
+    "and a peer misses it briefly,     S9000 S9000 S9000, A0 S2999,  false, false, false",
+    "and a peer misses it too long,    S9000 S9000 S9000, A0 A0 S3000, false, false, true",
     "peers contradict,                 S2999 S2999 S2999, A0 A0 S900, false, true, false",
     "peers contradict for too long,    S3000 S3000 S3000, A0 A0,     false, true,  true",
   })

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Links between brokers and some of the controllers fail, and stay down. */
 class PartialCutTest {
@@ -129,6 +130,42 @@ class PartialCutTest {
 
     waitUntilWritable(Duration.ofMillis(450));
     assertThat(scenario.getEventCount("controller.broker_fenced")).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void replacesLeaderThatLosesFollowerWhileHalfOfBrokersReachNoController(Cut cut) {
+    cutHalfOfBrokersFromControllers(cut);
+
+    cutLinks(cut, listBrokers(1), listBrokers(2));
+
+    waitUntilWritable(Duration.ofSeconds(4));
+    assertThat(scenario.getState().leaderId()).isIn(2, 3);
+    assertThat(scenario.getEventCount("controller.broker_fenced")).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("every live peer reaches the leader, which cannot learn of its smaller ISR")
+  void replacesLeaderWhoseFourthReplicaCrashesWhileHalfOfBrokersReachNoController() {
+    var partition = scenario.cluster.createPartition("payments", List.of(1, 2, 3, 4));
+    cutHalfOfBrokersFromControllers(Cut.DROP);
+
+    scenario.crashAndFence(4);
+    scenario.runForMillis(10_000);
+
+    assertThat(scenario.cluster.getLeaderId(partition)).isIn(2, 3);
+  }
+
+  /** Each has a live peer, without which a rejected connection would count as a crash. */
+  private void cutHalfOfBrokersFromControllers(Cut cut) {
+    scenario.cluster.createPartition("shared", List.of(7, 8, 9, 10, 11, 12));
+    scenario.runForMillis(1000);
+    cutLinks(cut, scenario.getControllerMachines(), listBrokers(1, 8, 9, 10, 11, 12));
+    for (String value : Scenario.createValues("before", 10)) {
+      scenario.runForMillis(500);
+      scenario.produceValues(value);
+    }
+    assertNobodyWasFenced();
   }
 
   private void cutLinks(Cut cut, List<SimulatedMachine> left, List<SimulatedMachine> right) {
