@@ -26,6 +26,7 @@ final class HeartbeatLink implements ConnectionHandler {
   private long closeNanos;
   private long dueNanos;
   private long roundTripNanos;
+  private long minRoundTripNanos = Long.MAX_VALUE;
 
   /** When the oldest unanswered heartbeat was sent, or 0. */
   private long unansweredSinceNanos;
@@ -98,6 +99,11 @@ final class HeartbeatLink implements ConnectionHandler {
     return status;
   }
 
+  /** Returns the shortest round trip time on any connection, or {@link Long#MAX_VALUE}. */
+  long getMinRoundTripNanos() {
+    return minRoundTripNanos;
+  }
+
   /** Returns the round trip time of the latest answered heartbeat, or 0. */
   long getRoundTripNanos() {
     return roundTripNanos;
@@ -128,6 +134,8 @@ final class HeartbeatLink implements ConnectionHandler {
     if (status.heartbeatSendNanos() != 0) {
       // The first answer has also waited for the connection's handshake.
       roundTripNanos = isFirstStatus ? 0 : lastResponseNanos - status.heartbeatSendNanos();
+      minRoundTripNanos =
+          Math.min(minRoundTripNanos, lastResponseNanos - status.heartbeatSendNanos());
     }
     statusListener.accept(this, status);
   }

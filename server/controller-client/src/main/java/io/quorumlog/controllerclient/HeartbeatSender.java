@@ -169,15 +169,20 @@ final class HeartbeatSender {
   /**
    * Returns the shortest round trip to a controller, so that a slow controller does not make this
    * broker slow. With less than a majority connected the two cannot be told apart, and it is 0.
+   * While the nearest controller is down, the additional distance to the next one is deducted.
    */
   private long getRoundTripNanos() {
     long roundTripNanos = isMajorityConnected() ? Long.MAX_VALUE : 0;
+    long nearestNanos = Long.MAX_VALUE;
+    long nearestConnectedNanos = Long.MAX_VALUE;
     for (HeartbeatLink link : links) {
+      nearestNanos = Math.min(nearestNanos, link.getMinRoundTripNanos());
       if (link.getStatus() != null) {
         roundTripNanos = Math.min(roundTripNanos, link.getRoundTripNanos());
+        nearestConnectedNanos = Math.min(nearestConnectedNanos, link.getMinRoundTripNanos());
       }
     }
-    return roundTripNanos;
+    return Math.max(0, roundTripNanos - (nearestConnectedNanos - nearestNanos));
   }
 
   private Heartbeat createHeartbeat(boolean isSparse) {

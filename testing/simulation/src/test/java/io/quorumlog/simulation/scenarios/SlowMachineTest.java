@@ -3,7 +3,11 @@ package io.quorumlog.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulation.ClusterNode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,6 +76,29 @@ class SlowMachineTest {
 
     assertThat(scenario.getEventCount("controller.broker_slow")).isZero();
     assertThat(scenario.getState()).isEqualTo(initialState);
+  }
+
+  /** One controller is near broker 1, and another one is near the other brokers. */
+  @Test
+  void ignoresCrashOfNearestControllerButDetectsLaterSlowness() {
+    ClusterNode active = scenario.waitForActiveController();
+    List<SimulatedMachine> standbys = new ArrayList<>(scenario.getControllerMachines());
+    standbys.remove(active.getMachine());
+    active.getMachine().setSendDelay(Duration.ofMillis(60));
+    standbys.subList(2, 4).forEach(machine -> machine.setSendDelay(Duration.ofMillis(60)));
+    scenario.network.partition(List.of(standbys.get(1)), List.of(scenario.getMachine(1)));
+    scenario.crashAndFence(1);
+    expectedFencingCount = 1;
+    scenario.startBrokers(1);
+    scenario.runForMillis(12_000);
+
+    standbys.getFirst().crash();
+    produceForMillis(10_000);
+    assertThat(scenario.getEventCount("controller.broker_slow")).isZero();
+
+    setLatency(Cause.NETWORK, ADDED_LATENCY, 1);
+    produceForMillis(3000);
+    assertThat(scenario.getEventCount("controller.broker_slow")).isOne();
   }
 
   @Test
