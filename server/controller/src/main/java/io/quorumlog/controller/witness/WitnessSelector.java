@@ -81,15 +81,26 @@ public final class WitnessSelector {
         : currentIds;
   }
 
-  /** Returns all candidates if they are too few to tolerate any failure. */
+  /**
+   * Prefers a set without a stopped broker, which would count as a failure for ever. Returns all
+   * candidates if they are too few to tolerate any failure.
+   */
   private List<BrokerRegistration> selectLargestSet() {
+    List<BrokerRegistration> largest = List.of();
     for (int size = Math.min(MAX_WITNESS_COUNT, candidates.size()); size > 0; size--) {
       List<BrokerRegistration> selected = selectUpTo(size);
-      if (selected.size() == size) {
+      if (selected.size() < size) {
+        continue;
+      }
+      if (size >= MIN_DOMAIN_COUNT
+          && selected.stream().allMatch(broker -> liveIds.contains(broker.brokerId()))) {
         return selected;
       }
+      if (largest.isEmpty()) {
+        largest = selected;
+      }
     }
-    return candidates;
+    return largest.isEmpty() ? candidates : largest;
   }
 
   private List<BrokerRegistration> selectUpTo(int size) {

@@ -62,6 +62,17 @@ class WitnessSelectorTest {
     assertThat(witnessIds).isEqualTo(replacedIds);
   }
 
+  @ParameterizedTest
+  @CsvSource({"abcabc, 3", "aaaaa, 3", "abcabcabc, 6"})
+  void dropsStoppedWitnessesIfLiveBrokersFormSmallerSet(String racks, int liveCount) {
+    addBrokers(racks, 1);
+    updateWitnesses(_ -> true, "");
+
+    updateWitnesses(broker -> broker.brokerId() < liveCount, "");
+
+    assertThat(witnessIds).hasSize(liveCount).allMatch(brokerId -> brokerId < liveCount);
+  }
+
   @Test
   void concentratesInNoRackWhileRacksStopInTurn() {
     addBrokers("abc".repeat(10), 1);
