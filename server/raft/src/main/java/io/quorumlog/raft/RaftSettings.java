@@ -23,7 +23,7 @@ public final class RaftSettings {
           "controller.quorum.witness.connect.wait.ms",
           2000,
           2000,
-          "How long after its start a candidate without a majority of verified voters waits for a majority of the witnesses to connect. A running broker replaces a dead connection within 1.6 s.");
+          "How long after its start a candidate without a majority of verified voters waits for a majority of the witnesses to connect, and an empty controller for the brokers of an existing cluster. A running broker replaces a dead connection within 1.6 s.");
   public static final Setting<Duration> DISK_STALL_TIMEOUT =
       Setting.ofMillis(
           "controller.quorum.disk.stall.timeout.ms",

@@ -11,6 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When empty voters create a cluster, and when they must not. */
 class GenesisTest {
@@ -23,7 +24,7 @@ class GenesisTest {
     assertThat(isReady(quorum, quorum.voters.getLast())).isFalse();
     quorum.voters.getFirst().startProcess();
     assertThat(quorum.measureCommit())
-        .isLessThan(quorum.settings.get(RaftSettings.RECOVERY_WAIT).plusMillis(100));
+        .isLessThan(quorum.settings.get(RaftSettings.WITNESS_CONNECT_WAIT).plusMillis(100));
   }
 
   @Test
@@ -81,6 +82,63 @@ class GenesisTest {
     assertThat(quorum.voters).noneMatch(voter -> isReady(quorum, voter));
   }
 
+  /** A running observer needs up to 1.6 s to replace a connection to a machine without power. */
+  @Test
+  void createsNoSecondClusterBeforeRunningObserversHaveReconnected() {
+    var quorum = startQuorum(2, 3, 3);
+    restartEmptyBehindPartition(quorum);
+    quorum.runForMillis(1400);
+    quorum.simulator.getNetwork().heal();
+    quorum.runForMillis(5000);
+
+    assertThat(quorum.getEventCount("elected_by_genesis")).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "empty voters and an empty observer that reach nobody else look like a new cluster")
+  void createsNoSecondClusterWhileAllIntactObserversAreCutOff() {
+    var quorum = startQuorum(2, 3, 3);
+    restartEmptyBehindPartition(quorum);
+
+    quorum.runForMillis(5000);
+
+    assertThat(quorum.getEventCount("elected_by_genesis")).isEqualTo(1);
+  }
+
+  /** The data of the first cluster is protected by its id, which involves no timeout. */
+  @Test
+  void restoresAllEntriesFromObserverAfterCreationOfSecondCluster() {
+    var quorum = startQuorum(2, 3, 3);
+    quorum.commitEntries(5);
+    quorum.runForMillis(500);
+    List<SimulatedNode> intactObservers = quorum.observers.subList(0, 2);
+    restartEmptyBehindPartition(quorum);
+    quorum.runForMillis(5000);
+    quorum.simulator.allowHalts(
+        halt -> SimulatedQuorum.getMachines(intactObservers).contains(halt.machine()));
+    quorum.simulator.getNetwork().heal();
+    quorum.runForMillis(5000);
+    assertThat(quorum.simulator.getHalts())
+        .hasSize(2)
+        .allSatisfy(halt -> assertThat(halt.cause()).hasMessageContaining("belongs to cluster id"));
+
+    quorum.getNodes().forEach(node -> node.machine.crash());
+    for (SimulatedNode voter : quorum.voters) {
+      voter
+          .machine
+          .getDisk()
+          .restoreSnapshot(intactObservers.getFirst().machine.getDisk().takeSnapshot());
+      voter.checker = quorum.checker;
+      voter.startProcess();
+    }
+    intactObservers.forEach(SimulatedNode::startProcess);
+
+    quorum.commitEntries(1);
+    quorum.waitForConvergence();
+    assertThat(intactObservers).allMatch(node -> node.machine.isRunning());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3})
   void rejoinsCurrentVotersWhenEveryConfiguredOneIsWiped(int wipedObserverCount) {
@@ -98,6 +156,21 @@ class GenesisTest {
       quorum.waitForConvergence();
       assertThat(quorum.getEventCount("elected_by_genesis")).isEqualTo(1);
     }
+  }
+
+  /** Empties all voters and the last observer, and cuts the other observers off. */
+  private static void restartEmptyBehindPartition(SimulatedQuorum quorum) {
+    List<SimulatedNode> emptyNodes = new ArrayList<>(quorum.voters);
+    emptyNodes.add(quorum.observers.getLast());
+    quorum
+        .simulator
+        .getNetwork()
+        .partition(
+            SimulatedQuorum.getMachines(emptyNodes),
+            SimulatedQuorum.getMachines(quorum.observers.subList(0, 2)));
+    var checker = new SafetyChecker();
+    emptyNodes.forEach(node -> node.checker = checker);
+    restartEmpty(emptyNodes);
   }
 
   private static void restartEmpty(List<SimulatedNode> nodes) {

@@ -46,7 +46,7 @@ final class GenesisGuard {
   boolean mayVoteForGenesis() {
     return isEmpty()
         && !hasExistingCluster
-        && context.clock().getNanos() >= context.timing().recoveryWaitNanos();
+        && context.clock().getNanos() >= context.timing().witnessConnectWaitNanos();
   }
 
   boolean mayProposeGenesis() {

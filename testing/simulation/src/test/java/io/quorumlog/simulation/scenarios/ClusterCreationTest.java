@@ -2,11 +2,14 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.raft.RaftSettings;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,7 +28,9 @@ class ClusterCreationTest {
   void servesAfterStallsAroundGenesis(long seed) {
     var simulator = new Simulator(seed);
     RandomGenerator random = simulator.createRandom();
-    long delayMicros = 295_000;
+    long delayMicros =
+        new Settings(Map.of()).get(RaftSettings.WITNESS_CONNECT_WAIT).minusMillis(5).toNanos()
+            / 1000;
     for (int count = 0; count < STALL_COUNT; count++) {
       delayMicros += random.nextLong(random.nextInt(4) == 0 ? 1_000_000 : 10_000);
       simulator.schedule(Duration.ofNanos(1000 * delayMicros), () -> stallNode(simulator, random));
