@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Three voters and three witnesses. One follower lags, and the disk of the other is rolled back.
@@ -254,6 +255,60 @@ class WitnessTest {
     large.runForMillis(200);
     active.restartProcess();
     assertThat(large.measureCommit()).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void electsRestartedVotersPromptlyWhileUncommittedEntryReplacesFailedWitnesses() {
+    var large = startQuorum(1, 3, 6);
+    SimulatedNode active = large.waitForLeader();
+    active.changeWitnesses(large.observers.subList(0, 3));
+    large.commitEntries(2);
+    large.runForMillis(1000);
+    large.observers.subList(0, 3).forEach(node -> node.machine.crash());
+    large.getFollowers(active).getFirst().machine.crash();
+    active.changeWitnesses(large.observers.subList(3, 6));
+    large.runForMillis(50);
+    large.voters.forEach(node -> node.machine.crash());
+    for (SimulatedNode witness : large.observers.subList(0, 2)) {
+      witness.machine.getDisk().wipe();
+      witness.startProcess();
+    }
+
+    large.voters.forEach(SimulatedNode::startProcess);
+
+    assertThat(large.measureCommit()).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  @ExpectedToFail("the voters' disks may all be old, and a running witness needs 1.6 s to connect")
+  void electsRestartedVotersPromptlyWhileMostWitnessesAreDown() {
+    quorum.observers.subList(0, 2).forEach(node -> node.machine.crash());
+
+    quorum.voters.forEach(SimulatedNode::restartProcess);
+
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
+  }
+
+  /** The copy has the disk of a witness from before the entry, and runs at another address. */
+  @Test
+  @ExpectedToFail("a copy of an unreachable witness looks like that witness at a new address")
+  void ignoresVoteOfRestoredCopyOfWitness() {
+    SimulatedNode original = quorum.observers.getFirst();
+    var copies = new SimulatedQuorum(quorum.simulator, "copy", 1, 1, SMALL_LIMITS);
+    SimulatedNode copy = copies.observers.getFirst();
+    copy.settings = quorum.settings;
+    copy.machine.getDisk().restoreSnapshot(original.machine.getDisk().takeSnapshot());
+    lagging.machine.crash();
+    quorum.observers.get(2).machine.crash();
+    quorum.commitEntries(1);
+    quorum.getNodes().forEach(node -> node.machine.crash());
+
+    copy.startProcess();
+    quorum.observers.get(2).startProcess();
+    restartFollowersWithoutEntry();
+    quorum.runForMillis(5000);
+
+    assertThat(quorum.findLeader()).isNull();
   }
 
   @Test

@@ -40,9 +40,12 @@ final class CandidacyTiming {
         view.nowNanos() >= timing.recoveryWaitNanos()
             && (!tally.hasLongerLog()
                 || view.nowNanos() - quorumNanos >= timing.getShortTimeoutNanos());
-    // A log that names no witness may have lost that entry too.
+    // A log that names no witness may have lost that entry too. Every observer fetches the
+    // committed entries, so the newest witnesses know of a longer log as well as those they
+    // replace.
     boolean hasWaitedForObservers =
         (!rule.collectWitnessIds().isEmpty() && tally.haveWitnessesResponded(rule))
+            || tally.hasIntactMajorityResponded(rule.witnessSets().getLast())
             || view.nowNanos() >= timing.witnessConnectWaitNanos();
     return (tally.isUnanimous(rule) || hasWaitedForVoters) && hasWaitedForObservers;
   }

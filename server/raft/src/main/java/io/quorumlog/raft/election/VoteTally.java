@@ -5,6 +5,7 @@ import io.quorumlog.raft.cluster.QuorumRule;
 import io.quorumlog.raft.message.FetchMessage;
 import io.quorumlog.raft.message.VoterMessage;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -84,11 +85,13 @@ public record VoteTally(
 
   /** Returns whether most of each witness set has responded with intact disks, or all of it. */
   boolean haveWitnessesResponded(QuorumRule rule) {
-    Set<Integer> intactIds = selectWitnessIds(vote -> vote != WitnessVote.LOST_DATA);
     return rule.witnessSets().stream()
-        .allMatch(
-            ids ->
-                QuorumRule.isMajorityOf(ids, intactIds) || witnessVotes.keySet().containsAll(ids));
+        .allMatch(ids -> hasIntactMajorityResponded(ids) || witnessVotes.keySet().containsAll(ids));
+  }
+
+  boolean hasIntactMajorityResponded(List<Integer> witnessSet) {
+    return QuorumRule.isMajorityOf(
+        witnessSet, selectWitnessIds(vote -> vote != WitnessVote.LOST_DATA));
   }
 
   Set<Integer> selectWitnessIds(Predicate<WitnessVote> condition) {
