@@ -18,12 +18,14 @@ import java.util.function.Predicate;
 /**
  * Checks that a majority of controllers that is free of faults is never without an active
  * controller for more than a second. The bound holds while the faulty brokers are all in one of at
- * least three racks, or are a minority of the witnesses. While the controllers' logs name different
- * voters or witnesses, the conditions must hold for each.
+ * least three racks, or are a minority of the witnesses. If the controllers' logs have named
+ * different voters or witnesses during that second, the conditions must hold for each.
  */
 final class TakeoverMonitor {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(10);
   private static final Duration MAX_TAKEOVER_TIME = Duration.ofSeconds(1);
+
+  private record Members(List<Integer> voterIds, List<Integer> witnessIds) {}
 
   private final SimulatedCluster cluster;
   private final Simulator simulator;
@@ -36,6 +38,10 @@ final class TakeoverMonitor {
   private final Map<ClusterNode, Integer> repairedReplacementCounts = new HashMap<>();
 
   private final Set<ClusterNode> damagedNodes = new HashSet<>();
+
+  /** When each set was last the newest of a log while no controller was active. */
+  private final Map<Members, Long> lastSeenNanos = new HashMap<>();
+
   private long lastServedNanos;
   private boolean isStopped;
 
@@ -83,6 +89,10 @@ final class TakeoverMonitor {
     if (controllers.stream()
         .anyMatch(node -> node.isActiveController() && !node.getMachine().isPaused())) {
       lastServedNanos = simulator.getNanos();
+    } else {
+      for (DurableMetadataLog log : cluster.listVoterLogs()) {
+        lastSeenNanos.put(new Members(log.voterIds(), log.witnessIds()), simulator.getNanos());
+      }
     }
     long windowStartNanos = simulator.getNanos() - MAX_TAKEOVER_TIME.toNanos();
     if (lastServedNanos < windowStartNanos) {
@@ -90,8 +100,9 @@ final class TakeoverMonitor {
       nodes.stream()
           .filter(node -> lastFaultNanos.getOrDefault(node, 0L) < windowStartNanos)
           .forEach(node -> healthyIds.add(node.getId()));
-      List<DurableMetadataLog> logs = cluster.listVoterLogs();
-      if (!logs.isEmpty() && logs.stream().allMatch(log -> mustElect(log, healthyIds))) {
+      lastSeenNanos.values().removeIf(seenNanos -> seenNanos < windowStartNanos);
+      if (!lastSeenNanos.isEmpty()
+          && lastSeenNanos.keySet().stream().allMatch(members -> mustElect(members, healthyIds))) {
         throw simulator.createFailure(
             "no active controller for 1 s, although nodeIds=%s were connected"
                 .formatted(healthyIds),
@@ -101,15 +112,15 @@ final class TakeoverMonitor {
     simulator.schedule(CHECK_INTERVAL, this::checkQuorum);
   }
 
-  private boolean mustElect(DurableMetadataLog log, Set<Integer> healthyIds) {
+  private boolean mustElect(Members members, Set<Integer> healthyIds) {
     List<List<ClusterNode>> racks = cluster.getTopology().racks();
     List<ClusterNode> faultyBrokers =
         cluster.getBrokers().stream().filter(node -> !healthyIds.contains(node.getId())).toList();
-    return isMajority(log.voterIds(), healthyIds)
+    return isMajority(members.voterIds(), healthyIds)
         && (faultyBrokers.isEmpty()
             || (racks.size() >= 3
                 && racks.stream().anyMatch(rack -> rack.containsAll(faultyBrokers)))
-            || isMajority(log.witnessIds(), healthyIds));
+            || isMajority(members.witnessIds(), healthyIds));
   }
 
   private static boolean isMajority(List<Integer> memberIds, Set<Integer> healthyIds) {

@@ -1,0 +1,89 @@
+package io.quorumlog.simulation.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulated.Simulator;
+import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.kafka.common.message.AddRaftVoterRequestData;
+import org.apache.kafka.common.message.AddRaftVoterResponseData;
+import org.junit.jupiter.api.Test;
+
+class TakeoverMonitorTest {
+  @Test
+  void rejectsConnectedMajorityThatElectsNobodyWithinOneSecond() {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder()
+            .voterCount(3)
+            .setting("controller.quorum.election.timeout.ms", 1500)
+            .build();
+    new TakeoverMonitor(cluster, _ -> false).start();
+
+    listVotersActiveFirst(cluster).getFirst().pause();
+
+    assertThatThrownBy(() -> cluster.getSimulator().runFor(Duration.ofMillis(1050)))
+        .hasMessageContaining("no active controller for 1 s");
+  }
+
+  /** The other half and the added voter are a majority of a set that they learn of only later. */
+  @Test
+  void requiresNoElectionFromHalfOfVotersWhileOtherHalfAppendsAddition() {
+    SimulatedCluster cluster = SimulatedCluster.builder().voterCount(4).nonVoterCount(1).build();
+    Simulator simulator = cluster.getSimulator();
+    simulator.getNetwork().setDelay(Duration.ofMillis(20), Duration.ofMillis(21));
+    simulator.getNetwork().setMaxRetransmissionDelay(Duration.ofMillis(1));
+    List<SimulatedMachine> faultyHalf = listVotersActiveFirst(cluster).subList(0, 2);
+    List<SimulatedMachine> otherMachines = new ArrayList<>(simulator.getMachines());
+    otherMachines.removeAll(faultyHalf);
+    new TakeoverMonitor(cluster, node -> faultyHalf.contains(node.getMachine())).start();
+    requestAddition(cluster, cluster.getControllers().getLast());
+    cluster.waitUntil(
+        "the addition is appended", () -> simulator.getEventCount("raft.voter_set_appended") == 1);
+
+    simulator.getNetwork().partition(faultyHalf, otherMachines);
+    simulator.runFor(Duration.ofSeconds(3));
+    assertThat(cluster.getControllers()).noneMatch(ClusterNode::isActiveController);
+    simulator.getNetwork().heal();
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.getControllers()).anyMatch(ClusterNode::isActiveController);
+    assertThat(cluster.getVoters()).hasSize(5);
+  }
+
+  private static List<SimulatedMachine> listVotersActiveFirst(SimulatedCluster cluster) {
+    return cluster.getVoters().stream()
+        .sorted(Comparator.comparing(node -> !node.isActiveController()))
+        .map(ClusterNode::getMachine)
+        .toList();
+  }
+
+  private static void requestAddition(SimulatedCluster cluster, ClusterNode controller) {
+    var request =
+        new AddRaftVoterRequestData()
+            .setClusterId(null)
+            .setVoterId(controller.getId())
+            .setTimeoutMs(1000);
+    request
+        .listeners()
+        .add(
+            new AddRaftVoterRequestData.Listener()
+                .setName("CONTROLLER")
+                .setHost(controller.getMachine().getHost())
+                .setPort(9093));
+    cluster
+        .createClient(Duration.ofSeconds(3))
+        .sendCheckedRequest(
+            1,
+            request,
+            0,
+            AddRaftVoterResponseData.class,
+            AddRaftVoterResponseData::errorCode,
+            _ -> {});
+  }
+}
