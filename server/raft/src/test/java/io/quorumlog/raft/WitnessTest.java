@@ -198,6 +198,18 @@ class WitnessTest {
     assertThat(quorum.waitForLeader().epoch).isEqualTo(epoch);
   }
 
+  /** The followers still have open connections to the witnesses. */
+  @Test
+  void keepsLeaderThatWaitsForSlowFollowerIfWitnessesHaveJustLostPower() {
+    lagging.machine.getDisk().setSyncLatency(Duration.ofSeconds(1), Duration.ofSeconds(1));
+    quorum.observers.forEach(node -> node.machine.losePower());
+    int epoch = leader.epoch;
+
+    quorum.commitEntries(3);
+
+    assertThat(quorum.waitForLeader().epoch).isEqualTo(epoch);
+  }
+
   @Test
   void reportsVoterWithStalledDiskAsNotReady() {
     lagging.machine.getDisk().setStalled(true);

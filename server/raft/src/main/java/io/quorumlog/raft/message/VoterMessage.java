@@ -59,7 +59,8 @@ public sealed interface VoterMessage {
    *
    * @param ledEpoch the epoch that the sender leads, or 0
    * @param voters the last voter set in the sender's log; null also if it refuses the ping
-   * @param reachableIds the voters and witnesses that are connected to the sender
+   * @param reachableIds the voters that are connected to the sender, and the witnesses that answer
+   *     it while an entry waits for its commit
    */
   @WireTag(2)
   record Pong(

@@ -25,7 +25,6 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Service;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -87,7 +86,6 @@ public final class FetchServer implements CommitListener {
   private @Nullable VoterReport voters;
 
   private int transferCount;
-  private volatile Set<Integer> connectedObserverIds = Set.of();
   private LogPosition observedPosition = LogPosition.EMPTY;
 
   /** The response with the latest entries, which all observers at {@link #sharedOffset} receive. */
@@ -182,11 +180,6 @@ public final class FetchServer implements CommitListener {
         });
   }
 
-  /** Returns whether {@code observerId} of this cluster had a live connection at the last tick. */
-  public boolean isObserverConnected(int observerId) {
-    return connectedObserverIds.contains(observerId);
-  }
-
   private Session openSession(Connection connection) {
     Session session = new Session(connection);
     sessions.add(session);
@@ -212,12 +205,7 @@ public final class FetchServer implements CommitListener {
 
   private void expireSessions() {
     long nowNanos = clock.getNanos();
-    Set<Integer> observerIds = new HashSet<>();
     for (Session session : List.copyOf(sessions)) {
-      if (session.isSameCluster()
-          && nowNanos - session.lastFrameNanos < FetchProtocol.LINK.timeoutNanos()) {
-        observerIds.add(session.observerId);
-      }
       if (nowNanos - session.lastFrameNanos > FetchProtocol.SESSION_TIMEOUT_NANOS) {
         session.connection.close();
         session.removeSession();
@@ -226,7 +214,6 @@ public final class FetchServer implements CommitListener {
         session.endTransfer();
       }
     }
-    connectedObserverIds = observerIds;
     answerFetches();
   }
 

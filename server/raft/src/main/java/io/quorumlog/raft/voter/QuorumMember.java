@@ -53,6 +53,7 @@ public final class QuorumMember {
   private final GenesisGuard genesisGuard;
   private final ElectionDriver election;
   private final FetchServer fetchServer;
+  private final WitnessProbe witnessProbe;
   private final LogPublisher publisher;
 
   private final Voter.LeaderListener leaderListener;
@@ -83,6 +84,7 @@ public final class QuorumMember {
     log = context.log();
     genesisGuard = new GenesisGuard(context);
     fetchServer = new FetchServer(runtime, settings, loop, new ObserverListener());
+    witnessProbe = new WitnessProbe(context, fetchServer);
 
     publisher =
         new LogPublisher(
@@ -222,6 +224,8 @@ public final class QuorumMember {
     election.handleTick();
     if (leadership != null) {
       leadership.handleTick();
+    } else if (election.getLeaderId() != Voter.NO_LEADER) {
+      witnessProbe.handleTick();
     }
     String reason = leadership == null ? null : leadership.getHealth().findReasonToResign();
     if (reason != null) {
@@ -386,6 +390,7 @@ public final class QuorumMember {
 
     @Override
     public void handleWitnessAppend(int witnessId, FetchMessage.WitnessAppendResponse response) {
+      witnessProbe.recordResponse(witnessId, response);
       recordPeerEpoch(response.epoch());
       if (leadership != null && response.epoch() == leadership.getEpoch()) {
         leadership.handleWitnessResponse(witnessId, response);
@@ -461,7 +466,7 @@ public final class QuorumMember {
       return Stream.concat(
               context.getVoters().getIds().stream().filter(context.transport()::isConnected),
               context.getQuorumRule().collectWitnessIds().stream()
-                  .filter(fetchServer::isObserverConnected))
+                  .filter(witnessProbe::isResponding))
           .toList();
     }
 
