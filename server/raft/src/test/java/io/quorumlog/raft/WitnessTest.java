@@ -427,6 +427,32 @@ class WitnessTest {
             halt -> assertThat(halt.cause()).hasMessageContaining("lost committed metadata"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void haltsNodesThatHoldLostVoterChange(boolean isAddition) {
+    SimulatedNode holder = quorum.observers.getFirst();
+    SimulatedNode changed = isAddition ? quorum.addController() : lagging;
+    loseCommits(
+        () -> {
+          assertThat(quorum.changeVoters(changed, isAddition))
+              .isEqualTo(VoterChange.Result.COMPLETED);
+          quorum.runForMillis(500);
+        },
+        List.of(holder));
+    quorum.commitEntries(6);
+
+    List<SimulatedNode> holders = List.of(leader, holder);
+    quorum.simulator.allowHalts(halt -> getMachines(holders).contains(halt.machine()));
+    holders.forEach(SimulatedNode::startProcess);
+    quorum.runForMillis(3000);
+
+    assertThat(quorum.simulator.getHalts())
+        .hasSize(2)
+        .allSatisfy(
+            halt -> assertThat(halt.cause()).hasMessageContaining("lost committed metadata"));
+    quorum.commitEntries(1);
+  }
+
   /**
    * The former leader reaches only the observers, and its lost entries make its log the longest.
    */
@@ -447,15 +473,19 @@ class WitnessTest {
         .allMatch(node -> node.state.endOffset == quorum.checker.getCommittedEndOffset());
   }
 
-  /** Commits entries that the quorum's checker does not learn of, and rolls back both followers. */
   private void loseCommittedEntries(int entryCount, List<SimulatedNode> holders) {
+    loseCommits(() -> quorum.commitEntries(entryCount), holders);
+  }
+
+  /** Commits entries that the quorum's checker does not learn of, and rolls back both followers. */
+  private void loseCommits(Runnable commitAction, List<SimulatedNode> holders) {
     SimulatedDisk.Snapshot laggingImage = lagging.machine.getDisk().takeSnapshot();
     quorum.observers.stream()
         .filter(node -> !holders.contains(node))
         .forEach(node -> node.machine.crash());
     SafetyChecker checker = new SafetyChecker();
     Stream.concat(quorum.voters.stream(), holders.stream()).forEach(node -> node.checker = checker);
-    quorum.commitEntries(entryCount);
+    commitAction.run();
     quorum.runForMillis(200);
     quorum.getNodes().forEach(node -> node.machine.crash());
     List.of(lagging, rolledBack).forEach(node -> node.checker = quorum.checker);

@@ -199,6 +199,22 @@ public final class ControllerDirectory {
   }
 
   /**
+   * Returns whether {@code controllerId}, whose log has continued without {@code committedVoters},
+   * stands for the quorum: too few of those voters still have that set to form a majority. A former
+   * sole voter never does, since it needs no vote to lead on an old image.
+   */
+  public boolean hasQuorumLostVoters(int controllerId, VoterSet committedVoters) {
+    VoterReport report = reports.get(controllerId);
+    long possibleHolderCount =
+        committedVoters.getIds().stream()
+            .filter(voterId -> !hasReportedVersionBelow(voterId, committedVoters.version()))
+            .count();
+    return report != null
+        && report.voters().getSize() > 1
+        && possibleHolderCount < committedVoters.getMajoritySize();
+  }
+
+  /**
    * Returns the cluster that a node without one joins. A majority must report it, so that one
    * misplaced controller misleads nobody. If the configured voters have been replaced or are only
    * some of the voters, a majority of the reported ones suffices unless another controller
@@ -240,6 +256,11 @@ public final class ControllerDirectory {
           "data directory %s belongs to cluster id %s, but the controllers in controller.quorum.voters belong to cluster id %s"
               .formatted(disk.getPath(), pinnedId, majorityId));
     }
+  }
+
+  private boolean hasReportedVersionBelow(int controllerId, int version) {
+    VoterReport report = reports.get(controllerId);
+    return report != null && isOwnCluster(controllerId) && report.voters().version() < version;
   }
 
   private boolean includesConfiguredVoters(VoterSet voters) {

@@ -393,6 +393,10 @@ public final class MetadataLog {
   }
 
   public InvariantViolationException createLossException(LogPosition quorumPosition) {
+    return createLossException(quorumPosition.toString());
+  }
+
+  public InvariantViolationException createLossException(String quorumPosition) {
     return new InvariantViolationException(
         "the quorum's log at %s does not contain %s, which this node has committed: the controllers have lost committed metadata. See docs/emergencies.md before changing %s"
             .formatted(quorumPosition, entries.getPosition(commitOffset), disk.getPath()));

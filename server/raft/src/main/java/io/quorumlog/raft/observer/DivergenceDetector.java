@@ -53,7 +53,8 @@ final class DivergenceDetector {
     }
     divergedControllerIds.add(controllerId);
     if (divergedControllerIds.stream().filter(voters::containsVoter).count()
-        >= voters.getMajoritySize()) {
+            >= voters.getMajoritySize()
+        || (hasOutdatedVoters && directory.hasQuorumLostVoters(controllerId, voters))) {
       throw log.createLossException(position);
     }
   }

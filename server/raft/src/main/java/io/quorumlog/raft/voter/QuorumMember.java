@@ -316,8 +316,7 @@ public final class QuorumMember {
       return;
     }
     if (request.voterSetVersion() < log.getCommittedVoterSetVersion()) {
-      // The quorum's leader has every committed entry, so a former sole voter has elected itself.
-      context.runtime().countEvent("raft.outdated_leader_ignored");
+      handleOutdatedLeader(request.senderId(), epoch);
       return;
     }
     log.setState(log.getState().withClusterId(clusterId));
@@ -328,6 +327,19 @@ public final class QuorumMember {
     handler.accept(follower);
     election.followLeader(request.senderId(), epoch);
     publishChanges();
+  }
+
+  /**
+   * A leader has every committed entry. So this request is older than the last change of the
+   * voters, or its sender leads a former quorum on old images, or the quorum has lost that change.
+   */
+  private void handleOutdatedLeader(int leaderId, int epoch) {
+    VoterSet committedVoters = Objects.requireNonNull(log.findVoters(log.getCommitOffset()));
+    if (epoch > log.getEntries().getPosition(log.getCommitOffset()).epoch()
+        && context.directory().hasQuorumLostVoters(leaderId, committedVoters)) {
+      throw log.createLossException("epoch=" + epoch);
+    }
+    context.runtime().countEvent("raft.outdated_leader_ignored");
   }
 
   /**
