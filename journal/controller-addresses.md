@@ -46,5 +46,5 @@ alone did not help: the advertised address was stored by node id, so the new one
 
 A copy's broker whose own list names the live controllers is, to them, a second process with a used id. Its registration is refused
 while the original is unfenced. In one run with real processes, three such brokers from a copy that had been restarted four times exited with
-"node.id is in use", and the live cluster kept its epoch and its records. Until such a broker exits, its metadata connection is not told apart
-from its original's, so it could answer as that witness. A new secret for the copy excludes that too.
+"node.id is in use", and the live cluster kept its epoch and its records. Such a broker is [no witness](bugs/restored-copy-answers-as-witness.md)
+unless it registers, or advertises its original's address. A new secret for the copy excludes that too.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.raft.VoterChange.Outcome;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -88,6 +89,24 @@ class AddressChangeTest {
 
     assertUndisturbed(original, epoch);
     assertThat(original.getEventCount("controller_address_refused")).isPositive();
+  }
+
+  @Test
+  void keepsSoleVoterThatObserverOfGrownCopyDials() {
+    SimulatedQuorum original = startQuorum(1, 1, 1);
+    SimulatedQuorum copy = copyDisks(original);
+    startNodes(copy, copy.voters);
+    copy.commitEntries(5);
+    assertThat(copy.changeVoters(copy.addController(), true).outcome())
+        .isEqualTo(Outcome.COMPLETED);
+    copy.runForMillis(1000);
+    SimulatedNode observer = copy.observers.getFirst();
+
+    observer.settings = original.settings;
+    observer.restartProcess();
+    original.runForMillis(2000);
+
+    assertThat(original.measureCommit()).isLessThan(Duration.ofMillis(100));
   }
 
   /** No other node is restarted or has its configuration updated until the move has completed. */

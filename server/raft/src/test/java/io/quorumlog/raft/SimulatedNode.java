@@ -1,6 +1,7 @@
 package io.quorumlog.raft;
 
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.raft.log.QuorumState;
@@ -45,11 +46,15 @@ final class SimulatedNode {
   private int payloadCountAtStart;
 
   SimulatedNode(SimulatedQuorum quorum, int nodeId, boolean isVoter) {
+    this(quorum, nodeId, isVoter, quorum.getHost(nodeId));
+  }
+
+  SimulatedNode(SimulatedQuorum quorum, int nodeId, boolean isVoter, String host) {
     this.quorum = quorum;
     this.nodeId = nodeId;
     this.isVoter = isVoter;
     checker = quorum.checker;
-    machine = quorum.simulator.addMachine(quorum.getHost(nodeId));
+    machine = quorum.simulator.addMachine(host);
     machine.setNodeId(nodeId);
   }
 
@@ -81,7 +86,14 @@ final class SimulatedNode {
           } else {
             observer =
                 RaftObserver.start(
-                    runtime, settings == null ? quorum.settings : settings, identity, loop, state);
+                    runtime,
+                    (settings == null ? quorum.settings : settings)
+                        .withValue(
+                            NodeSettings.LISTENERS.key(),
+                            "INTERNAL://" + machine.getInternalEndpoint()),
+                    identity,
+                    loop,
+                    state);
           }
           return this;
         });

@@ -5,6 +5,7 @@ import static io.quorumlog.raft.SimulatedQuorum.getMachines;
 import static io.quorumlog.raft.SimulatedQuorum.startQuorum;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulated.SimulatedNetwork;
 import java.time.Duration;
@@ -303,12 +304,9 @@ class WitnessTest {
 
   /** The copy has the disk of a witness from before the entry, and runs at another address. */
   @Test
-  @ExpectedToFail("a copy of an unreachable witness looks like that witness at a new address")
   void ignoresVoteOfRestoredCopyOfWitness() {
     SimulatedNode original = quorum.observers.getFirst();
-    var copies = new SimulatedQuorum(quorum.simulator, "copy", 1, 1, SMALL_LIMITS);
-    SimulatedNode copy = copies.observers.getFirst();
-    copy.settings = quorum.settings;
+    var copy = new SimulatedNode(quorum, original.nodeId, false, "copy");
     copy.machine.getDisk().restoreSnapshot(original.machine.getDisk().takeSnapshot());
     lagging.machine.crash();
     quorum.observers.get(2).machine.crash();
@@ -321,6 +319,23 @@ class WitnessTest {
     quorum.runForMillis(5000);
 
     assertThat(quorum.findLeader()).isNull();
+  }
+
+  @Test
+  void countsWitnessAtNewAddressOnceItHasCaughtUp() {
+    SimulatedNode moved = quorum.observers.getFirst();
+    moved.settings =
+        quorum.settings.withValue(NodeSettings.ADVERTISED_LISTENERS.key(), "INTERNAL://moved:9192");
+    moved.restartProcess();
+    quorum.commitEntries(1);
+    quorum.runForMillis(500);
+    quorum.observers.getLast().machine.crash();
+    lagging.machine.crash();
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(100));
+
+    List.of(moved, leader).forEach(SimulatedNode::restartProcess);
+
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
   }
 
   @Test

@@ -197,9 +197,13 @@ public final class MetadataLog {
     requestWrite();
   }
 
-  /** Runs {@code task} on the log's worker. A failure halts the node, as that of a write does. */
+  /** Runs the idempotent {@code task} on the log's worker. It fails or waits as a write does. */
   public <T> void submitTask(Worker.Task<T> task, Consumer<T> onSuccess) {
-    worker.submit(task, onSuccess, runtime::halt);
+    if (waitsForDiskSpace) {
+      new DiskFullRetry(runtime, loop, worker).submitTask(task, onSuccess);
+    } else {
+      worker.submit(task, onSuccess, runtime::halt);
+    }
   }
 
   public void appendEntry(LogEntry entry) {
@@ -344,12 +348,7 @@ public final class MetadataLog {
           writer.writeBatch(batch);
           return writtenState;
         };
-    Consumer<QuorumState> onWritten = durableState -> completeWrite(durableState, callbacks);
-    if (waitsForDiskSpace) {
-      new DiskFullRetry(runtime, loop, worker).submitTask(write, onWritten);
-    } else {
-      submitTask(write, onWritten);
-    }
+    submitTask(write, durableState -> completeWrite(durableState, callbacks));
   }
 
   private LogWriter.Batch collectBatch() {

@@ -19,9 +19,11 @@ import io.quorumlog.raft.message.FetchMessage.ObserverStatus;
 import io.quorumlog.raft.message.FetchMessage.SourceStatus;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
+import java.util.Collection;
 import java.util.SortedMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +42,12 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
   private final DivergenceDetector divergence;
   private final MetadataFetcher fetcher;
   private final Witness witness;
+
+  /** The addresses to store once this process has registered, or null if the file has them. */
+  private final @Nullable WitnessAddresses unstoredAddresses;
+
+  /** Whether this process has another address than its predecessor, and has not registered yet. */
+  private boolean mayBeCopy;
 
   private boolean isJoining;
   private boolean mayLinksBeOutdated;
@@ -77,12 +85,24 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
             stateMachine,
             links,
             voterId -> isUsableSource(voterId) && !divergence.hasDiverged(voterId));
-    witness = new Witness(log);
+    witness = new Witness(log, () -> mayBeCopy);
+    Endpoint ownEndpoint =
+        NodeSettings.getAdvertisedEndpoint(settings, NodeSettings.INTERNAL_LISTENER);
+    Collection<Endpoint> controllerEndpoints = settings.get(NodeSettings.VOTERS).values();
+    WitnessAddresses storedAddresses = WitnessAddresses.readFrom(runtime.getDisk());
+    WitnessAddresses addresses = storedAddresses.withEndpoint(controllerEndpoints, ownEndpoint);
+    unstoredAddresses = addresses.equals(storedAddresses) ? null : addresses;
+    mayBeCopy = storedAddresses.hasOtherEndpoint(controllerEndpoints, ownEndpoint);
     log.setSyncListener(this::handleSync);
     loop.execute(
         () -> {
           if (pinnedId != null) {
             log.setState(log.getState().withClusterId(pinnedId));
+          }
+          if (mayBeCopy) {
+            LOG.info(
+                "This broker's address has changed to {}, so it is no witness until it has registered",
+                ownEndpoint);
           }
           log.advanceCommitOffset(log.getEntries().getEndOffset());
           handleSync();
@@ -109,9 +129,19 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
 
   @Override
   public void markCaughtUp() {
+    WitnessAddresses addresses = unstoredAddresses;
+    if (addresses != null) {
+      log.submitTask(
+          () -> {
+            WitnessAddresses.FILE.write(runtime.getDisk(), addresses);
+            return addresses;
+          },
+          _ -> {});
+    }
     // The entries replace the positions that this witness has lost, so they must be durable first.
     log.runAfterSync(
         () -> {
+          mayBeCopy = false;
           log.setState(log.getState().withWitnessRole());
           runtime.countEvent("raft.observer_caught_up");
         });
@@ -123,7 +153,8 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
         observerId,
         log.getState().clusterId(),
         log.getEntries().getEndPosition(),
-        directory.getVoters().version());
+        // The voter changes of a copy must not halt a sole voter of its original.
+        mayBeCopy ? 0 : directory.getVoters().version());
   }
 
   @Override

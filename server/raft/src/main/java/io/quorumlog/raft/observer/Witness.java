@@ -7,6 +7,7 @@ import io.quorumlog.raft.message.FetchMessage.WitnessAppendRequest;
 import io.quorumlog.raft.message.FetchMessage.WitnessAppendResponse;
 import io.quorumlog.raft.message.FetchMessage.WitnessVoteRequest;
 import io.quorumlog.raft.message.FetchMessage.WitnessVoteResponse;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -16,9 +17,12 @@ import java.util.function.Consumer;
  */
 final class Witness {
   private final MetadataLog log;
+  private final BooleanSupplier mayBeCopy;
 
-  Witness(MetadataLog log) {
+  /** {@code mayBeCopy} tells whether another process may have voted under this id since. */
+  Witness(MetadataLog log, BooleanSupplier mayBeCopy) {
     this.log = log;
+    this.mayBeCopy = mayBeCopy;
   }
 
   void handleVoteRequest(WitnessVoteRequest request, Consumer<FetchMessage> responder) {
@@ -29,8 +33,7 @@ final class Witness {
             && request.endPosition().compareTo(state.witnessedPosition()) >= 0
             // After the loss of its disk, a witness regains the positions by fetching the entries.
             && request.endPosition().compareTo(log.getEntries().getEndPosition()) >= 0;
-    var response =
-        new WitnessVoteResponse(request.roundId(), getEpoch(), isGranted, !state.isWitness());
+    var response = new WitnessVoteResponse(request.roundId(), getEpoch(), isGranted, hasLostData());
     if (isGranted && !isPreVote) {
       log.setState(state.withEpoch(request.epoch()));
       log.runAfterSync(() -> responder.accept(response));
@@ -53,7 +56,11 @@ final class Witness {
 
   private WitnessAppendResponse createAppendResponse() {
     return new WitnessAppendResponse(
-        getEpoch(), log.getSyncedState().witnessedPosition(), !log.getState().isWitness());
+        getEpoch(), log.getSyncedState().witnessedPosition(), hasLostData());
+  }
+
+  private boolean hasLostData() {
+    return !log.getState().isWitness() || mayBeCopy.getAsBoolean();
   }
 
   private int getEpoch() {

@@ -10,6 +10,7 @@ class UnreadableMetadataTest {
   @ValueSource(
       strings = {
         "cluster-id",
+        "witness-addresses",
         "metadata/quorum-state",
         "metadata/entries.log",
         "metadata/entries.synced"
