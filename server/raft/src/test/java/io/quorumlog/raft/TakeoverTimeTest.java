@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A connected majority has a leader within a second of the leader's failure, also if some of its
@@ -109,6 +110,22 @@ class TakeoverTimeTest {
     followers.getFirst().machine.getDisk().setStalled(false);
 
     assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
+  }
+
+  /** Each thread waits up to 60 ms for a core, as was measured on a saturated machine. */
+  @Test
+  @ExpectedToFail(
+      "detection, the election and the first commit need dozens of consecutive wake-ups")
+  void commitsWithinOneSecondOfPowerLossOnSaturatedCpus() {
+    for (int seed = 0; seed < 10; seed++) {
+      var quorum = SimulatedQuorum.startQuorum(seed, 5, 3);
+      quorum.getNodes().forEach(node -> node.machine.setThreadStalls(1, Duration.ofMillis(60)));
+      quorum.runForMillis(2000);
+
+      quorum.waitForLeader().machine.losePower();
+
+      assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
+    }
   }
 
   private static Duration measureTakeover(int seed) {
