@@ -140,11 +140,12 @@ class FeatureLevelTest {
   void reportsTrueOutcomeAcrossControllerFailover(int crashDelayMicros) {
     cluster.getNodes().forEach(node -> restartNode(node, NEW_LEVEL));
     assertThat(raiseLevel(true)).isEqualTo(Errors.NONE);
-    scenario.simulator.schedule(
-        Duration.ofNanos(1000L * crashDelayMicros),
-        scenario.waitForActiveController().getMachine()::crash);
+    var active = scenario.waitForActiveController().getMachine();
+    scenario.simulator.schedule(Duration.ofNanos(1000L * crashDelayMicros), active::crash);
 
     Errors error = raiseLevel(false);
+    // The response can precede the crash.
+    cluster.waitUntil("the active controller has crashed", () -> !active.isRunning());
     scenario.startStoppedNodes();
     scenario.waitUntilConverged();
 

@@ -212,7 +212,14 @@ class LogDivergenceTest {
         .isInstanceOf(RetriableException.class);
     scenario.network.heal();
     scenario.waitForIsr(2, 3);
-    assertThat(readEndOffset(scenario, scenario.waitForLeader()).getResult()).isEqualTo(1);
+    // The controllers have committed the ISR, but the leader may not have applied it yet.
+    long deadlineNanos = scenario.simulator.getNanos() + Duration.ofMillis(10).toNanos();
+    Outcome<Long> outcome = readEndOffset(scenario, scenario.waitForLeader());
+    while (outcome.error() == Errors.OFFSET_NOT_AVAILABLE
+        && scenario.simulator.getNanos() < deadlineNanos) {
+      outcome = readEndOffset(scenario, scenario.waitForLeader());
+    }
+    assertThat(outcome.getResult()).isEqualTo(1);
   }
 
   private static void appendUnreplicatedValuesOnIsolatedLeader(Scenario scenario, int valueCount) {
