@@ -90,23 +90,29 @@ public final class RetentionClock {
             .max()
             .orElseGet(() -> session.estimateControllerClocks().max().orElse(UNKNOWN));
     return Math.max(
-        Math.max(loop.getWallClockMillis(), extrapolateMillis(lowerReading)), otherMillis);
+        Math.max(
+            getAppendTimeMillis(loop.getWallClockMillis(), peers), extrapolateMillis(lowerReading)),
+        otherMillis);
   }
 
   /**
-   * Returns the timestamp for a batch: {@code ownMillis}, but no earlier than all other sources
-   * show. Retention would delete a batch early that a clock which is behind has dated.
+   * Returns the timestamp for a batch: {@code ownMillis}, but no earlier than the median of this
+   * broker, its connected peers and the controllers. Retention would delete a batch early that a
+   * clock which is behind has dated.
    */
   public long getAppendTimeMillis(long ownMillis, Peers peers) {
-    long earliestMillis =
-        estimatePeerClocks(peers)
-            .min()
-            .orElseGet(
-                () ->
-                    Math.max(
-                        extrapolateMillis(lowerReading),
-                        session.estimateControllerClocks().min().orElse(UNKNOWN)));
-    return Math.max(ownMillis, earliestMillis);
+    long[] peerClocksMillis = estimatePeerClocks(peers).toArray();
+    long[] clocksMillis =
+        LongStream.concat(
+                LongStream.of(ownMillis),
+                LongStream.concat(
+                    LongStream.of(peerClocksMillis), session.estimateControllerClocks()))
+            .sorted()
+            .toArray();
+    long appendMillis = Math.max(ownMillis, clocksMillis[clocksMillis.length / 2]);
+    return peerClocksMillis.length == 0
+        ? Math.max(appendMillis, extrapolateMillis(lowerReading))
+        : appendMillis;
   }
 
   public ClockRange getRange(Peers peers) {

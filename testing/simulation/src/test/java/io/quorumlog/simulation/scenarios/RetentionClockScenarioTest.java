@@ -36,6 +36,35 @@ class RetentionClockScenarioTest {
     assertThat(cleanup.listRecordCounts()).containsOnly(10);
   }
 
+  @Test
+  void datesBatchesByMajorityWhenPeerSharesClockThatIsBehind() {
+    cleanup.changeConfig("message.timestamp.type", "LogAppendTime");
+    jumpClock(1, Duration.ofDays(-8));
+    jumpClock(2, Duration.ofDays(-8));
+    scenario.runForMillis(2_000);
+    cleanup.produceUpdates(1, 10);
+
+    jumpClock(1, Duration.ofDays(8));
+    jumpClock(2, Duration.ofDays(8));
+    scenario.runForMillis(5_000);
+
+    assertThat(cleanup.listRecordCounts()).containsOnly(10);
+  }
+
+  @Test
+  void datesNoBatchByOnlyConnectedPeerThatIsAhead() {
+    cleanup.changeConfig("message.timestamp.type", "LogAppendTime");
+    scenario.crashAndFence(3);
+    jumpClock(2, Duration.ofDays(30));
+    scenario.runForMillis(2_000);
+    cleanup.produceUpdates(1, 10);
+
+    cleanup.changeConfig("retention.ms", 1_000);
+    scenario.runForMillis(5_000);
+
+    assertThat(cleanup.countRecords(1)).isZero();
+  }
+
   @ParameterizedTest
   @CsvSource({"cleanup.policy,compact,1", "retention.ms,1000,0"})
   void removesRecordsWhenPeersHaveBeenDownSinceStart(String key, String value, int expectedCount) {
