@@ -12,6 +12,7 @@ import io.quorumlog.node.config.PropertiesReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Writes the manifest and the node configurations of a {@link ClusterDirectory}. */
 public record ClusterConfigurator(ClusterDirectory directory) {
@@ -98,7 +100,12 @@ public record ClusterConfigurator(ClusterDirectory directory) {
     try (Closeable _ = directory.lockDirectory()) {
       // The manifest lists the node until its data is gone, so that the command can be repeated.
       if (Files.exists(directory.getDataDirectory(nodeId))) {
-        Directories.deleteRecursively(directory.getDataDirectory(nodeId));
+        // The directory itself may be a mount point, whose lost+found belongs to root.
+        try (Stream<Path> entries = Files.list(directory.getDataDirectory(nodeId))) {
+          for (Path entry : entries.filter(path -> !path.endsWith("lost+found")).toList()) {
+            Directories.deleteRecursively(entry);
+          }
+        }
       }
       directory.writeManifest(directory.readManifest().withoutNode(nodeId));
       Files.delete(directory.getConfigFile(nodeId));

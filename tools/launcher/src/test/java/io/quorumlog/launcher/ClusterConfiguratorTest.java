@@ -41,15 +41,26 @@ class ClusterConfiguratorTest {
   @Test
   void sharesNoDataDirectoryWithAddedNode() throws IOException {
     Path volume = Files.createDirectory(root.resolve("volume"));
+    Path dataFile = Files.createFile(volume.resolve("records"));
     editBroker("log.dirs", volume.toString());
 
     addBroker();
     assertThat(readValues(2)).containsEntry("log.dirs", "data");
     configurator.deleteNode(2);
-    assertThat(volume).exists();
+    assertThat(dataFile).exists();
+  }
+
+  /** A mount point cannot be deleted, and its lost+found belongs to root. */
+  @Test
+  void emptiesVolumeOfDeletedNode() throws IOException {
+    Path volume = root.resolve("volume");
+    Path reservedDirectory = Files.createDirectories(volume.resolve("lost+found"));
+    Files.createFile(Files.createDirectory(volume.resolve("wal")).resolve("0"));
+    editBroker("log.dirs", volume.toString());
 
     configurator.deleteNode(1);
-    assertThat(volume).doesNotExist();
+
+    assertThat(volume.toFile().listFiles()).containsExactly(reservedDirectory.toFile());
   }
 
   @Test
