@@ -44,12 +44,12 @@ final class ReportedSpace implements CopySpace {
     return availableBytesByBrokerId.computeIfAbsent(brokerId, this::computeAvailableBytes);
   }
 
-  /** A copy on a slow broker would not join the ISR, so its move would not complete. */
   private long computeAvailableBytes(int brokerId) {
     LoadReport report = reportsByBrokerId.get(brokerId);
-    if (report == null
-        || report.freeDiskBytes() == 0
-        || image.getSlowBrokerIds().contains(brokerId)) {
+    if (report == null) {
+      return UNKNOWN_BYTES;
+    }
+    if (report.freeDiskBytes() == 0) {
       return -1;
     }
     long storedBytes = 0;

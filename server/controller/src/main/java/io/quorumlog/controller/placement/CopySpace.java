@@ -5,6 +5,9 @@ package io.quorumlog.controller.placement;
  * the plan.
  */
 public interface CopySpace {
+  /** The available bytes of a broker that has yet to report them. */
+  long UNKNOWN_BYTES = Long.MIN_VALUE;
+
   /** The space of a plan that knows no sizes. */
   CopySpace UNLIMITED =
       new CopySpace() {

@@ -184,7 +184,7 @@ final class CopysetTransfers {
             .filter(broker -> getAvailableBytes(broker.brokerId()) >= minSizeBytes)
             .findFirst()
             .orElse(null);
-    if (receiver == null) {
+    if (receiver == null || hasBetterUnreportedReceiver(receiver, copyset, sourceId)) {
       return false;
     }
     List<Integer> oversizedIndexes = removeOversizedPartitions(copyset, receiver.brokerId());
@@ -199,6 +199,19 @@ final class CopysetTransfers {
             Math.min(partitionCount, copyset.partitionIndexes.size())));
     copyset.partitionIndexes.addAll(oversizedIndexes);
     return true;
+  }
+
+  /** A report is missing for seconds, whereas replicas would share a rack or host permanently. */
+  private boolean hasBetterUnreportedReceiver(
+      BrokerLocation receiver, Copyset copyset, int sourceId) {
+    long penalty = computePenalty(receiver, copyset, sourceId);
+    return penalty > 0
+        && receivers.stream()
+            .anyMatch(
+                broker ->
+                    !copyset.brokerIds.contains(broker.brokerId())
+                        && computePenalty(broker, copyset, sourceId) < penalty
+                        && space.getAvailableBytes(broker.brokerId()) == CopySpace.UNKNOWN_BYTES);
   }
 
   /**

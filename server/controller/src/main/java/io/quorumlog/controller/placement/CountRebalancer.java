@@ -165,7 +165,11 @@ final class CountRebalancer {
         int groupSize = group.indexes().size();
         int movedCount =
             splitsGroups ? (int) Math.min(groupSize, Math.round(neededCount)) : groupSize;
-        if (movedCount >= 2 * neededCount) {
+        double toleratedCount =
+            Math.min(
+                source.getExcess() + source.share * tolerance,
+                receiver.share * tolerance - receiver.getExcess());
+        if (movedCount >= 2 * neededCount || (!splitsGroups && movedCount > toleratedCount)) {
           continue;
         }
         var moved =

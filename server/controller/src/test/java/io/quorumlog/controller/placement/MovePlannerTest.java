@@ -153,6 +153,53 @@ class MovePlannerTest {
   }
 
   @Test
+  void doesNotOverfillEmptyCellWithWholeTopics() {
+    List<BrokerLocation> brokers = createTwoCells();
+    List<TopicModel> topics = new ArrayList<>();
+    for (int partitionCount : List.of(3, 50, 50, 50)) {
+      topics.add(
+          new TopicModel(
+              "topic-" + topics.size(),
+              Collections.nCopies(partitionCount, new int[] {0, 1, 2}).toArray(int[][]::new),
+              PartitionRates.createIdle(partitionCount),
+              /* isPinned= */ false));
+    }
+    var model = new ClusterModel(PlacementConfig.DEFAULT, brokers, topics);
+
+    new MovePlanner(model).rebalanceBrokers(TOLERANCE);
+
+    assertBalanced(brokers, model.listAssignments());
+  }
+
+  @Test
+  void waitsForSpaceReportOfOnlyReceiverInRack() {
+    List<BrokerLocation> brokers = new ArrayList<>();
+    for (int id = 0; id < 6; id++) {
+      brokers.add(new BrokerLocation(id, "rack-" + id % 3, "host-" + id, 0, id != 0));
+    }
+    List<int[]> before = List.of(new int[] {0, 1, 2});
+    CopySpace space =
+        new CopySpace() {
+          @Override
+          public long getSizeBytes(int partitionIndex) {
+            return 1;
+          }
+
+          @Override
+          public long getAvailableBytes(int brokerId) {
+            return brokerId == 3 ? UNKNOWN_BYTES : 100;
+          }
+        };
+    var transfers =
+        new CopysetTransfers(
+            brokers, before, PlacementLoad.countPartitions(before), space, TOLERANCE);
+
+    transfers.drainBroker(0);
+
+    assertThat(transfers.getAssignments().getFirst()).containsExactly(0, 1, 2);
+  }
+
+  @Test
   void balancesCellsWithDifferentReplicationFactors() {
     List<BrokerLocation> brokers = createTwoCells();
     List<int[]> before = new ArrayList<>(Collections.nCopies(300, new int[] {0, 1, 2}));

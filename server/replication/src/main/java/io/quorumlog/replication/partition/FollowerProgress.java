@@ -412,8 +412,11 @@ final class FollowerProgress implements Follower, PeerReplica {
             && session.getSentOffset() >= leader.getLog().getHighWatermark();
   }
 
+  /** A reassignment ends only once the replicas that it adds are in the ISR. */
   private boolean isSlowAndSpare() {
-    return peer.isSlow() && leader.getIsr().canSpareSlowFollowers();
+    return peer.isSlow()
+        && (leader.getIsr().getState().getAddedMask() & getReplicaBit()) == 0
+        && leader.getIsr().canSpareSlowFollowers();
   }
 
   /**

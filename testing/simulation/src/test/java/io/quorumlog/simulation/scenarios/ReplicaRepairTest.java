@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.replica.ReplicaInvariants;
+import java.time.Duration;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +34,20 @@ class ReplicaRepairTest {
     assertThat(scenario.getState().selectReplicas(scenario.getState().isrMask())).hasSize(3);
     scenario.startStoppedNodes();
     scenario.assertReplicasHold("first");
+  }
+
+  /** Brokers 1 and 4 are the only ones of their rack. */
+  @Test
+  void rebuildsReplicaInItsRackOnSlowBroker() {
+    scenario.crashAndFence(1);
+    scenario.getMachine(4).setSendDelay(Duration.ofMillis(100));
+    scenario.runForMillis(9500);
+    assertThat(scenario.cluster.getImage().getSlowBrokerIds()).containsExactly(4);
+
+    scenario.runForMillis(15_000);
+
+    assertThat(scenario.cluster.getImage().getSlowBrokerIds()).containsExactly(4);
+    assertThat(scenario.getState().replicas()).containsExactlyInAnyOrder(2, 3, 4);
   }
 
   @Test
