@@ -19,6 +19,8 @@ import io.quorumlog.operations.RollingRestartCommand;
 import io.quorumlog.operations.StopCheck;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** An operator acts on "safe", "cordoned" and "complete", so each must be true. */
 class OperationReportsTest {
@@ -108,6 +111,58 @@ class OperationReportsTest {
           .getSuccessfulOutput();
 
       assertThat(cluster.getProcesses().isRunning(cluster.getNode(1))).isTrue();
+    }
+  }
+
+  /** Ctrl-C signals the whole process group, as {@code kill 0} does. */
+  @Test
+  void completesRunningRestartCommandAfterInterrupt(@TempDir Path directory) throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 3, SETTINGS)) {
+      Path startedFile = directory.resolve("started");
+
+      Commands.Result result =
+          Commands.runProgram(
+              "",
+              List.of(
+                  "setsid",
+                  "--wait",
+                  "env",
+                  "--default-signal",
+                  System.getProperty("quorumlog.launcher")),
+              "rolling-restart",
+              "--bootstrap-server",
+              cluster.getBootstrapServers(),
+              "--restart-command",
+              "kill -INT 0 && sleep 1 && touch " + startedFile,
+              1);
+
+      assertThat(result.exitStatus()).isNotZero();
+      Clients.waitUntil("the restart command has ended", () -> Files.exists(startedFile));
+    }
+  }
+
+  @Test
+  void waitsForNoBrokerWhoseDiskIsFull() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 5, SETTINGS);
+        Admin admin = Clients.createAdmin(cluster)) {
+      Map<Integer, List<Integer>> assignments =
+          IntStream.range(0, 12)
+              .boxed()
+              .collect(Collectors.toMap(index -> index, index -> List.of(index == 0 ? 4 : 1, 2)));
+      admin.createTopics(List.of(new NewTopic("orders", assignments))).all().get();
+      Path configFile = cluster.getDirectory().getConfigFile(4);
+      Map<String, String> values = new TreeMap<>(PropertiesReader.readValues(configFile));
+      values.put("log.disk.min.free.bytes", Long.toString(1L << 60));
+      PropertiesFiles.writeValues(configFile, values);
+
+      assertThat(
+              Commands.runQuorumlog(
+                      "rolling-restart", "--dir", cluster.getDirectory().path(), "--timeout=60", 4)
+                  .getSuccessfulOutput())
+          .contains("[4] lack disk space");
+      assertThat(new Decommission(admin, Set.of(1), 0.1, true).planMoves().partitions())
+          .isNotEmpty()
+          .allSatisfy(move -> assertThat(move.replicas()).doesNotContain(4));
     }
   }
 

@@ -10,6 +10,7 @@ import io.quorumlog.controller.placement.PlacementConfig;
 import io.quorumlog.controller.placement.TopicModel;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.TopicConfigCatalog;
+import io.quorumlog.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,6 +22,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -130,7 +132,7 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
 
   /**
    * Returns the targets of all partitions, in the order of {@link #partitions}. Those brokers are
-   * active in it that run, are not cordoned and are not in {@code excludedIds}.
+   * active in it that run, have disk space, are not cordoned and are not in {@code excludedIds}.
    */
   ClusterModel readModel(Admin admin, Set<Integer> excludedIds) throws InterruptedException {
     List<TopicModel> topics = new ArrayList<>();
@@ -162,16 +164,8 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
    */
   private List<BrokerLocation> readLocations(Admin admin, Set<Integer> excludedIds)
       throws InterruptedException {
-    Map<ConfigResource, Config> configs =
-        AdminCalls.getResult(
-            "describe the brokers",
-            admin
-                .describeConfigs(
-                    brokersById.keySet().stream()
-                        .filter(this::isRunning)
-                        .map(ClusterState::getBrokerResource)
-                        .toList())
-                .all());
+    Map<ConfigResource, Config> configs = readBrokerConfigs(admin, brokersById.keySet());
+    Set<Integer> fullIds = readFullBrokerIds(admin, brokersById.keySet());
     List<BrokerLocation> locations = new ArrayList<>();
     for (Node broker : brokersById.values()) {
       Config config = configs.get(getBrokerResource(broker.id()));
@@ -186,9 +180,48 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
                   : Integer.parseInt(config.get(BrokerConfigs.CELL.key()).value()),
               config != null
                   && !isExcluded
+                  && !fullIds.contains(broker.id())
                   && config.get(BrokerConfigs.CORDONED.key()).value().isEmpty()));
     }
     return locations;
+  }
+
+  /**
+   * Returns those of {@code brokerIds} that run, and have too little disk space to receive a
+   * replica.
+   */
+  Set<Integer> readFullBrokerIds(Admin admin, Set<Integer> brokerIds) throws InterruptedException {
+    Map<ConfigResource, Config> configs = readBrokerConfigs(admin, brokerIds);
+    Set<Integer> fullIds = new TreeSet<>();
+    AdminCalls.getResult(
+            "describe the data directories",
+            admin.describeLogDirs(listRunningIds(brokerIds)).allDescriptions())
+        .forEach(
+            (brokerId, directories) -> {
+              Config config = Objects.requireNonNull(configs.get(getBrokerResource(brokerId)));
+              long minFreeBytes =
+                  Long.parseLong(config.get(StorageSettings.MIN_FREE_BYTES.key()).value());
+              if (directories.values().stream()
+                  .flatMapToLong(directory -> directory.usableBytes().stream())
+                  .anyMatch(usableBytes -> usableBytes - minFreeBytes <= minFreeBytes / 2)) {
+                fullIds.add(brokerId);
+              }
+            });
+    return fullIds;
+  }
+
+  private Map<ConfigResource, Config> readBrokerConfigs(Admin admin, Set<Integer> brokerIds)
+      throws InterruptedException {
+    return AdminCalls.getResult(
+        "describe the brokers",
+        admin
+            .describeConfigs(
+                listRunningIds(brokerIds).stream().map(ClusterState::getBrokerResource).toList())
+            .all());
+  }
+
+  private List<Integer> listRunningIds(Set<Integer> brokerIds) {
+    return brokerIds.stream().filter(this::isRunning).toList();
   }
 
   /**

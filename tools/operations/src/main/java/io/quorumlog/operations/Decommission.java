@@ -150,7 +150,7 @@ public record Decommission(
   private @Nullable String findRefusal(
       ClusterState state, Partition partition, List<Integer> targetIds, int minIsr) {
     if (!Collections.disjoint(targetIds, brokerIds)) {
-      return "have more replicas than there are other brokers that run and are not cordoned: add one, or lower the replication factor";
+      return "have more replicas than there are other brokers that run, have disk space and are not cordoned: add one, or lower the replication factor";
     }
     if (partition.leaderId() < 0) {
       return "have no leader to copy from: start their brokers";

@@ -137,18 +137,29 @@ public record RollingRestart(
 
   private void waitForPreferredLeaders() throws InterruptedException {
     while (true) {
-      long partitionCount =
-          ClusterState.readState(check.admin()).partitions().stream()
+      ClusterState state = ClusterState.readState(check.admin());
+      List<Integer> awaitedIds =
+          state.partitions().stream()
               .filter(
                   partition ->
                       !partition.hasPreferredLeader()
                           && partition.isrIds().contains(partition.replicaIds().getFirst()))
-              .count();
-      if (partitionCount == 0) {
+              .map(partition -> partition.replicaIds().getFirst())
+              .toList();
+      if (awaitedIds.isEmpty()) {
+        return;
+      }
+      if (state
+          .readFullBrokerIds(check.admin(), new TreeSet<>(awaitedIds))
+          .containsAll(awaitedIds)) {
+        progress.reportStep(
+            "Brokers %s lack disk space, so other replicas lead %d of their partitions."
+                .formatted(new TreeSet<>(awaitedIds), awaitedIds.size()));
         return;
       }
       progress.waitForNextPoll(
-          "%d partitions have yet to return to their preferred leaders".formatted(partitionCount));
+          "%d partitions have yet to return to their preferred leaders"
+              .formatted(awaitedIds.size()));
     }
   }
 }

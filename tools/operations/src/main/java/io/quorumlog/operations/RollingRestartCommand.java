@@ -88,7 +88,8 @@ public final class RollingRestartCommand implements Callable<Integer> {
               new Progress(System.out::println, Duration.ofSeconds(timeoutSeconds)))
           .restartNodes(new TreeSet<>(nodeIds));
     }
-    System.out.println("The rolling restart is complete, and the preferred replicas lead.");
+    System.out.println(
+        "The rolling restart is complete, and the preferred replicas lead where they can.");
     return 0;
   }
 
@@ -96,7 +97,9 @@ public final class RollingRestartCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Map<Integer, Process> processesByNodeId = new TreeMap<>();
     for (int nodeId : restartedIds) {
-      ProcessBuilder builder = new ProcessBuilder("sh", "-c", command).inheritIO();
+      // A terminal's signals reach the command too, which would leave the node stopped.
+      ProcessBuilder builder =
+          new ProcessBuilder("sh", "-c", "trap '' INT HUP; " + command).inheritIO();
       builder.environment().put("NODE_ID", Integer.toString(nodeId));
       processesByNodeId.put(nodeId, builder.start());
     }
