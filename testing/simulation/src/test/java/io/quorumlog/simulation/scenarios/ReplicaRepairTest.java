@@ -39,15 +39,19 @@ class ReplicaRepairTest {
   /** Brokers 1 and 4 are the only ones of their rack. */
   @Test
   void rebuildsReplicaInItsRackOnSlowBroker() {
-    scenario.crashAndFence(1);
-    scenario.getMachine(4).setSendDelay(Duration.ofMillis(100));
-    scenario.runForMillis(9500);
-    assertThat(scenario.cluster.getImage().getSlowBrokerIds()).containsExactly(4);
+    var racked =
+        new Scenario(
+            Scenario.createBuilder().rackCount(3).setting("replica.repair.delay.ms", 10_000));
+    racked.produceValues("first");
+    racked.crashAndFence(1);
+    racked.getMachine(4).setSendDelay(Duration.ofMillis(100));
+    racked.runForMillis(9500);
+    assertThat(racked.cluster.getImage().getSlowBrokerIds()).containsExactly(4);
 
-    scenario.runForMillis(15_000);
+    racked.runForMillis(15_000);
 
-    assertThat(scenario.cluster.getImage().getSlowBrokerIds()).containsExactly(4);
-    assertThat(scenario.getState().replicas()).containsExactlyInAnyOrder(2, 3, 4);
+    assertThat(racked.cluster.getImage().getSlowBrokerIds()).containsExactly(4);
+    assertThat(racked.getState().replicas()).containsExactlyInAnyOrder(2, 3, 4);
   }
 
   @Test
