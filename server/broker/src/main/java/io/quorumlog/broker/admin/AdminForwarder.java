@@ -174,7 +174,8 @@ final class AdminForwarder {
 
   /**
    * Runs {@code action} once the local image is current, or {@code onTimeout} at {@code
-   * deadlineNanos}.
+   * deadlineNanos}. A disconnect counts as a timeout: the client may have repeated the request at
+   * another broker long ago, and a name in it may belong to another topic by now.
    */
   void runWithCurrentMetadata(
       RequestContext context, long deadlineNanos, Runnable onTimeout, Runnable action) {
@@ -186,6 +187,9 @@ final class AdminForwarder {
                 () -> {
                   if (response == null) {
                     runtime.countEvent("admin.request_timed_out");
+                    onTimeout.run();
+                  } else if (!context.isConnected()) {
+                    runtime.countEvent("admin.abandoned_request_dropped");
                     onTimeout.run();
                   } else {
                     action.run();

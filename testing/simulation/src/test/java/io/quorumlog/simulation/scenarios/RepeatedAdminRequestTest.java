@@ -10,7 +10,9 @@ import io.quorumlog.simulation.client.Outcome;
 import java.time.Duration;
 import java.util.Objects;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -54,6 +56,34 @@ class RepeatedAdminRequestTest {
 
     assertThat(first.waitForResult().isSuccess()).isTrue();
     assertThat(getValue()).isEqualTo("-1");
+  }
+
+  /** The client gives up on a paused broker, whose socket still holds the request. */
+  @Test
+  void keepsTopicThatWasCreatedAgainAfterAbandonedDeletion() {
+    scenario.cluster.stopCheckingHistory();
+    var pausedRequests = new AdminRequests(scenario.client, 5);
+    scenario.<String>callClient(callback -> pausedRequests.deleteTopic("absent", callback));
+    scenario.getMachine(5).pause();
+    Outcome<String> abandoned =
+        scenario.callClient(callback -> pausedRequests.deleteTopic("orders", callback));
+    assertThat(abandoned.isSuccess()).isFalse();
+    Outcome<String> repeated =
+        scenario.callClient(
+            callback -> new AdminRequests(scenario.client, 4).deleteTopic("orders", callback));
+    assertThat(repeated.isSuccess()).isTrue();
+    scenario.runForMillis(5000);
+    var topic =
+        new CreatableTopic().setName("orders").setNumPartitions(1).setReplicationFactor((short) 3);
+    Outcome<String> creation =
+        scenario.callClient(
+            callback -> new AdminRequests(scenario.client, 4).createTopic(topic, callback));
+    assertThat(creation.isSuccess()).isTrue();
+
+    scenario.getMachine(5).resume();
+    scenario.runForMillis(5000);
+
+    assertThat(scenario.cluster.getImage().getTopic("orders")).isNotNull();
   }
 
   private void injectFault(ControllerFault fault) {
