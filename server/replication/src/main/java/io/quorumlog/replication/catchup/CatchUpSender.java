@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the backlogs of one peer's sessions over a connection of their own, in rotation and without
- * waiting for each chunk's acknowledgement. Each frame after the {@link Hello} is one {@link
+ * waiting for each chunk's acknowledgement. Sessions that block writes go first. Each frame after the {@link Hello} is one {@link
  * AppendEntry}.
  */
 final class CatchUpSender implements ConnectionHandler {
@@ -34,6 +34,7 @@ final class CatchUpSender implements ConnectionHandler {
   private final Peer peer;
   private final CatchUpThrottle throttle;
   private final CatchUpWindow window;
+  private final ArrayDeque<CatchUpSession> blockingSessions = new ArrayDeque<>();
   private final ArrayDeque<CatchUpSession> readySessions = new ArrayDeque<>();
   private final ArrayDeque<CatchUpSession> throttledSessions = new ArrayDeque<>();
   private final ArrayDeque<SentChunk> unackedChunks = new ArrayDeque<>();
@@ -56,7 +57,7 @@ final class CatchUpSender implements ConnectionHandler {
   }
 
   boolean hasBacklog() {
-    return !readySessions.isEmpty()
+    return hasReadySessions()
         || !throttledSessions.isEmpty()
         || !unackedChunks.isEmpty()
         || readCount > 0;
@@ -70,7 +71,7 @@ final class CatchUpSender implements ConnectionHandler {
     if (!hasBacklog()) {
       window.handleCatchUpStart();
     }
-    readySessions.add(session);
+    selectQueue(session).add(session);
     sendChunks();
   }
 
@@ -108,7 +109,8 @@ final class CatchUpSender implements ConnectionHandler {
       window.endSampleIfDue();
     }
     while (!throttledSessions.isEmpty()) {
-      readySessions.addFirst(throttledSessions.removeLast());
+      CatchUpSession session = throttledSessions.removeLast();
+      selectQueue(session).addFirst(session);
     }
     sendChunks();
   }
@@ -118,6 +120,14 @@ final class CatchUpSender implements ConnectionHandler {
       connection.close();
       connection = null;
     }
+  }
+
+  private ArrayDeque<CatchUpSession> selectQueue(CatchUpSession session) {
+    return session.isBlockingWrites() ? blockingSessions : readySessions;
+  }
+
+  private boolean hasReadySessions() {
+    return !blockingSessions.isEmpty() || !readySessions.isEmpty();
   }
 
   private void abortUnackedChunks() {
@@ -131,11 +141,11 @@ final class CatchUpSender implements ConnectionHandler {
   }
 
   private void sendChunks() {
-    while (!readySessions.isEmpty()
+    while (hasReadySessions()
         && readingBytes < maxReadingBytes
         && readCount + unackedChunks.size() < MAX_UNACKED_CHUNK_COUNT
         && unackedBytes < window.getSizeBytes()) {
-      CatchUpSession session = readySessions.remove();
+      CatchUpSession session = (blockingSessions.isEmpty() ? readySessions : blockingSessions).remove();
       if (session.isCatchingUp() && !restartIfOvertaken(session)) {
         readChunk(session);
       }
@@ -186,7 +196,7 @@ final class CatchUpSender implements ConnectionHandler {
               sendChunk(session, diskSlice, endOffset);
             } else {
               // The slice may hold a record that the new horizon declares absent.
-              readySessions.add(session);
+              selectQueue(session).add(session);
             }
           }
           if (diskSlice != null) {
@@ -232,7 +242,7 @@ final class CatchUpSender implements ConnectionHandler {
         sizeBytes * rate.measureGain(startOffset, slice.getEndOffset(), endOffset));
     boolean reachedEnd = slice.getEndOffset() >= endOffset;
     if (!reachedEnd) {
-      readySessions.add(session);
+      selectQueue(session).add(session);
     }
     unackedChunks.add(new SentChunk(session, sizeBytes, reachedEnd));
     unackedBytes += sizeBytes;

@@ -17,6 +17,9 @@ public interface CatchUpSession {
   /** Returns whether writes wait for the follower, in which case no throttle applies. */
   boolean isInMaximalIsr();
 
+  /** Returns whether the partition may commit nothing until the follower has caught up. */
+  boolean isBlockingWrites();
+
   boolean isCatchingUp();
 
   long getSentOffset();

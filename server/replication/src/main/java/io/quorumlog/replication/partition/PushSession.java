@@ -106,6 +106,11 @@ final class PushSession implements SendSession, CatchUpSession {
   }
 
   @Override
+  public boolean isBlockingWrites() {
+    return follower.isElectable() || leader.getIsr().isBelowMinimum();
+  }
+
+  @Override
   public ReadableLog getLog() {
     return log;
   }
