@@ -241,6 +241,7 @@ final class ReplicaLifecycle {
       return;
     }
     environment.store().deleteLog(partitionId);
+    services.divergedRecords().handleLogDeletion(partitionId);
     services.scheduler().requestSync();
     environment.runtime().countEvent("replication.log_deleted");
   }

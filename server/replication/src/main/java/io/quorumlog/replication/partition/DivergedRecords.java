@@ -1,5 +1,6 @@
 package io.quorumlog.replication.partition;
 
+import java.util.HashMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -46,6 +47,9 @@ public final class DivergedRecords {
   private final Set<DivergedFile> savedFiles = new HashSet<>();
   private final Set<DivergedFile> failedFiles = new HashSet<>();
 
+  /** The epoch of the leader that a log from before an unclean election has become a prefix of. */
+  private final Map<PartitionId, Integer> reconciledEpochs = new HashMap<>();
+
   public DivergedRecords(NodeRuntime runtime, EventLoop loop, MetadataView metadata) {
     this.runtime = runtime;
     this.metadata = metadata;
@@ -69,10 +73,24 @@ public final class DivergedRecords {
     return latestEpoch < getUncleanLeaderEpoch(partitionId);
   }
 
-  /** Returns whether {@code log} has records, and predates an unclean election. */
+  void recordReconciliation(PartitionId partitionId, int leaderEpoch) {
+    reconciledEpochs.put(partitionId, leaderEpoch);
+  }
+
+  public void handleLogDeletion(PartitionId partitionId) {
+    reconciledEpochs.remove(partitionId);
+  }
+
+  /**
+   * Returns whether {@code log} has records, and predates an unclean election. An unfinished copy
+   * does not count if it has followed a later leader, or the elected log had all its records.
+   */
   public boolean mayHoldLostRecords(PartitionId partitionId, PartitionLog log) {
+    int latestEpoch = Math.max(Reconciliation.getLatestEpoch(log), reconciledEpochs.getOrDefault(partitionId, ReadableLog.NO_EPOCH));
     return log.getStartOffset() < log.getEndOffset()
-        && predatesUncleanElection(partitionId, Reconciliation.getLatestEpoch(log));
+        && predatesUncleanElection(partitionId, latestEpoch)
+        && (log.getCaughtUpEpoch() != ReadableLog.NO_EPOCH
+            || findElectedPrefixEnd(partitionId, log) < log.getEndOffset());
   }
 
   /**

@@ -118,6 +118,9 @@ final class FollowerState implements ReceiveSession {
     } else if (offset < log.getEndOffset()) {
       replica.truncateLog(offset);
     }
+    if (mayHaveDiverged) {
+      divergedRecords.recordReconciliation(replica.getPartitionId(), leaderEpoch);
+    }
     started = true;
     caughtUpOffset = start.caughtUpOffset();
   }

@@ -1,0 +1,59 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import io.quorumlog.simulation.client.AdminRequests;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An unfinished copy that is made after an unclean election ends in an epoch from before it. */
+class CancelledMoveTest {
+  private static final List<String> VALUES = Scenario.createValues("value", 10);
+
+  private final Scenario scenario = new Scenario(RecoveryScenario.createBuilder());
+  private final RecoveryScenario recovery = new RecoveryScenario(scenario);
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void deletesUnfinishedCopyAfterUncleanElection(boolean unregistersBroker, boolean restartsReceiver) {
+    electWithoutBroker3(unregistersBroker);
+    var requests = new AdminRequests(scenario.client, 1);
+    scenario.<IncrementalAlterConfigsResponseData>callClient(
+        callback -> requests.changeConfig(AdminRequests.ALL_BROKERS, "replica.reassignment.rate", "1024", callback));
+    scenario.<AlterPartitionReassignmentsResponseData>callClient(
+        callback -> requests.reassignPartition(scenario.partition, List.of(1, 2, 4), callback));
+    scenario.runForMillis(1000);
+    assertThat(scenario.getLog(4).getEndOffset()).isBetween(1L, VALUES.size() - 1L);
+    if (restartsReceiver) {
+      scenario.crashAndFence(4);
+    }
+
+    scenario.<AlterPartitionReassignmentsResponseData>callClient(
+        callback -> requests.reassignPartition(scenario.partition, null, callback));
+    if (restartsReceiver) {
+      scenario.startBrokers(4);
+    }
+    scenario.runForMillis(3000);
+
+    assertThat(scenario.getState().replicas()).containsExactly(1, 2, 3);
+    assertThat(scenario.getEventCount("replication.unassigned_log_kept")).isZero();
+    assertThat(scenario.getEventCount("replication.log_deleted")).isOne();
+  }
+
+  private void electWithoutBroker3(boolean unregistersBroker) {
+    scenario.produceValues(VALUES);
+    recovery.losePower(1, 2, 3);
+    scenario.waitForIsr();
+    scenario.startBrokers(1, 2);
+    scenario.assertStaysLeaderless();
+    if (unregistersBroker) {
+      recovery.unregisterBroker(3);
+    } else {
+      scenario.electUncleanLeaders();
+    }
+    scenario.waitForIsr(1, 2);
+  }
+}
