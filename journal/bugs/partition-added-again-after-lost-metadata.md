@@ -8,8 +8,9 @@
 
 **Fix.** It deletes both. The procedure already begins with a copy of the data directory.
 
-**Still open.** A broker that is down until the partition has been added again on it keeps the old log, and stays out of the ISR. To recognize that log, the metadata would have to record the first leader epoch of each partition.
+A broker that is down until the partition has been added again still has the old log. So if any broker is fenced when partitions are added to a topic, their first leader epoch is recorded like that of an unclean
+election. A log from an earlier epoch is then saved to `diverged/` and replaced. A dead broker that has not been fenced yet is not covered.
 
-**Cost.** The records of the lost partition remain only in that copy.
+**Cost.** The records of the lost partition remain only in that copy. Each partition that is added while a broker is fenced keeps one more entry in the image.
 
-**Test.** `LostMetadataTest.startsPartitionThatIsAddedAgainWithEmptyLogs`. The open case is expected to fail in the same class.
+**Test.** `LostMetadataTest.startsPartitionThatIsAddedAgainWithEmptyLogs` and `admitsBrokerThatWasDownWhilePartitionWasAddedAgain`.

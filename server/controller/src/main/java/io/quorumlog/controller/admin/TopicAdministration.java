@@ -1,5 +1,8 @@
 package io.quorumlog.controller.admin;
 
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.RecoveryState;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.AdminOperations;
@@ -102,7 +105,7 @@ public final class TopicAdministration implements AdminOperations {
                 decideEach(
                     topics,
                     TopicGrowth::topicId,
-                    growth -> growTopic(getTopic(image, growth.topicId()), growth, allocator)));
+                    growth -> growTopic(image, getTopic(image, growth.topicId()), growth, allocator)));
           }
           case ConfigureResources(List<ResourceConfiguration> resources, boolean validateOnly) ->
               discardIfValidating(
@@ -321,7 +324,7 @@ public final class TopicAdministration implements AdminOperations {
         new CreatedTopic(topicId, partitionCount, firstReplicas.length, overrides));
   }
 
-  private static Decision<TopicResult> growTopic(
+  private static Decision<TopicResult> growTopic(ClusterImage image,
       TopicImage topic, TopicGrowth growth, PartitionAllocator allocator) {
     OffsetsTopic.checkUnprotected(
         topic, "its partition count determines the coordinator of each group");
@@ -341,9 +344,24 @@ public final class TopicAdministration implements AdminOperations {
             ? allocator.placePartitions(
                 new PlacementHints(topic.getName(), "", ""), addedCount, replicationFactor)
             : allocator.assignPartitions(growth.assignments(), replicationFactor);
-    return new Decision<>(
-        planPartitions(topic.getId(), partitions, !growth.assignments().isEmpty()),
-        TopicResult.SUCCESS);
+    List<MetadataRecord> records = new ArrayList<>(planPartitions(topic.getId(), partitions, !growth.assignments().isEmpty()));
+    if (image.getMinLeaderEpoch() > 0
+        && image.getBrokers().stream().anyMatch(broker -> broker.state() == BrokerRegistration.State.FENCED)) {
+      records.add(markFirstEpochs(topic, growth.partitionCount(), image.getMinLeaderEpoch()));
+    }
+    return new Decision<>(records, TopicResult.SUCCESS);
+  }
+
+  /**
+   * A broker that is down may hold the log of a partition with the same index, which the controllers
+   * have lost. It saves and replaces a log from before {@code leaderEpoch}, as after an unclean
+   * election.
+   */
+  private static MetadataRecord markFirstEpochs(TopicImage topic, int partitionCount, int leaderEpoch) {
+    return new MetadataRecord.SetRecoveryStates(
+        IntStream.range(topic.getPartitionCount(), partitionCount)
+            .mapToObj(index -> new RecoveryState(new PartitionId(topic.getId(), index), leaderEpoch, /* commitBound= */ null))
+            .toList());
   }
 
   private static List<MetadataRecord> planPartitions(

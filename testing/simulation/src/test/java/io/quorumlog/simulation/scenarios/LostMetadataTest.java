@@ -132,7 +132,6 @@ class LostMetadataTest {
   }
 
   @Test
-  @ExpectedToFail("the metadata does not record the leader epoch at which a partition was added")
   void admitsBrokerThatWasDownWhilePartitionWasAddedAgain() throws IOException {
     loseAddedPartition();
     controllers.forEach(scenario::startNode);
@@ -145,6 +144,7 @@ class LostMetadataTest {
 
     var addedId = new PartitionId(scenario.partitionId.topicId(), 1);
     assertThat(scenario.cluster.getImage().getPartition(addedId).isrMask()).isEqualTo(0b111);
+    assertThat(new RecoveryScenario(scenario).readDivergedValues(3)).containsExactly("old");
   }
 
   private void loseAddedPartition() throws IOException {
