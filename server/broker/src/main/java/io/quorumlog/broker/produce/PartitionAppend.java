@@ -31,6 +31,9 @@ final class PartitionAppend implements Replica.AppendCallback {
   short producerEpoch;
   int baseSequence;
 
+  /** The epoch of the leader that the batch has reached, or -1. */
+  int leaderEpoch = -1;
+
   private boolean usesLogAppendTime;
 
   PartitionAppend(PendingProduce request, String topicName, int partitionIndex) {
@@ -48,6 +51,7 @@ final class PartitionAppend implements Replica.AppendCallback {
   /** Passes a fully validated batch to {@code leader}. */
   void appendTo(Replica leader, ByteBuffer batch, boolean usesLogAppendTime) {
     this.usesLogAppendTime = usesLogAppendTime;
+    leaderEpoch = leader.getLeaderEpoch();
     logStartOffset = leader.getLog().getStartOffset();
     try {
       leader.appendBatch(Unpooled.wrappedBuffer(batch), this);

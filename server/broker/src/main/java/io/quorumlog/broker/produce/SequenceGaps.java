@@ -31,13 +31,14 @@ final class SequenceGaps {
   /**
    * The refusals of one stream.
    *
+   * @param leaderEpoch the epoch of the refusals. After it, another leader may fill the gap.
    * @param baseSequence the earliest batch that has met the gap
    * @param refusalCount how often that batch was refused
    * @param lastSequence the batch that was refused last
    * @param laterRetryCount how often the producer has gone back to a later batch than the earliest
    *     since that was last refused
    */
-  private record Gap(int baseSequence, int refusalCount, int lastSequence, int laterRetryCount) {
+  private record Gap(int leaderEpoch, int baseSequence, int refusalCount, int lastSequence, int laterRetryCount) {
     /** Returns whether the producer has gone back to {@code sequence} to retry from there. */
     boolean startsRetry(int sequence) {
       return !isAfter(sequence, lastSequence);
@@ -45,13 +46,13 @@ final class SequenceGaps {
 
     Gap addRefusal(int sequence) {
       if (isAfter(sequence, baseSequence)) {
-        return new Gap(
+        return new Gap(leaderEpoch,
             baseSequence,
             refusalCount,
             sequence,
             laterRetryCount + (startsRetry(sequence) ? 1 : 0));
       }
-      return new Gap(sequence, sequence == baseSequence ? refusalCount + 1 : 1, sequence, 0);
+      return new Gap(leaderEpoch, sequence, sequence == baseSequence ? refusalCount + 1 : 1, sequence, 0);
     }
   }
 
@@ -81,7 +82,7 @@ final class SequenceGaps {
         gaps.remove(new StreamKey(append));
       } else if (gap != null && gap.startsRetry(append.baseSequence)) {
         // The producer still has this batch, so the batches after it are not its oldest.
-        putGap(append, new Gap(gap.baseSequence(), gap.refusalCount(), append.baseSequence, 0));
+        putGap(append, new Gap(gap.leaderEpoch(), gap.baseSequence(), gap.refusalCount(), append.baseSequence, 0));
       }
       return error;
     }
@@ -89,7 +90,7 @@ final class SequenceGaps {
     putGap(
         append,
         gap == null
-            ? new Gap(append.baseSequence, 1, append.baseSequence, 0)
+            ? new Gap(append.leaderEpoch, append.baseSequence, 1, append.baseSequence, 0)
             : gap.addRefusal(append.baseSequence));
     if (isPermanent) {
       return error;
@@ -102,7 +103,8 @@ final class SequenceGaps {
   }
 
   private @Nullable Gap findGap(PartitionAppend append) {
-    return gaps.isEmpty() ? null : gaps.get(new StreamKey(append));
+    Gap gap = gaps.isEmpty() ? null : gaps.get(new StreamKey(append));
+    return gap == null || gap.leaderEpoch() < append.leaderEpoch ? null : gap;
   }
 
   private void putGap(PartitionAppend append, Gap gap) {

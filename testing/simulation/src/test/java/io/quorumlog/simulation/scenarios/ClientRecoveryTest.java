@@ -1,5 +1,10 @@
 package io.quorumlog.simulation.scenarios;
 
+import org.jspecify.annotations.Nullable;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.replication.Replica;
+import io.quorumlog.broker.BrokerNode;
+import org.apache.kafka.common.ElectionType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.coordinator.partition.GroupRouter;
@@ -183,6 +188,36 @@ class ClientRecoveryTest {
     scenario.assertReplicasHold(values);
   }
 
+  /** Another leader has stored the batches that broker 1 refused in its first leader epoch. */
+  @Test
+  void countsNoRefusalOfEarlierLeaderEpochTowardSequenceGap() {
+    var scenario = new Scenario();
+    List<String> values = Scenario.createValues("value", 7);
+    List<ProducerBatch> batches = createIdempotentBatches(scenario, values);
+    assertThat(scenario.startProduce(1, batches.get(0), false).waitForResult().isSuccess()).isTrue();
+    for (int index : new int[] {2, 3, 3, 3}) {
+      assertThat(scenario.startProduce(1, batches.get(index), true).waitForResult().error())
+          .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    }
+    scenario.getMachine(1).pause();
+    int leaderId = scenario.waitForLeaderOtherThan(1);
+    scenario.getMachine(1).resume();
+    scenario.waitForIsr(1, 2, 3);
+    assertThat(batches.subList(1, 4))
+        .allMatch(batch -> scenario.startProduce(leaderId, batch, true).waitForResult().isSuccess());
+    scenario.electLeaders(4, ElectionType.PREFERRED);
+    assertThat(scenario.waitForLeader()).isOne();
+
+    for (int index : new int[] {5, 6, 5, 6}) {
+      assertThat(scenario.startProduce(1, batches.get(index), true).waitForResult().error())
+          .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    }
+
+    assertThat(batches.subList(4, 7))
+        .allMatch(batch -> scenario.startProduce(1, batch, true).waitForResult().isSuccess());
+    scenario.assertReplicasHold(values);
+  }
+
   /** The producer's earlier batches went to a deleted topic of the same name. */
   @Test
   void resumesSequenceOfUnknownProducerThatHasNoEarlierBatchToRetry() {
@@ -226,8 +261,9 @@ class ClientRecoveryTest {
   /**
    * Commits span many segments, and every successor has to read them from a slow disk (KAFKA-5600).
    */
-  @Test
-  void returnsOnlyLastCommittedOffsetWhileCoordinatorReplaysItsLog() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnsOnlyLastCommittedOffsetWhileCoordinatorReplaysItsLog(boolean stallsReplay) {
     var scenario =
         new Scenario(
             Scenario.createBuilder()
@@ -257,10 +293,19 @@ class ClientRecoveryTest {
         .filteredOn(path -> path.contains("segment-"))
         .hasSizeGreaterThan(3);
 
+    if (stallsReplay) {
+      // The successor needs no sync to have a current high watermark if that is durable.
+      scenario.runForMillis(1000);
+    }
     scenario.cluster.getBrokers().forEach(broker -> broker.getMachine().losePower());
     scenario.startStoppedNodes();
     List<Outcome<Long>> outcomes = new ArrayList<>();
     List<Outcome<Long>> coordinatorOutcomes = new ArrayList<>();
+    if (stallsReplay) {
+      scenario.simulator.addInvariantCheck(
+          () -> scenario.cluster.getBrokers().forEach(
+              broker -> broker.getMachine().getDisk().setStalled(findOffsetsReplica(broker) != null && coordinatorOutcomes.isEmpty())));
+    }
     for (int attempt = 0;
         attempt < 5000 && outcomes.stream().noneMatch(Outcome::isSuccess);
         attempt++) {
@@ -270,7 +315,7 @@ class ClientRecoveryTest {
             .readCommittedOffset(
                 GROUP_ID,
                 scenario.partition,
-                isCoordinatorInOwnImage(broker)
+                isCoordinatorInOwnImage(broker) && (!stallsReplay || hasCommittedOffsetsLog(broker))
                     ? callback.andThen(coordinatorOutcomes::add)
                     : callback);
       }
@@ -291,6 +336,21 @@ class ClientRecoveryTest {
     return topic != null
         && topic.getLeaderId(GroupRouter.computePartitionIndex(GROUP_ID, topic.getPartitionCount()))
             == broker.getId();
+  }
+
+  /** Returns whether only the replay of its log can keep {@code broker} from answering. */
+  private static boolean hasCommittedOffsetsLog(ClusterNode broker) {
+    Replica replica = findOffsetsReplica(broker);
+    return replica != null && replica.isHighWatermarkCurrent();
+  }
+
+  private static @Nullable Replica findOffsetsReplica(ClusterNode broker) {
+    TopicImage topic = broker.getImage().getTopic(TopicImage.OFFSETS_TOPIC_NAME);
+    if (topic == null || !(broker.getNode() instanceof BrokerNode node)) {
+      return null;
+    }
+    int partitionIndex = GroupRouter.computePartitionIndex(GROUP_ID, topic.getPartitionCount());
+    return node.getReplicas().getReplica(new PartitionId(topic.getId(), partitionIndex));
   }
 
   private static List<ProducerBatch> createIdempotentBatches(

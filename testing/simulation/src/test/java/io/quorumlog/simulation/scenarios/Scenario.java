@@ -261,9 +261,13 @@ final class Scenario {
   }
 
   List<Errors> electUncleanLeaders(int brokerId) {
+    return electLeaders(brokerId, ElectionType.UNCLEAN);
+  }
+
+  List<Errors> electLeaders(int brokerId, ElectionType type) {
     var request =
         new ElectLeadersRequestData()
-            .setElectionType(ElectionType.UNCLEAN.value)
+            .setElectionType(type.value)
             .setTopicPartitions(null);
     Outcome<ElectLeadersResponseData> outcome =
         callClient(
