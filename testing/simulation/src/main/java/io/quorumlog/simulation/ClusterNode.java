@@ -162,7 +162,7 @@ public final class ClusterNode {
       TopicImage topic = Objects.requireNonNull(image.getTopic(partitionId.topicId()));
       PartitionState state = topic.getPartition(partitionId.partitionIndex());
       history.recordObservation(
-          new Observation.LeaderAssigned(
+          new Observation.LeaderAssigned(topic.getId(),
               new TopicPartition(topic.getName(), partitionId.partitionIndex()),
               state.leaderEpoch(),
               state.leaderId()));

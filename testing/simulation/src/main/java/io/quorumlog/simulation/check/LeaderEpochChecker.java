@@ -1,5 +1,7 @@
 package io.quorumlog.simulation.check;
 
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
 import io.quorumlog.harness.check.EpochLeaders;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,32 +14,38 @@ import org.apache.kafka.common.TopicPartition;
  * epoch.
  */
 final class LeaderEpochChecker implements Checker {
-  private final EpochLeaders<TopicPartition> leaders = new EpochLeaders<>();
+  /** The leader epochs of a topic that is created again repeat. */
+  private record PartitionKey(@Nullable UUID topicId, TopicPartition partition) {}
+
+  private final EpochLeaders<PartitionKey> leaders = new EpochLeaders<>();
   private final Map<String, Integer> acknowledgingBrokerIds = new HashMap<>();
-  private final Set<String> reusedTopicNames = new HashSet<>();
+
+  /** Only a topic whose name is not reused has its whole log read. */
+  private final Map<String, UUID> topicIdsByName = new HashMap<>();
 
   @Override
   public void checkObservation(Observation observation) {
     switch (observation) {
-      case Observation.TopicNameReused reuse -> reusedTopicNames.add(reuse.topic());
-      case Observation.LeaderAssigned assignment
-          when !reusedTopicNames.contains(assignment.partition().topic()) ->
-          leaders
-              .checkLeader(assignment.partition(), assignment.leaderEpoch(), assignment.leaderId())
-              .ifPresent(this::fail);
+      case Observation.LeaderAssigned assignment -> {
+        topicIdsByName.put(assignment.partition().topic(), assignment.topicId());
+        checkLeader(assignment.partition(), assignment.leaderEpoch(), assignment.leaderId());
+      }
       case Observation.Acknowledged write when !write.retried() ->
           acknowledgingBrokerIds.put(write.value(), write.brokerId());
       case Observation.LogRead log -> {
         for (Observation.StoredRecord stored : log.records()) {
           Integer brokerId = acknowledgingBrokerIds.get(stored.value());
           if (brokerId != null) {
-            leaders
-                .checkLeader(log.partition(), stored.leaderEpoch(), brokerId)
-                .ifPresent(this::fail);
+            checkLeader(log.partition(), stored.leaderEpoch(), brokerId);
           }
         }
       }
       default -> {}
     }
+  }
+
+  private void checkLeader(TopicPartition partition, int leaderEpoch, int brokerId) {
+    var key = new PartitionKey(topicIdsByName.get(partition.topic()), partition);
+    leaders.checkLeader(key, leaderEpoch, brokerId).ifPresent(this::fail);
   }
 }

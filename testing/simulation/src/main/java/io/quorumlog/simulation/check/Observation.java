@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.check;
 
+import java.util.UUID;
 import io.quorumlog.metadata.ClusterImage;
 import java.util.List;
 import java.util.Map;
@@ -69,9 +70,6 @@ public sealed interface Observation {
   /** From {@code timeNanos} on, {@code setting} replaces the topic's earlier one. */
   record CleanupChanged(CleanupConfigured setting, long timeNanos) implements Observation {}
 
-  /** Several topics will have this name, so its leader epochs repeat. */
-  record TopicNameReused(String topic) implements Observation {}
-
   /** An attempt to produce. Its records carry the timestamp of {@code sendNanos}. */
   record BatchSent(TopicPartition partition, List<String> values, int sizeBytes, long sendNanos)
       implements Observation {}
@@ -136,7 +134,7 @@ public sealed interface Observation {
 
   record MetadataApplied(int nodeId, ClusterImage image) implements Observation {}
 
-  record LeaderAssigned(TopicPartition partition, int leaderEpoch, int leaderId)
+  record LeaderAssigned(UUID topicId, TopicPartition partition, int leaderEpoch, int leaderId)
       implements Observation {}
 
   record ControllerActivated(int nodeId, int leaderEpoch) implements Observation {}

@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.check;
 
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.metadata.BrokerConfigs;
@@ -82,9 +83,18 @@ class HistoryTest {
   void rejectsAnAcknowledgementByABrokerThatDoesNotLeadTheEpoch() {
     expectViolation(
         LeaderEpochChecker.class,
-        new LeaderAssigned(ORDERS, 0, 2),
+        new LeaderAssigned(new UUID(0, 1), ORDERS, 0, 2),
         createAck(0, "a"),
         new LogRead(ORDERS, 0, List.of(createRecord(0, "a"))));
+  }
+
+  @Test
+  void rejectsTwoLeadersOfOneEpochInATopicWhoseNameIsReused() {
+    expectViolation(
+        LeaderEpochChecker.class,
+        new LeaderAssigned(new UUID(0, 1), ORDERS, 0, 1),
+        new LeaderAssigned(new UUID(0, 2), ORDERS, 0, 2),
+        new LeaderAssigned(new UUID(0, 1), ORDERS, 0, 2));
   }
 
   @Test

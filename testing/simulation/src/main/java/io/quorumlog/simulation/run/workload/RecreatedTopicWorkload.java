@@ -49,7 +49,6 @@ final class RecreatedTopicWorkload extends Workload {
     this.uncheckedClient = cluster.createUncheckedClient(Duration.ofMillis(1500));
     this.replicationFactor = replicationFactor;
     this.remainingDeletionCount = random.nextInt(1, 4);
-    history.recordObservation(new Observation.TopicNameReused(PARTITION.topic()));
   }
 
   @Override
