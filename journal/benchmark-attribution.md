@@ -50,7 +50,7 @@ The journal's breakdowns of a failover use these columns of the benchmark.
 | `decided` | the active controller decided to fence, or the stopping broker had left its followed ISRs and asked for the handover |
 | `appended`, `committed` | the batch with the new leaders was appended to the metadata log, and committed |
 | `applied` | the last new leader had taken over |
-| `confirmed` | the last leader whose removal proposal came too late for that batch stopped waiting for the failed broker; usually empty |
+| `confirmed` | the last leader confirmed its smaller ISRs, and stopped waiting for the failed broker |
 | `reconciled` | the last new leader had been acknowledged by its whole ISR, and could commit |
 | `spread` | (from `committed`) the last broker had applied the batch |
 | `rerouted` | no stock producer's metadata named a killed broker as a leader |

@@ -29,6 +29,6 @@ These concern only the time until a partition has a leader:
 | Suspicion | Result |
 |---|---|
 | A replica that joins the ISR makes every absent one a candidate | [Fixed](bugs/election-waits-for-long-gone-broker.md) |
-| A former ISR member is never forgotten below the min ISR | True, and [kept for safety](bugs/election-waits-for-long-gone-broker.md) |
+| A former ISR member is never forgotten below the min ISR | True. It is now [forgotten before that](bugs/election-waits-for-long-gone-broker.md) |
 | A dead leader's proposal releases a returning broker from the ELR | [Fixed](bugs/old-removal-proposal-blocks-election.md) |
 | A registration drops the commit bound with `min.insync.replicas=3` | [Fixed](bugs/config-change-drops-commit-bound.md) |

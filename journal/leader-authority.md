@@ -14,7 +14,7 @@ follower had resumed and all three replicas were connected.
 | Release the ELR in every fencing, as KIP-966 does | After a staggered power loss the first replica to be fenced is no candidate, so the partition waits for particular machines. Not taken |
 | Infer the proposal from heartbeats (910084d, reverted in 67bb815) | The revert argued that the leader can die after its heartbeat. It can equally die after a confirmation, so the gap was never closed. What differed is that the simulator's fault budget did not know of an implicit proposal |
 | Leave a fenced follower in the ISR until its leader removes it | Fixes the stranding, but every reader of the ISR assumes that its members are unfenced. Not built |
-| **An explicit proposal, and commits that wait for the ELR** | Taken |
+| **An explicit proposal, and commits that wait for the ELR** | Taken. The proposal was [removed again](bugs/old-removal-proposal-blocks-election.md) |
 
 A broker sends the set of peers that it has lost (`ProposeRemovals`) whenever that set changes. It is a set and not an event, so that a link which has recovered
 does not count in a later power loss. The fencing releases the ELR of each partition whose leader has named all its members. A proposal that arrives late is applied on

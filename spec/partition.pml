@@ -6,6 +6,7 @@
 // check: fail safety -DFAULTS=1 -DTIMEOUT_RULE
 // check: fail liveness -DLIVENESS -DFAULTS=1 -DDISK_FAULTS=0 -DTIMEOUT_RULE
 // check: fail safety -DFAULTS=1 -DNO_FORMER_MEMBERS
+// check: fail safety -DFAULTS=2 -DNO_CONFIRMED_POSITION
 // check: fail safety -DFAULTS=1 -DPROOF_OF_ANY_PROCESS
 // check: fail safety -DFAULTS=1 -DNO_EPOCH_FENCING
 // check: fail safety -DFAULTS=1 -DDAMAGE -DSKIPPED_DAMAGED_LOGS
@@ -33,16 +34,18 @@
  *   - There is one moment at which the disks are copied, and any of them can return to that copy.
  *     A WAL position is therefore one bit: at the copy, or beyond it.
  *   - Messages are implicit, except for the acknowledgements and the ISR proposal, which survive
- *     their senders. An election reads its answers at once, and a checkpoint its heartbeats.
+ *     their senders. An election reads its answers at once.
  *   - An unreadable range holds only records that another replica can read, and a start offset is
  *     one bit. Operators' elections are not modeled.
  *   - The ELR may be released at any moment at which the ISR has its minimum size, even if the
- *     leader is dead. That includes every order of early removal proposals and confirmations.
+ *     leader is dead. That includes every delay of a confirmation.
  *
  * The flags below each break one rule, to show that the checks can fail:
  *   TIMEOUT_RULE          the rule of release 0.1.0: no proofs, and two ELR members suffice
  *   NO_FORMER_MEMBERS     a released ELR member is forgotten at once, as in KIP-966
  *   NO_JOIN_POSITION      the WAL position of a replica that joins the ISR is not recorded
+ *   NO_ELECTED_POSITION   nor is that of a replica that an election takes from outside the ELR
+ *   NO_CONFIRMED_POSITION former members are forgotten without recording the ISR's WAL positions
  *   STALE_COMMIT_BOUND    the commit bound is kept when the ISR grows
  *   PROOF_OF_ANY_PROCESS  a clean shutdown verifies a disk that was restored afterwards
  *   UNVERIFIED_SUCCESSOR  an ELR member that has restarted without a proof replaces a leader
@@ -89,7 +92,8 @@ byte isr = ALL, elr, unverified, unfenced = ALL;
 byte recordedPositions; /* one bit for each broker, like walPositions */
 byte commitBound;       /* a POSITION, or 0 */
 byte proposal;          /* the ISR of a proposal that can still pass its compare-and-set, or 0 */
-byte proposedPositions; /* the WAL position of the member that it adds */
+byte proposedPositions; /* the WAL positions that it records */
+bool proposalForgets;   /* it has the positions of all members, so former members are forgotten */
 
 /* Disks. */
 byte records[3], caughtUpEpoch[3] = 1;
@@ -173,9 +177,16 @@ inline changeIsr(newLeader, newIsr) {
 
 /* IsrChanges */
 inline commitProposal() {
-#ifndef NO_JOIN_POSITION
-  recordedPositions = recordedPositions | proposedPositions;
+  bits = proposedPositions;
+#ifdef NO_JOIN_POSITION
+  bits = bits & isr;
 #endif
+#ifdef NO_CONFIRMED_POSITION
+  bits = bits & ~isr;
+#endif
+  recordedPositions = recordedPositions | bits;
+  elr = (proposalForgets -> 0 : elr);
+  unverified = (proposalForgets -> 0 : unverified);
   bits = proposal;
   best = leader;
   changeIsr(best, bits)
@@ -249,14 +260,14 @@ inline registerBroker(r) {
    commitBound == 0)
 #endif
 
-/* RecoveryRule.createElection and PartitionTransitions.electIsr */
+/* RecoveryRule.createElection */
 inline electLeader(r) {
   bits = BIT(r);
   for (i : 0 .. 2) {
     bits = bits | (HAS(ANSWERED & UNDAMAGED, i) && RANK(i) >= RANK(r) -> BIT(i) : 0)
   }
-#ifndef NO_FORMER_MEMBERS
-  unverified = unverified | ((bits & ~elr) != 0 -> ALL & ~elr : 0);
+#ifndef NO_ELECTED_POSITION
+  recordedPositions = recordedPositions | (walPositions & bits & ~elr);
 #endif
   changeIsr(r, bits)
 }
@@ -276,22 +287,6 @@ inline electLeader(r) {
 #define MOVE_FAULTS 1
 #endif
 #define MAY_REPLACE_LEADER(r) (leader != NO_LEADER && COUNT(isr) < 2 && HAS(SUCCESSORS, r))
-
-/* PositionCheckpoint */
-#define FORMER_MEMBERS (unverified & ~elr)
-#define MAY_FORGET (FORMER_MEMBERS != 0 && elr == 0 && COUNT(isr) >= 2 && isLeaderCurrent && (isr & ~running) == 0)
-
-inline forgetFormerMembers() {
-  for (i : 0 .. 2) {
-    if
-    :: HAS(isr, i) -> learnEpoch(i)
-    :: else
-    fi
-  }
-  recordedPositions = recordedPositions | (walPositions & isr);
-  unverified = 0;
-  advancePartitionEpoch()
-}
 
 /* ---- Brokers ---- */
 
@@ -397,9 +392,18 @@ inline commitRecords(l) {
    (!isDeletionAcked || HAS(deleted, f)) && \
    (committedRecords[l] & ~records[f]) == 0 && acks[3 * l + f] == (ACKED | records[f]))
 
+/* IsrState.getSyncedWalPosition */
+#define HAS_POSITION(l, f) \
+  (l == f || ((acks[3 * l + f] & ACKED) && (committedRecords[l] & ~acks[3 * l + f]) == 0))
+#define WITH_POSITION(l) (HAS_POSITION(l, 0) + 2 * HAS_POSITION(l, 1) + 4 * HAS_POSITION(l, 2))
+#define FORGETS(l, members) \
+  (COUNT(members) >= 2 && ((elr | unverified) & ~(members)) != 0 && \
+   ((members) & ~WITH_POSITION(l)) == 0)
+
 inline proposeIsr(l, newIsr) {
   proposal = newIsr;
-  proposedPositions = walPositions & proposal & ~isr;
+  proposalForgets = FORGETS(l, proposal);
+  proposedPositions = walPositions & proposal & (proposalForgets -> ALL : ~isr);
   awaited[l] = awaited[l] | proposal
 }
 
@@ -507,6 +511,7 @@ inline dropUnusedImages() {
   bits = (faultCount == FAULTS -> running : 0) | (diskFaultCount == DISK_FAULTS -> ALL : 0);
   walPositions = walPositions & ~bits;
   proposedPositions = (proposal == 0 -> 0 : proposedPositions & ~bits);
+  proposalForgets = proposalForgets && proposal != 0;
   recordedPositions = recordedPositions & ~bits;
   imageOfEarlierProcess = imageOfEarlierProcess & ~bits;
   hasImage = hasImage && bits != ALL;
@@ -555,6 +560,7 @@ inline dropUnusedImages() {
               applyMetadata(r) } \
   :: d_step { HAS(leading, r) && COUNT(viewIsr[r]) >= 2 && writeCount < WRITES -> appendRecord(r) } \
   :: d_step { MAY_COMMIT(r) -> commitRecords(r) } \
+  :: d_step { MAY_PROPOSE(r) && FORGETS(r, isr) -> proposeIsr(r, isr) } \
   :: d_step { MAY_DELETE(r) && !HAS(deleted, r) -> deleted = deleted | BIT(r) } \
   :: d_step { MAY_ACK_DELETION(r) -> isDeletionAcked = true } \
   :: d_step { HAS(running & unreadable, r) -> unreadable = unreadable & ~BIT(r) } \
@@ -579,7 +585,6 @@ active proctype partition() {
   STOP_STEPS(1) STOP_STEPS(2) STOP_STEPS(3) STOP_STEPS(4) STOP_STEPS(5) STOP_STEPS(6) STOP_STEPS(7)
   :: d_step { proposal != 0 -> commitProposal() }
   :: d_step { elr != 0 && COUNT(isr) >= 2 -> releaseElr() }
-  :: d_step { MAY_FORGET -> forgetFormerMembers() }
   :: d_step { MAY_RECORD_BOUND ->
               commitBound = 4 * leaderEpoch + COUNT(takeoverRecords[leader] | committedRecords[leader]) }
   :: d_step { diskFaultCount < DISK_FAULTS && !hasImage && MAY_FAIL && UNDAMAGED == ALL -> copyDisks() }

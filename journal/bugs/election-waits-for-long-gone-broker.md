@@ -8,12 +8,14 @@
 ISR became a candidate until the next position was recorded.
 
 **Fix** Each replication frame carries the sender's synced WAL position. The leader names it in its proposal, and the controller records it in the entry that adds the replica.
-The old rule remains for a recovery election that takes a replica from outside the ELR into the ISR.
+A recovery election that takes a replica from outside the ELR does the same, with the position from that replica's answer.
 
-Still open: a replica that left within 4 s before the ISR fell below its minimum, or before the controllers failed, is awaited for as long as that lasts. The other replicas' recorded positions
-may precede records that it acknowledged. If one of their disks is then lost and the other rolled back, it holds the only copy, and the two answer as they would without the rollback.
-Electing without it would break the first promise. `doesNotWaitForBrokerThatLeftJustBeforeIsrFellBelowMinimum` is expected to fail.
+A second cause had the same effect. A replica that had left the ISR stayed a candidate until the periodic positions were recorded, 2 to 4 s later, and indefinitely if the ISR
+fell below its minimum or the controllers failed before that. Now the leader's confirmation names a position for every member that has synced its epoch and all committed records. If none is missing, the
+same entry records them and ends the candidacy. Otherwise the leader confirms again once it has them all. No timer is involved.
 
-**Cost** Up to seven bytes per frame, and one record in each entry that expands ISRs.
+The model loses a record if the candidacy ends without the positions (`-DNO_CONFIRMED_POSITION`).
 
-**Test** `RecoveryProgressTest.doesNotWaitForLongGoneBrokerAfterAnotherHasJoinedIsr`. `ElectionSafetyTest` and `spec/partition.pml` check the new rule.
+**Cost** Up to seven bytes per frame, and one record in each entry that expands or confirms ISRs. The third entry of a leader's failover follows at once, instead of with the periodic positions.
+
+**Test** The `doesNotWaitFor` cases of `RecoveryProgressTest`, and `detectsRollbackToBeforeRecordOfForgottenBroker`. `ElectionSafetyTest` and `spec/partition.pml` check the new rule.

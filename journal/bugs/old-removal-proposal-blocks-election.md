@@ -8,12 +8,10 @@ in the ISR and had only crashed.
 **Cause** The controller kept the leader's proposal to remove that follower for as long as the leader was registered, and used it to release the follower from the ELR, even in the
 entry that unfenced it.
 
-**Fix** A proposal counts for a peer only during the first second, and only in an entry that shrinks the ISR. Otherwise the leader must confirm the smaller ISR, which a dead one cannot.
+**Fix** There are no removal proposals any more. A fencing moves the broker to the ELR, and only the leader's confirmation of the smaller ISR releases it, which a dead leader cannot send.
+Limiting a proposal to one second came first, and left the same fault for a link that was cut within that second.
 
-**Cost** If a broker fails more than a second after a leader lost its link to it, writes resume one metadata entry later. A cut less than a second before all replicas fail can still
-end the follower's eligibility, as its removal from a busy partition would.
+**Cost** After each fencing, writes resume one metadata entry later. That entry once took [100 to 270 ms](../leader-authority.md) on separate machines under load, and was not measured again.
+If the controllers fail between the two entries, the partition waits as if they had failed before the first.
 
-That case stays open. The controller receives the same messages if the follower fails first and the leader just after its proposal. Closing it would take a confirmation from the
-leader after every fencing, which adds a metadata entry to each failover. No record is lost: the follower remains a candidate, and the election waits for the others.
-
-**Test** `RecoveryProgressTest.electsIsrMemberDespiteOldRemovalProposal`, and `electsIsrMemberThatCrashedJustAfterItsLinkWasCut`, which is expected to fail
+**Test** `RecoveryProgressTest.electsIsrMemberDespiteOldRemovalProposal`, and `electsIsrMemberThatCrashedJustAfterItsLinkWasCut`. `RemovalProposalTest` counts the entries.

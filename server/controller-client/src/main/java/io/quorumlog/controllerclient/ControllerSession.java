@@ -43,11 +43,8 @@ public interface ControllerSession {
    */
   void proposeIsrChanges(List<IsrProposal> proposals, Consumer<List<IsrProposal.Outcome>> callback);
 
-  /**
-   * Proposes that the given peers, once they are fenced or shut down, leave the ISR and the ELR of
-   * every partition that this broker then leads. It replaces the previous proposal.
-   */
-  void proposeRemovals(int[] peerIds);
+  /** Asks for the next metadata before other brokers, because writes wait for a lost peer. */
+  void prioritizeFetch();
 
   /**
    * Runs an administrative request on the active controller, and repeats it across failovers, so it

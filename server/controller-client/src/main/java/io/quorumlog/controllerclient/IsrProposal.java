@@ -17,6 +17,8 @@ import java.util.function.IntToLongFunction;
  */
 public record IsrProposal(
     PartitionId partitionId, int leaderEpoch, int partitionEpoch, List<Member> isr) {
+  public static final long NO_WAL_POSITION = 0;
+
   /**
    * Proposes the replicas in {@code isrMask}, each with the broker epoch that {@code image} has for
    * it, and the WAL position that {@code walPositions} has for its id.
@@ -42,7 +44,7 @@ public record IsrProposal(
   /**
    * A replica, and the broker epoch of the incarnation whose progress the leader observed.
    *
-   * @param walPosition for an added member, a synced position at which its WAL has that progress
+   * @param walPosition a synced position at which its WAL has the start of the leader epoch and every committed record, or {@link #NO_WAL_POSITION}
    */
   public record Member(int brokerId, long brokerEpoch, long walPosition) {}
 

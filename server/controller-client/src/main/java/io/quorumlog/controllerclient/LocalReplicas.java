@@ -50,6 +50,7 @@ public interface LocalReplicas {
    *     highWatermark} while this replica led
    * @param isHighWatermarkCurrent whether this replica leads and every committed record is below
    *     {@code highWatermark}
+   * @param walPosition a synced position at which the broker's WAL has this log, or 0
    */
   record ReplicaPosition(
       int caughtUpEpoch,
@@ -59,10 +60,14 @@ public interface LocalReplicas {
       long endOffset,
       boolean damaged,
       boolean hasUnreadableTail,
-      boolean isHighWatermarkCurrent) {
+      boolean isHighWatermarkCurrent, long walPosition) {
     /** The position of a replica that does not lead, and knows of no commit and no deletion. */
     public ReplicaPosition(int caughtUpEpoch, long endOffset, boolean damaged) {
-      this(caughtUpEpoch, caughtUpEpoch, 0, 0, endOffset, damaged, false, false);
+      this(caughtUpEpoch, caughtUpEpoch, 0, 0, endOffset, damaged, false, false, 0);
+    }
+
+    public ReplicaPosition withWalPosition(long syncedWalPosition) {
+      return new ReplicaPosition(caughtUpEpoch, lastEpoch, startOffset, highWatermark, endOffset, damaged, hasUnreadableTail, isHighWatermarkCurrent, syncedWalPosition);
     }
 
     /** Returns the latest leader epoch that the log has caught up in or holds a batch of. */

@@ -56,8 +56,6 @@ public final class QuorumSession implements ControllerSession {
   private List<Long> clockOriginsMillis = List.of();
 
   private boolean stopping;
-  private int @Nullable [] unsentRemovalIds;
-  private boolean isRemovalPending;
   private long nextAdminSequence;
 
   public QuorumSession(
@@ -156,28 +154,8 @@ public final class QuorumSession implements ControllerSession {
   }
 
   @Override
-  public void proposeRemovals(int[] peerIds) {
-    unsentRemovalIds = peerIds;
-    sendRemovals();
-    if (peerIds.length > 0) {
-      observer.prioritizeFetch();
-    }
-  }
-
-  /** One request at a time keeps the proposals in order, and bounds them during an outage. */
-  private void sendRemovals() {
-    if (unsentRemovalIds != null && !isRemovalPending) {
-      var request =
-          new ControllerRequest.ProposeRemovals(brokerId, getBrokerEpoch(), unsentRemovalIds);
-      unsentRemovalIds = null;
-      isRemovalPending = true;
-      channel.sendRequest(
-          request,
-          _ -> {
-            isRemovalPending = false;
-            sendRemovals();
-          });
-    }
+  public void prioritizeFetch() {
+    observer.prioritizeFetch();
   }
 
   @Override
@@ -369,8 +347,11 @@ public final class QuorumSession implements ControllerSession {
                               .toList()
                           : List.of();
                   // Otherwise a replica could be elected for records that a power loss removes.
-                  localReplicas.waitForSync(
-                      () -> heartbeatLoop.execute(() -> callback.accept(positions)));
+                  localReplicas.waitForSync(() -> {
+  long walPosition = localReplicas.getSyncedWalPosition();
+  List<ReplicaPosition> syncedPositions = positions.stream().map(position -> position.withWalPosition(walPosition)).toList();
+  heartbeatLoop.execute(() -> callback.accept(syncedPositions));
+});
                 }));
   }
 }

@@ -6,7 +6,6 @@ import io.quorumlog.controller.leadership.BrokerTransitions;
 import io.quorumlog.controller.leadership.EpochSkips;
 import io.quorumlog.controller.leadership.PartitionTracker;
 import io.quorumlog.controller.leadership.Registrations;
-import io.quorumlog.controller.leadership.RemovalProposals;
 import io.quorumlog.controller.liveness.FencingDecision;
 import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
@@ -48,14 +47,12 @@ final class Leadership {
   private final PartitionRecovery recovery;
   private final CommitBoundRecorder commitBounds;
   private final OriginFilter originFilter;
-  private final RemovalProposals removals;
   private final WitnessMaintenance witnesses;
   private final LossSpreadMeter spreadMeter = new LossSpreadMeter();
   private int openRequestCount;
 
   Leadership(ControllerContext context, int leaderEpoch) {
     this.context = context;
-    this.removals = new RemovalProposals(context.loop()::getNanos);
     this.pipeline = new DecisionPipeline(context.voter(), leaderEpoch, context.committed());
     this.isrProposals = new IsrProposalQueue(pipeline, context.tracker());
     this.originFilter = new OriginFilter(leaderEpoch);
@@ -147,10 +144,6 @@ final class Leadership {
               responder);
       case ControllerRequest.ChangeIsrs changeIsrs ->
           isrProposals.addRequest(changeIsrs, responder);
-      case ControllerRequest.ProposeRemovals proposal -> {
-        pipeline.appendRecords(ChangeCause.ISR_PROPOSAL, removals.recordProposal(image, proposal));
-        responder.accept(new ControllerResponse.Completed());
-      }
       case ControllerRequest.ShutDown shutDown ->
           pipeline.submitDecision(
               ChangeCause.SHUTDOWN,
@@ -186,7 +179,7 @@ final class Leadership {
                 ? SUSPECT_LEADER_COUNT
                 : context.tracker().getLeaderCount(brokerId);
     BrokerTransitions transitions =
-        new BrokerTransitions(pipeline.getImage(), leaderCounts, removals);
+        new BrokerTransitions(pipeline.getImage(), leaderCounts);
     int brokerCount = 0;
     for (FencingDecision.Failure failure : decision.failures()) {
       BrokerRegistration broker =
@@ -258,7 +251,7 @@ final class Leadership {
       return List.of();
     }
     BrokerTransitions transitions =
-        new BrokerTransitions(pipeline.getImage(), context.tracker()::getLeaderCount, removals);
+        new BrokerTransitions(pipeline.getImage(), context.tracker()::getLeaderCount);
     transitions.changeState(broker, State.SHUTTING_DOWN, broker.walPosition());
     List<MetadataRecord> records = transitions.buildRecords();
     LOG.info(

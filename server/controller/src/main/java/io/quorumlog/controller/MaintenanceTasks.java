@@ -98,11 +98,7 @@ final class MaintenanceTasks {
       nextCheckpointNanos = nowNanos + checkpointIntervalNanos;
       disconnectedLeaders.probeSuccessors(healthyHeartbeats);
       pipeline.appendRecords(
-          PositionCheckpoint.planBatch(
-              pipeline.getImage(),
-              context.tracker(),
-              healthyHeartbeats,
-              nowNanos - checkpointIntervalNanos));
+          PositionCheckpoint.planBatch(pipeline.getImage(), healthyHeartbeats));
     }
     pipeline.runAfterCommit(this::scheduleRound);
   }

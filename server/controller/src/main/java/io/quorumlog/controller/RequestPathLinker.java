@@ -35,7 +35,6 @@ final class RequestPathLinker {
     for (ControllerRequest request :
         List.of(
             new ControllerRequest.ReadCommitOffset(),
-            new ControllerRequest.ProposeRemovals(0, 0, new int[0]),
             new ControllerRequest.ChangeIsrs(0, 0, List.of(proposal)),
             new ControllerRequest.Administer(0, 0, 0, 0, new byte[0]))) {
       linkCodec(

@@ -57,6 +57,11 @@ public record PartitionState(
     return (1 << replicas.length) - (1 << getOriginalReplicaCount());
   }
 
+  /** Returns the candidates that left an ISR which stayed large enough to commit without them. */
+  public int getFormerMemberMask() {
+    return unverifiedMask & ~elrMask;
+  }
+
   /** Returns the replicas that remain if any reassignment in progress is cancelled. */
   public int[] getOriginalReplicas() {
     return Arrays.copyOf(replicas, getOriginalReplicaCount());

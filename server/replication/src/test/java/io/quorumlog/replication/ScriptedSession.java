@@ -91,9 +91,8 @@ final class ScriptedSession implements ControllerSession {
     scheduleDelivery();
   }
 
-  /** The scripted controller releases the ELR at once, so it needs no such proposal. */
   @Override
-  public void proposeRemovals(int[] peerIds) {}
+  public void prioritizeFetch() {}
 
   @Override
   public void waitForCurrentMetadata(long timeoutNanos, Consumer<Boolean> callback) {

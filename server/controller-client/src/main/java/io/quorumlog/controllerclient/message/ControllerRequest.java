@@ -82,15 +82,6 @@ public sealed interface ControllerRequest {
   @WireTag(6)
   record ReadQuorumStatus() implements ControllerRequest {}
 
-  /**
-   * Proposes that the given peers, once they are not active, leave the ELR of each partition that
-   * the sender leads or takes over. It replaces the sender's previous proposal.
-   */
-  @WireTag(7)
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record ProposeRemovals(int brokerId, long brokerEpoch, int[] peerIds)
-      implements ControllerRequest {}
-
   /** Makes one attempt to add or remove a voter. */
   @WireTag(20)
   record ChangeVoters(VoterChange change) implements ControllerRequest {}

@@ -86,6 +86,10 @@ final class ElectionAdministration {
       throw Errors.PREFERRED_LEADER_NOT_AVAILABLE.exception(
           "The preferred replica on broker %d is not in sync.".formatted(preferredId));
     }
+    if (image.getFullBrokerIds().contains(preferredId)) {
+      throw Errors.PREFERRED_LEADER_NOT_AVAILABLE.exception(
+          "The preferred replica on broker %d refuses producers for lack of disk space.".formatted(preferredId));
+    }
     return OperatorElections.planPreferredElection(image, partitionId, state);
   }
 
@@ -142,6 +146,6 @@ final class ElectionAdministration {
                 leaderId,
                 Objects.requireNonNull(positionsByBrokerId.get(leaderId)),
                 state.getReplicaBit(leaderId),
-                /* mayLackRecords= */ true)));
+                /* mayLackRecords= */ true, /* joinPositionsByBrokerId= */ Map.of())));
   }
 }

@@ -28,7 +28,6 @@ public final class BrokerTransitions {
   private final ClusterImage image;
   private final ChangeBatch batch;
   private final LeaderSelector selector;
-  private final RemovalProposals removals;
   private final IntSet changedBrokerIds = new IntAVLTreeSet();
 
   /** The brokers that are active after this batch. */
@@ -47,13 +46,6 @@ public final class BrokerTransitions {
    * partitions that it leads.
    */
   public BrokerTransitions(ClusterImage image, IntUnaryOperator leaderCounts) {
-    this(image, leaderCounts, new RemovalProposals(() -> 0));
-  }
-
-  /** Also releases the ELR of each partition whose leader has one of the {@code removals}. */
-  public BrokerTransitions(
-      ClusterImage image, IntUnaryOperator leaderCounts, RemovalProposals removals) {
-    this.removals = removals;
     this.image = image;
     this.batch = new ChangeBatch(image);
     this.selector = new LeaderSelector(image, leaderCounts);
@@ -139,13 +131,6 @@ public final class BrokerTransitions {
     PartitionChange change =
         PartitionTransitions.restrictToActive(
             partitionIndex, state, computeMask(state, activeBrokerIds), selector);
-    // A broker that returns proves nothing about the leader, which may have failed since it
-    // proposed.
-    if (change.isrMask() != state.isrMask()
-        && change.elrMask() != 0
-        && removals.permitsRelease(image, state, change, batch.getMinIsr(partitionId, state))) {
-      change = PartitionTransitions.releaseElr(change);
-    }
     for (int brokerId : restartedBrokerIds) {
       change = PartitionTransitions.markRestarted(change, state.getReplicaBit(brokerId));
     }

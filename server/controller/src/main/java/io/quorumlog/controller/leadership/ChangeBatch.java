@@ -1,5 +1,6 @@
 package io.quorumlog.controller.leadership;
 
+import java.util.TreeMap;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
@@ -17,6 +18,7 @@ final class ChangeBatch {
   private final ClusterImage image;
   private final List<MetadataRecord> brokerRecords = new ArrayList<>();
   private final Map<UUID, List<PartitionChange>> changesByTopicId = new LinkedHashMap<>();
+  private final Map<Integer, Long> walPositionsByBrokerId = new TreeMap<>();
 
   ChangeBatch(ClusterImage image) {
     this.image = image;
@@ -33,6 +35,13 @@ final class ChangeBatch {
     brokerRecords.add(brokerRecord);
   }
 
+  /** Makes a rollback of a registered broker to before {@code walPosition} detectable. */
+  void raiseWalPosition(int brokerId, long walPosition) {
+    if (walPosition > Objects.requireNonNull(image.getBroker(brokerId)).walPosition()) {
+      walPositionsByBrokerId.merge(brokerId, walPosition, Math::max);
+    }
+  }
+
   void addChange(PartitionId partitionId, PartitionChange change) {
     changesByTopicId.computeIfAbsent(partitionId.topicId(), _ -> new ArrayList<>()).add(change);
   }
@@ -41,13 +50,16 @@ final class ChangeBatch {
   void addIsrChange(PartitionId partitionId, PartitionState state, int leaderId, int isrMask) {
     addChange(
         partitionId,
-        PartitionTransitions.electIsr(partitionId.partitionIndex(), state, leaderId, isrMask));
+        PartitionTransitions.changeIsr(partitionId.partitionIndex(), state, leaderId, isrMask));
   }
 
   List<MetadataRecord> buildRecords() {
     List<MetadataRecord> records = new ArrayList<>(brokerRecords);
     changesByTopicId.forEach(
         (topicId, changes) -> records.add(new MetadataRecord.ChangePartitions(topicId, changes)));
+    if (!walPositionsByBrokerId.isEmpty()) {
+      records.add(new MetadataRecord.SetWalPositions(walPositionsByBrokerId));
+    }
     return records;
   }
 }

@@ -25,7 +25,6 @@ public final class IsrChanges {
   private final ChangeBatch batch;
   private final LeaderSelector selector;
   private final Set<PartitionId> changedPartitions = new HashSet<>();
-  private final Map<Integer, Long> walPositionsByBrokerId = new TreeMap<>();
 
   /** Starts one batch, which may serve several requests. */
   public IsrChanges(ClusterImage image, IntUnaryOperator leaderCounts) {
@@ -48,11 +47,7 @@ public final class IsrChanges {
   }
 
   public List<MetadataRecord> buildRecords() {
-    List<MetadataRecord> records = new ArrayList<>(batch.buildRecords());
-    if (!walPositionsByBrokerId.isEmpty()) {
-      records.add(new MetadataRecord.SetWalPositions(walPositionsByBrokerId));
-    }
-    return records;
+    return batch.buildRecords();
   }
 
   private Outcome decideProposal(ChangeIsrs request, IsrProposal proposal) {
@@ -90,21 +85,27 @@ public final class IsrChanges {
     // The proposal shows that the leader was still running after the ELR members left the ISR.
     boolean releasesElr =
         keepsLeader && Integer.bitCount(isrMask) >= batch.getMinIsr(partitionId, state);
-    batch.addChange(partitionId, releasesElr ? PartitionTransitions.releaseElr(change) : change);
-    recordJoinPositions(state, proposal);
-    return Outcome.COMMITTED;
-  }
-
-  /** Makes a rollback of a new member to before its catch-up detectable without other replicas. */
-  private void recordJoinPositions(PartitionState state, IsrProposal proposal) {
+    if (releasesElr) {
+      change = PartitionTransitions.releaseElr(change);
+    }
+    // The positions are later than every record that a replica outside the leader's ISR has
+    // acknowledged, so a rollback that loses such a record is detected without that replica. A
+    // member that this proposal removes acknowledges records until the leader applies the removal.
+    boolean forgetsFormerMembers =
+        releasesElr
+            && (change.unverifiedMask() & ~state.isrMask()) != 0
+            && proposal.isr().stream()
+                .allMatch(member -> member.walPosition() != IsrProposal.NO_WAL_POSITION);
+    if (forgetsFormerMembers) {
+      change = PartitionTransitions.removeCandidates(change, ~state.isrMask());
+    }
+    batch.addChange(partitionId, change);
     for (IsrProposal.Member member : proposal.isr()) {
-      int brokerId = member.brokerId();
-      if (!state.isInSync(brokerId)
-          && member.walPosition()
-              > Objects.requireNonNull(image.getBroker(brokerId)).walPosition()) {
-        walPositionsByBrokerId.merge(brokerId, member.walPosition(), Math::max);
+      if (forgetsFormerMembers || !state.isInSync(member.brokerId())) {
+        batch.raiseWalPosition(member.brokerId(), member.walPosition());
       }
     }
+    return Outcome.COMMITTED;
   }
 
   /** Returns the proposed ISR, or 0 if it has an ineligible member. */

@@ -26,8 +26,6 @@ public final class PartitionTracker {
   private final Set<PartitionId> leaderlessPartitions = new LinkedHashSet<>();
   private final Set<PartitionId> ledPartitionsWithElr = new LinkedHashSet<>();
   private final FailbackCandidates failbackCandidates = new FailbackCandidates();
-  private final Map<PartitionId, LastChange> partitionsWithFormerMembers = new LinkedHashMap<>();
-
   private final Map<PartitionId, LastChange> completableReassignments = new LinkedHashMap<>();
 
   public void applyDelta(MetadataDelta delta, long nowNanos) {
@@ -82,11 +80,6 @@ public final class PartitionTracker {
     return failbackCandidates;
   }
 
-  /** Returns the led partitions that have former ISR members. */
-  Map<PartitionId, LastChange> getPartitionsWithFormerMembers() {
-    return Collections.unmodifiableMap(partitionsWithFormerMembers);
-  }
-
   Map<PartitionId, LastChange> getCompletableReassignments() {
     return Collections.unmodifiableMap(completableReassignments);
   }
@@ -112,9 +105,6 @@ public final class PartitionTracker {
       ledPartitionsWithElr.add(partitionId);
     }
     failbackCandidates.addPartition(partitionId, state, lastChange);
-    if (PartitionTransitions.getFormerMemberMask(state) != 0) {
-      partitionsWithFormerMembers.put(partitionId, lastChange);
-    }
   }
 
   private void removePartition(PartitionId partitionId, int leaderId) {
@@ -125,7 +115,6 @@ public final class PartitionTracker {
     leaderCounts.addTo(leaderId, -1);
     ledPartitionsWithElr.remove(partitionId);
     failbackCandidates.removePartition(partitionId);
-    partitionsWithFormerMembers.remove(partitionId);
     completableReassignments.remove(partitionId);
   }
 }

@@ -25,21 +25,6 @@ final class PartitionTransitions {
   }
 
   /**
-   * Like {@link #changeIsr}, for an ISR that the controller has chosen. The recorded WAL position
-   * of a member from outside the ISR and ELR may precede its catch-up. Until the next {@link
-   * PositionCheckpoint}, only the other outsiders can reveal a rollback to that position.
-   */
-  static PartitionChange electIsr(
-      int partitionIndex, PartitionState state, int leaderId, int isrMask) {
-    PartitionChange change = changeIsr(partitionIndex, state, leaderId, isrMask);
-    int outsiderMask = ((1 << state.replicas().length) - 1) & ~(state.isrMask() | state.elrMask());
-    return (isrMask & outsiderMask) == 0
-        ? change
-        : withCandidates(
-            change, change.elrMask(), change.unverifiedMask() | (outsiderMask & ~isrMask));
-  }
-
-  /**
    * Lets the leader commit without the ELR, whose members become former members: they are complete
    * only if it commits nothing more.
    */
@@ -96,11 +81,6 @@ final class PartitionTransitions {
         && change.isrMask() == state.isrMask()
         && change.elrMask() == state.elrMask()
         && change.unverifiedMask() == state.unverifiedMask();
-  }
-
-  /** Returns the replicas that left an ISR which stayed large enough to commit without them. */
-  static int getFormerMemberMask(PartitionState state) {
-    return state.unverifiedMask() & ~state.elrMask();
   }
 
   private static PartitionChange withCandidates(

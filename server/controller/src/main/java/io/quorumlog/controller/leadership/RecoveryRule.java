@@ -1,5 +1,6 @@
 package io.quorumlog.controller.leadership;
 
+import java.util.TreeMap;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controller.ReplicaAnswers;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
@@ -72,13 +73,15 @@ public final class RecoveryRule {
    *
    * @param mayLackRecords whether another replica may hold acknowledged records that the leader
    *     lacks, and so must save what it discards
+   * @param joinPositionsByBrokerId the WAL positions of the members from outside the ELR. The
+   *     recorded ones may precede their catch-up, so that a rollback to those would go unnoticed.
    */
   public record Election(
       PartitionId partitionId,
       int leaderId,
       ReplicaPosition leaderPosition,
       int isrMask,
-      boolean mayLackRecords) {}
+      boolean mayLackRecords, Map<Integer, Long> joinPositionsByBrokerId) {}
 
   private RecoveryRule() {}
 
@@ -140,6 +143,7 @@ public final class RecoveryRule {
   public static List<MetadataRecord> planElections(ClusterImage image, List<Election> elections) {
     ChangeBatch batch = new ChangeBatch(image);
     for (Election election : elections) {
+      election.joinPositionsByBrokerId().forEach(batch::raiseWalPosition);
       PartitionState state = Objects.requireNonNull(image.getPartition(election.partitionId()));
       batch.addIsrChange(election.partitionId(), state, election.leaderId(), election.isrMask());
     }
@@ -194,7 +198,11 @@ public final class RecoveryRule {
         isrMask |= state.getReplicaBit(brokerId);
       }
     }
-    return new Election(partitionId, leaderId, leader, isrMask, mayLackRecords);
+    Map<Integer, Long> joinPositions = new TreeMap<>();
+    for (int brokerId : state.selectReplicas(isrMask & ~state.elrMask())) {
+      joinPositions.put(brokerId, Objects.requireNonNull(answers.findPosition(partitionId, brokerId)).walPosition());
+    }
+    return new Election(partitionId, leaderId, leader, isrMask, mayLackRecords, joinPositions);
   }
 
   /** Returns whether the undamaged log of an ISR or ELR member is known to be complete. */

@@ -278,7 +278,7 @@ final class PartitionModel {
                             false,
                             new LivenessMessage.Timing(0, 0, 0, 0, 0, 0, 0, 0),
                             List.of())));
-    applyRecords(PositionCheckpoint.planBatch(image, tracker, heartbeats, 0));
+    applyRecords(PositionCheckpoint.planBatch(image, heartbeats));
   }
 
   /** Keeps histories from spending most of their events in an outage. */
@@ -350,7 +350,7 @@ final class PartitionModel {
     Broker broker = brokers.get(brokerId);
     return broker.running && getRegistration(broker).state() == State.ACTIVE
         ? new ReplicaPosition(
-            broker.getDisk().caughtUpEpoch(), broker.getDisk().log().size(), false)
+            broker.getDisk().caughtUpEpoch(), broker.getDisk().log().size(), false).withWalPosition(broker.getDisk().walPosition())
         : null;
   }
 

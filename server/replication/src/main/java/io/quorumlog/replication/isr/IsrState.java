@@ -1,5 +1,6 @@
 package io.quorumlog.replication.isr;
 
+import java.util.Arrays;
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.replication.ReplicationEnvironment;
@@ -147,8 +148,10 @@ public final class IsrState {
                 && joiningMask == 0
                 && hasElectableElrMember());
     boolean shouldResign = needsElection || (leader.isDamaged() && hasFollowers());
+    boolean hasFormerMembers = state.getFormerMemberMask() != 0 && !isBelowMinimum();
     if (proposalPending
         || (targetMask == state.isrMask()
+            && !hasFormerMembers
             && !shouldResign
             && !needsConfirmation()
             && !(allSuspected && retainsLeavingFollower))) {
@@ -176,7 +179,10 @@ public final class IsrState {
     boolean onlyAdds = (state.isrMask() & ~targetMask) == 0 && !needsConfirmation();
     if (onlyAdds
         && (targetMask == state.isrMask() || !(isBelowMinimum() || proposer.isExpansionDue()))) {
-      return false;
+      if (!hasFormerMembers || !hasAllWalPositions()) {
+        return false;
+      }
+      targetMask = state.isrMask();
     }
     proposalPending = true;
     proposedMask = targetMask;
@@ -240,14 +246,23 @@ public final class IsrState {
         this::getSyncedWalPosition);
   }
 
+  /** Returns whether a proposal of the current ISR would end the candidacy of former members. */
+  private boolean hasAllWalPositions() {
+    return Arrays.stream(state.selectReplicas(state.isrMask()))
+        .allMatch(brokerId -> getSyncedWalPosition(brokerId) != IsrProposal.NO_WAL_POSITION);
+  }
+
   private long getSyncedWalPosition(int brokerId) {
+    if (brokerId == environment.brokerId() && leader.hasSyncedCommittedRecords()) {
+      return environment.store().getSyncedPosition();
+    }
     for (Follower follower : leader.getFollowers()) {
       PeerLink link = follower.getPeer().getLink();
-      if (link != null && follower.getPeer().getBrokerId() == brokerId) {
+      if (link != null && follower.getPeer().getBrokerId() == brokerId && follower.hasSyncedCommittedRecords()) {
         return link.getPeerWalPosition();
       }
     }
-    return 0;
+    return IsrProposal.NO_WAL_POSITION;
   }
 
   private boolean isRecent(long eventNanos, long durationNanos) {

@@ -27,6 +27,9 @@ public interface PartitionLeader {
   /** Returns whether it serves, and its high watermark covers all acknowledged records. */
   boolean isHighWatermarkCurrent();
 
+  /** Returns whether the leader has synced the start of this epoch, and every committed record. */
+  boolean hasSyncedCommittedRecords();
+
   /** Stops or resumes serving, by whether a quorum or all electable followers confirm the epoch. */
   void setConfirmed(boolean confirmed);
 

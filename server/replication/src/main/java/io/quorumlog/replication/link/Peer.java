@@ -70,8 +70,8 @@ public final class Peer {
     return health;
   }
 
-  /** Returns whether this broker proposes that the peer leaves all their ISRs if it is fenced. */
-  public boolean isRemovable() {
+  /** Returns whether the controllers are likely to remove the peer from its ISRs soon. */
+  boolean isRemovable() {
     return (link == null && hasLostLink)
         || health.getSilenceNanos()
             > environment.config().getKeepAliveIntervalNanos()
@@ -86,7 +86,7 @@ public final class Peer {
 
   void handleShutdownNotice() {
     shuttingDown = true;
-    peers.updateRemovalProposal();
+    peers.updateRemovablePeers();
     reviewLeaders();
   }
 
@@ -198,7 +198,7 @@ public final class Peer {
     newLink.sendClock();
     peers.getFencingNotices().notifyPeer(newLink);
     followers.forEach(PeerReplica::openSession);
-    peers.updateRemovalProposal();
+    peers.updateRemovablePeers();
     return newLink;
   }
 
@@ -213,9 +213,9 @@ public final class Peer {
     lostLink = link;
     link = null;
     shuttingDown = false;
-    peers.updateRemovalProposal();
+    peers.updateRemovablePeers();
     environment.session().reportPeerLoss();
-    // The fencing waits for those two messages, which leave at the end of this iteration of the
+    // The fencing waits for that heartbeat, which leaves at the end of this iteration of the
     // loop. Ending the sessions costs time for each partition, so it follows in a later one.
     environment.loop().executeAfterFlush(this::finishConnectionLoss);
   }

@@ -26,10 +26,10 @@ public final class Peers {
   private final FlushScheduler scheduler;
   private final TickClock tickClock;
   private final LinkListener listener;
-  private final RemovalProposer removals;
   private final FencingNotices fencingNotices;
   private final Map<Integer, Peer> peersById = new TreeMap<>();
   private final DelayHistory localSyncDelays = new DelayHistory();
+  private int[] removablePeerIds = {};
   private long medianDelayNanos;
   private long lastSessionId;
   private boolean stopping;
@@ -43,7 +43,6 @@ public final class Peers {
     this.scheduler = scheduler;
     this.tickClock = tickClock;
     this.listener = listener;
-    this.removals = new RemovalProposer(environment.session());
     this.fencingNotices = new FencingNotices(environment, this, listener);
     environment.metadata().addListener(fencingNotices::handleDelta);
     environment.metadata().addListener(delta -> DeletionNotices.notifyLeaders(this, delta));
@@ -68,8 +67,12 @@ public final class Peers {
     return fencingNotices;
   }
 
-  void updateRemovalProposal() {
-    removals.updateProposal(selectIds(Peer::isRemovable));
+  void updateRemovablePeers() {
+    int[] peerIds = selectIds(Peer::isRemovable);
+    if (peerIds.length > 0 && !Arrays.equals(peerIds, removablePeerIds)) {
+      environment.session().prioritizeFetch();
+    }
+    removablePeerIds = peerIds;
   }
 
   public Peer getOrCreatePeer(int brokerId) {
@@ -135,7 +138,7 @@ public final class Peers {
     for (Peer peer : List.copyOf(peersById.values())) {
       peer.checkHealth();
     }
-    updateRemovalProposal();
+    updateRemovablePeers();
   }
 
   /**

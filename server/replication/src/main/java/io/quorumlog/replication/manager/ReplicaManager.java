@@ -214,7 +214,8 @@ public final class ReplicaManager implements Replicas {
         log.getEndOffset(),
         log.hasLostTail() || log.hasUnreadableRange(),
         replica != null && replica.hasUnreadableTail(),
-        replica != null && replica.isHighWatermarkCurrent());
+        replica != null && replica.isHighWatermarkCurrent(),
+ /* walPosition= */ 0);
   }
 
   @Override

@@ -173,8 +173,13 @@ final class FollowerProgress implements Follower, PeerReplica {
       return false;
     }
     return isCandidate()
-        && syncedOffset >= leader.getLog().getHighWatermark()
+        && hasSyncedCommittedRecords()
         && syncedStartOffset >= leader.getCommittedStartOffset();
+  }
+
+  @Override
+  public boolean hasSyncedCommittedRecords() {
+    return syncedOffset >= leader.getLog().getHighWatermark();
   }
 
   /**

@@ -203,6 +203,11 @@ public final class LeaderState implements PartitionLeader {
     return isServing() && log.getHighWatermark() >= takeoverOffset;
   }
 
+  @Override
+  public boolean hasSyncedCommittedRecords() {
+    return localSyncedOffset >= log.getHighWatermark();
+  }
+
   /** Returns whether a request or a record waits for the ISR. */
   boolean hasUncommittedWork() {
     return waiting.getCount() > 0 || log.getHighWatermark() < log.getEndOffset();
@@ -475,21 +480,11 @@ public final class LeaderState implements PartitionLeader {
       }
     }
     followers = updated;
-    if (isr.needsConfirmation() && !isElrRemovalProposed()) {
+    if (isr.needsConfirmation()) {
       services.proposer().requestUrgentReview(this);
     } else {
       services.proposer().requestReview(this);
     }
   }
 
-  /** Returns whether the controller will release the ELR without a proposal for this partition. */
-  private boolean isElrRemovalProposed() {
-    for (FollowerProgress follower : followers) {
-      if ((isr.getState().elrMask() & follower.getReplicaBit()) != 0
-          && !follower.getPeer().isRemovable()) {
-        return false;
-      }
-    }
-    return true;
-  }
 }

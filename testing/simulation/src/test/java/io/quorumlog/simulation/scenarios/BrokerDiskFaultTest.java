@@ -110,7 +110,9 @@ class BrokerDiskFaultTest {
   /** Both answering replicas lack the last record, and nothing in their answers shows it. */
   @Test
   void waitsForIntactReplicaWhenRecentRollbackMeetsFormerIsrMember() {
-    scenario.crashAndFence(2);
+    new RecoveryScenario(scenario).crashAndForget(2);
+    // The release of broker 2 has recorded the WAL positions of the others.
+    recentImages = takeImages();
     produceValue();
     losePowerOnAllNodes();
     injectFault(1, DiskFault.RECENT_ROLLBACK);

@@ -1,5 +1,7 @@
 package io.quorumlog.simulation.scenarios;
 
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.ElectionType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.simulation.client.Acks;
@@ -116,6 +118,35 @@ class FullBrokerTest {
     int leaderEpoch = scenario.getState().leaderEpoch();
     scenario.runForMillis(10_000);
     assertThat(scenario.getState().leaderEpoch()).isEqualTo(leaderEpoch);
+  }
+
+  @Test
+  void refusesPreferredElectionOfFullBroker() {
+    setFreeBytes(1, RESERVE_BYTES * 9 / 10);
+    scenario.waitForLeaderOtherThan(1);
+    assertThat(scenario.getState().isInSync(1)).isTrue();
+    int leaderEpoch = scenario.getState().leaderEpoch();
+
+    assertThat(scenario.electLeaders(4, ElectionType.PREFERRED))
+        .contains(Errors.PREFERRED_LEADER_NOT_AVAILABLE);
+    assertThat(scenario.getState().leaderEpoch()).isEqualTo(leaderEpoch);
+  }
+
+  /** The election compares only the logs, so the preferred replica wins it. */
+  @Test
+  void movesLeadershipOffFullBrokerAfterOperatorElection() {
+    scenario.produceValues("first");
+    setFreeBytes(1, RESERVE_BYTES * 9 / 10);
+    new RecoveryScenario(scenario).losePower(1, 2, 3);
+    scenario.waitForIsr();
+    scenario.startBrokers(1, 2);
+    scenario.assertStaysLeaderless();
+
+    scenario.electUncleanLeaders();
+    assertThat(scenario.waitForLeader()).isOne();
+    scenario.runForMillis(1000);
+
+    assertThat(scenario.getState().leaderId()).isEqualTo(2);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.scenarios;
 
+import io.quorumlog.simulated.SimulatedMachine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.simulated.SimulatedDisk;
@@ -200,7 +201,6 @@ class RecoveryProgressTest {
   }
 
   @Test
-  @ExpectedToFail("the controller cannot tell a recent cut from the crash that follows it")
   void electsIsrMemberThatCrashedJustAfterItsLinkWasCut() {
     scenario.cutLink(1, 2);
     scenario.network.resetConnections(scenario.getMachine(1), scenario.getMachine(2));
@@ -217,7 +217,6 @@ class RecoveryProgressTest {
   }
 
   @Test
-  @ExpectedToFail("below the min ISR, only a former member can reveal an ELR member's rollback")
   void doesNotWaitForBrokerThatLeftJustBeforeIsrFellBelowMinimum() {
     scenario.crashAndFence(3);
     scenario.produceValues("last");
@@ -229,6 +228,75 @@ class RecoveryProgressTest {
     scenario.runForMillis(10_000);
 
     assertThat(scenario.getState().isrMask()).isEqualTo(0b011);
+  }
+
+  @Test
+  void doesNotWaitForLeaderThatFailedJustBeforeControllers() {
+    scenario.crashAndFence(1);
+    scenario.produceValues("last");
+    scenario.runForMillis(200);
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    recovery.losePower(2, 3);
+
+    scenario.cluster.getControllers().forEach(scenario::startNode);
+    scenario.startBrokers(2, 3);
+    scenario.runForMillis(10_000);
+
+    assertThat(scenario.getState().isrMask()).isEqualTo(0b110);
+    assertThat(recovery.fetchValues(VALUES.size())).containsExactly("last");
+  }
+
+  /** Broker 3 has the only remaining copy of the record, and is no longer a candidate. */
+  @Test
+  void detectsRollbackToBeforeRecordOfForgottenBroker() {
+    SimulatedDisk.Snapshot firstCopy = scenario.getDisk(1).takeSnapshot();
+    SimulatedDisk.Snapshot secondCopy = scenario.getDisk(2).takeSnapshot();
+    scenario.produceValues("last");
+    recovery.crashAndForget(3);
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    recovery.losePower(1, 2);
+    scenario.getDisk(1).restoreSnapshot(firstCopy);
+    scenario.getDisk(2).restoreSnapshot(secondCopy);
+
+    scenario.cluster.getControllers().forEach(scenario::startNode);
+    scenario.startBrokers(1, 2);
+    scenario.runForMillis(5000);
+
+    scenario.assertStaysLeaderless();
+  }
+
+  /** The copy of broker 2's disk precedes its catch-up, and broker 1's disk is lost. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotWaitForLongGoneBrokerAfterElectionFromOutsideElr(boolean isRolledBack) {
+    recovery.crashAndForget(3);
+    scenario.crashAndFence(2);
+    scenario.getDisk(2).wipe();
+    scenario.cutLink(1, 2);
+    scenario.startBrokers(2);
+    scenario.runForMillis(3000);
+    SimulatedDisk.Snapshot emptyCopy = scenario.getDisk(2).takeSnapshot();
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    scenario.network.heal();
+    scenario.runForMillis(3000);
+    assertThat(scenario.getLog(2).getEndOffset()).isEqualTo(VALUES.size());
+    scenario.getMachine(1).crash();
+    scenario.cluster.getControllers().forEach(scenario::startNode);
+    scenario.waitForIsr();
+    assertThat(scenario.getState().elrMask()).isEqualTo(0b001);
+    scenario.startBrokers(1);
+    scenario.cluster.waitUntil("the election", () -> scenario.getState().isrMask() != 0);
+    assertThat(scenario.getState().isrMask()).isEqualTo(0b011);
+
+    recovery.losePower(1, 2);
+    if (isRolledBack) {
+      scenario.getDisk(1).wipe();
+      scenario.getDisk(2).restoreSnapshot(emptyCopy);
+    }
+    scenario.startBrokers(1, 2);
+    scenario.runForMillis(10_000);
+
+    assertThat(scenario.getState().isrMask()).isEqualTo(isRolledBack ? 0 : 0b011);
   }
 
   private void rebuildBroker2WithoutBroker3() {

@@ -18,25 +18,28 @@ class RemovalProposalTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void releasesCrashedReplicaInTheFencingEntry(int brokerId) {
+  void releasesCrashedReplicaInTheEntryAfterTheFencing(int brokerId) {
     scenario.network.setDelay(Duration.ofMillis(1), Duration.ofMillis(1));
     scenario.produceValues("before");
     int partitionEpoch = scenario.getState().partitionEpoch();
 
     scenario.crashAndFence(brokerId);
 
-    assertThat(scenario.getState().elrMask()).isZero();
+    assertElrIsReleasedPromptly();
+    assertThat(scenario.getState().partitionEpoch()).isEqualTo(partitionEpoch + 2);
     scenario.produceValues("after");
-    assertThat(scenario.getState().partitionEpoch()).isEqualTo(partitionEpoch + 1);
+    scenario.runForMillis(10_000);
+    // A new leader records the WAL positions of its followers in one more entry.
+    assertThat(scenario.getState().partitionEpoch()).isEqualTo(partitionEpoch + (brokerId == 1 ? 3 : 2));
   }
 
   @Test
-  void releasesSilentLeaderInTheFencingEntry() {
+  void releasesSilentLeaderInTheEntryAfterTheFencing() {
     scenario.produceValues("before");
     scenario.getMachine(1).losePower();
     scenario.cluster.waitUntil("broker 1 is fenced", () -> scenario.cluster.isFenced(1));
 
-    assertThat(scenario.getState().elrMask()).isZero();
+    assertElrIsReleasedPromptly();
   }
 
   /** Only a leader that has outlasted a replica may end the eligibility of that replica. */
@@ -90,6 +93,13 @@ class RemovalProposalTest {
 
     scenario.produceValues("after");
     assertThat(scenario.getLog(3).getEndOffset()).isEqualTo(3);
+  }
+
+  /** The confirmation must not wait for the replication monitor, which runs every 50 ms. */
+  private void assertElrIsReleasedPromptly() {
+    long startNanos = scenario.simulator.getNanos();
+    scenario.cluster.waitUntil("the ELR is empty", () -> scenario.getState().elrMask() == 0);
+    assertThat(Duration.ofNanos(scenario.simulator.getNanos() - startNanos)).isLessThan(Duration.ofMillis(15));
   }
 
   private PartitionState getLeaderView() {

@@ -24,6 +24,8 @@ class ReturningReplicaTest {
     scenario.cluster.stopCheckingHistory();
     recovery.configureTopic("min.insync.replicas", "1");
     scenario.produceValues(SHARED_VALUES);
+    // The shared values get a segment of their own.
+    scenario.runForMillis(2000);
     recovery.crashAndForget(1);
     recovery.crashAndForget(2);
     scenario.produceValues(LOST_VALUES);

@@ -103,7 +103,8 @@ class SpilledProducerTest {
   void replicaThatFindsItsLossWithoutLeaderCopiesProducersFromTheNextOne() {
     List<ProducerBatch> batches = produceFirstBatches(0, PRODUCER_COUNT);
     truncateProducerFiles(1);
-    List.of(1, 2, 3).forEach(scenario::crashAndFence);
+    new RecoveryScenario(scenario).crashAndForget(1);
+    List.of(2, 3).forEach(scenario::crashAndFence);
     scenario.startBrokers(1);
     scenario.runForMillis(1000);
     var log =

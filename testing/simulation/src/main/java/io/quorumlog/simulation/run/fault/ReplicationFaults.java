@@ -1,5 +1,9 @@
 package io.quorumlog.simulation.run.fault;
 
+import io.quorumlog.simulation.client.AdminRequests;
+import java.util.Collections;
+import java.util.Arrays;
+import java.util.ArrayList;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.runtime.Service;
 import io.quorumlog.simulated.SimulatedDisk;
@@ -48,7 +52,7 @@ public final class ReplicationFaults {
     FOLLOWER_RESTARTS,
     /** A retry commits, and the follower leaves the ISR again. */
     RETRY_OVERTAKES,
-    /** The controller forgets the follower as a former member, which withdraws the proposal. */
+    /** The followers are reordered, which withdraws the proposal. */
     PARTITION_EPOCH_ADVANCES
   }
 
@@ -214,7 +218,6 @@ public final class ReplicationFaults {
       // partition epoch.
       case FOLLOWER_RESTARTS -> wipeOrStopBroker(follower);
       case RETRY_OVERTAKES -> stopBroker(follower, 500);
-      // A former member is forgotten 2 to 4 s after its removal.
       case PARTITION_EPOCH_ADVANCES -> {
         stopBroker(follower, 0);
         supervisor.keepDown(follower.getMachine(), Duration.ofMillis(1500));
@@ -262,7 +265,18 @@ public final class ReplicationFaults {
         cutFollower.run();
         // Slow enough to send no retry, and fast enough for the heartbeats.
         sequence.scheduleStep(0, () -> slowClock(leader, 0.3));
+        sequence.scheduleStep(500, () -> reorderFollowers(partition, follower.getId()));
       }
+    }
+  }
+
+  /** Increments the partition epoch by a request to {@code brokerId}, and keeps the leader epoch. */
+  private void reorderFollowers(TopicPartition partition, int brokerId) {
+    PartitionState state = cluster.getState(partition);
+    if (state.reassignment() == null) {
+      List<Integer> replicaIds = new ArrayList<>(Arrays.stream(state.replicas()).boxed().toList());
+      Collections.reverse(replicaIds.subList(1, replicaIds.size()));
+      new AdminRequests(client, brokerId).reassignPartition(partition, replicaIds, _ -> {});
     }
   }
 

@@ -28,9 +28,6 @@ final class SentProposals {
   private final List<IsrProposal> proposals = new ArrayList<>();
   private final Set<Long> stoppingBrokerEpochs = new HashSet<>();
 
-  /** The latest removal proposal of each broker incarnation, by broker epoch. */
-  private final Map<Long, int[]> removedIdsBySenderEpoch = new HashMap<>();
-
   SentProposals(SimulatedCluster cluster) {
     Simulator simulator = cluster.getSimulator();
     List<SimulatedMachine> brokerMachines =
@@ -57,12 +54,6 @@ final class SentProposals {
         retainedMask &= ~state.getReplicaBit(broker.brokerId());
       }
     }
-    for (int brokerId : state.selectReplicas(state.isrMask())) {
-      BrokerRegistration sender = Objects.requireNonNull(image.getBroker(brokerId));
-      retainedMask &=
-          ~state.computeMask(
-              removedIdsBySenderEpoch.getOrDefault(sender.brokerEpoch(), new int[0]));
-    }
     for (IsrProposal proposal : proposals) {
       if (proposal.partitionId().equals(partitionId)
           && proposal.partitionEpoch() == state.partitionEpoch()) {
@@ -81,8 +72,6 @@ final class SentProposals {
         .request()) {
       case ControllerRequest.ChangeIsrs request -> proposals.addAll(request.proposals());
       case ControllerRequest.ShutDown request -> stoppingBrokerEpochs.add(request.brokerEpoch());
-      case ControllerRequest.ProposeRemovals request ->
-          removedIdsBySenderEpoch.put(request.brokerEpoch(), request.peerIds());
       default -> {}
     }
   }
