@@ -142,9 +142,7 @@ final class ImageEditor {
       case MetadataRecord.ChangeReplicas replacement -> {
         TopicEdit edit = editTopic(replacement.topicId());
         edit.editor.changeReplicas(replacement, minLeaderEpoch);
-        recoveryStates =
-            recoveryStates.dropCommitBound(
-                replacement.topicId(), replacement.change().partitionIndex());
+        dropCommitBoundIfWritable(edit, replacement.change());
         int partitionIndex = replacement.change().partitionIndex();
         edit.changedPartitionIndexes.set(partitionIndex);
         edit.reassignedChunkIndexes.set(partitionIndex / PartitionChunk.CAPACITY);
@@ -161,10 +159,14 @@ final class ImageEditor {
         recoveryStates =
             recoveryStates.dropReplacedDisks(record.topicId(), change.partitionIndex());
       }
-      if (recoveryStates.hasCommitBounds() && edit.editor.reachesMinIsr(change)) {
-        recoveryStates = recoveryStates.dropCommitBound(record.topicId(), change.partitionIndex());
-      }
+      dropCommitBoundIfWritable(edit, change);
       edit.changedPartitionIndexes.set(change.partitionIndex());
+    }
+  }
+
+  private void dropCommitBoundIfWritable(TopicEdit edit, PartitionChange change) {
+    if (recoveryStates.hasCommitBounds() && edit.editor.reachesMinIsr(change)) {
+      recoveryStates = recoveryStates.dropCommitBound(edit.topicId(), change.partitionIndex());
     }
   }
 

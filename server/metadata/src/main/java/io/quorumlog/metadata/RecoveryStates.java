@@ -76,11 +76,14 @@ public final class RecoveryStates {
     return result;
   }
 
-  /** Drops the commit bounds of a topic whose min ISR has been lowered. */
+  /** Drops the commit bounds of the partitions whose ISR reaches a lowered min ISR. */
   RecoveryStates dropCommitBounds(TopicImage topic) {
     RecoveryStates result = this;
     for (int index = 0; index < topic.getPartitionCount() && result.hasCommitBounds(); index++) {
-      result = result.dropCommitBound(topic.getId(), index);
+      PartitionState state = topic.getPartition(index);
+      if (Integer.bitCount(state.isrMask()) >= topic.getConfig().getEffectiveMinIsr(state)) {
+        result = result.dropCommitBound(topic.getId(), index);
+      }
     }
     return result;
   }

@@ -1,5 +1,7 @@
 package io.quorumlog.simulation.scenarios;
 
+import io.quorumlog.simulation.client.AdminRequests;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
 import io.quorumlog.simulated.SimulatedMachine;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,6 +56,33 @@ class RecoveryProgressTest {
     scenario.startBrokers(2, 3);
 
     assertThat(scenario.waitForLeaderOtherThan(1)).isEqualTo(2);
+  }
+
+  @Test
+  void keepsCommitBoundAcrossReassignmentOfLeaderlessPartition() {
+    recovery.losePower(2, 3);
+    recovery.waitForCommitBound();
+    scenario.crashAndFence(1);
+    scenario.<AlterPartitionReassignmentsResponseData>callClient(
+        callback -> new AdminRequests(scenario.client, 4).reassignPartition(scenario.partition, List.of(4, 2, 3), callback));
+    assertThat(scenario.getState().getTargetReplicas()).containsExactly(4, 2, 3);
+
+    scenario.startBrokers(2, 3);
+
+    scenario.waitForLeaderOtherThan(1);
+  }
+
+  @Test
+  void keepsCommitBoundWhenMinIsrOfLeaderlessPartitionIsLowered() {
+    recovery.losePower(2, 3);
+    recovery.waitForCommitBound();
+    scenario.crashAndFence(1);
+    recovery.configureTopic("min.insync.replicas", "1");
+
+    scenario.startBrokers(2);
+
+    assertThat(scenario.waitForLeaderOtherThan(1)).isEqualTo(2);
+    assertThat(recovery.findCommitBound()).isNull();
   }
 
   @Test
