@@ -44,7 +44,8 @@ public record IsrProposal(
   /**
    * A replica, and the broker epoch of the incarnation whose progress the leader observed.
    *
-   * @param walPosition a synced position at which its WAL has the start of the leader epoch and every committed record, or {@link #NO_WAL_POSITION}
+   * @param walPosition a synced position at which its WAL has the start of the leader epoch and
+   *     every committed record, or {@link #NO_WAL_POSITION}
    */
   public record Member(int brokerId, long brokerEpoch, long walPosition) {}
 

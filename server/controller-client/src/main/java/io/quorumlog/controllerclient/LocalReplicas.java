@@ -60,14 +60,24 @@ public interface LocalReplicas {
       long endOffset,
       boolean damaged,
       boolean hasUnreadableTail,
-      boolean isHighWatermarkCurrent, long walPosition) {
+      boolean isHighWatermarkCurrent,
+      long walPosition) {
     /** The position of a replica that does not lead, and knows of no commit and no deletion. */
     public ReplicaPosition(int caughtUpEpoch, long endOffset, boolean damaged) {
       this(caughtUpEpoch, caughtUpEpoch, 0, 0, endOffset, damaged, false, false, 0);
     }
 
     public ReplicaPosition withWalPosition(long syncedWalPosition) {
-      return new ReplicaPosition(caughtUpEpoch, lastEpoch, startOffset, highWatermark, endOffset, damaged, hasUnreadableTail, isHighWatermarkCurrent, syncedWalPosition);
+      return new ReplicaPosition(
+          caughtUpEpoch,
+          lastEpoch,
+          startOffset,
+          highWatermark,
+          endOffset,
+          damaged,
+          hasUnreadableTail,
+          isHighWatermarkCurrent,
+          syncedWalPosition);
     }
 
     /** Returns the latest leader epoch that the log has caught up in or holds a batch of. */

@@ -347,11 +347,15 @@ public final class QuorumSession implements ControllerSession {
                               .toList()
                           : List.of();
                   // Otherwise a replica could be elected for records that a power loss removes.
-                  localReplicas.waitForSync(() -> {
-  long walPosition = localReplicas.getSyncedWalPosition();
-  List<ReplicaPosition> syncedPositions = positions.stream().map(position -> position.withWalPosition(walPosition)).toList();
-  heartbeatLoop.execute(() -> callback.accept(syncedPositions));
-});
+                  localReplicas.waitForSync(
+                      () -> {
+                        long walPosition = localReplicas.getSyncedWalPosition();
+                        List<ReplicaPosition> syncedPositions =
+                            positions.stream()
+                                .map(position -> position.withWalPosition(walPosition))
+                                .toList();
+                        heartbeatLoop.execute(() -> callback.accept(syncedPositions));
+                      });
                 }));
   }
 }

@@ -178,8 +178,7 @@ final class Leadership {
                     || pipeline.getImage().getSlowBrokerIds().contains(brokerId)
                 ? SUSPECT_LEADER_COUNT
                 : context.tracker().getLeaderCount(brokerId);
-    BrokerTransitions transitions =
-        new BrokerTransitions(pipeline.getImage(), leaderCounts);
+    BrokerTransitions transitions = new BrokerTransitions(pipeline.getImage(), leaderCounts);
     int brokerCount = 0;
     for (FencingDecision.Failure failure : decision.failures()) {
       BrokerRegistration broker =

@@ -97,8 +97,7 @@ final class MaintenanceTasks {
     if (nowNanos >= nextCheckpointNanos) {
       nextCheckpointNanos = nowNanos + checkpointIntervalNanos;
       disconnectedLeaders.probeSuccessors(healthyHeartbeats);
-      pipeline.appendRecords(
-          PositionCheckpoint.planBatch(pipeline.getImage(), healthyHeartbeats));
+      pipeline.appendRecords(PositionCheckpoint.planBatch(pipeline.getImage(), healthyHeartbeats));
     }
     pipeline.runAfterCommit(this::scheduleRound);
   }

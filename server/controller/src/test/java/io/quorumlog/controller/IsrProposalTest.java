@@ -39,7 +39,13 @@ class IsrProposalTest {
   void refusesMemberThatRestartedAfterProposalWasMade() {
     sendProposal(leader.createProposal(partitionId, 1, 2));
     cluster.runForMillis(500);
-    sendProposal(IsrProposal.create(leader.getImage(), partitionId, cluster.getPartition(partitionId), 0b011, /* walPositions= */ _ -> 1));
+    sendProposal(
+        IsrProposal.create(
+            leader.getImage(),
+            partitionId,
+            cluster.getPartition(partitionId),
+            0b011,
+            /* walPositions= */ _ -> 1));
     cluster.runForMillis(4000);
     IsrProposal delayedExpansion = leader.createProposal(partitionId, 1, 2, 3);
     cluster.getBroker(3).machine.crash();

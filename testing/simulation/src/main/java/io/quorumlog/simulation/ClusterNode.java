@@ -162,7 +162,8 @@ public final class ClusterNode {
       TopicImage topic = Objects.requireNonNull(image.getTopic(partitionId.topicId()));
       PartitionState state = topic.getPartition(partitionId.partitionIndex());
       history.recordObservation(
-          new Observation.LeaderAssigned(topic.getId(),
+          new Observation.LeaderAssigned(
+              topic.getId(),
               new TopicPartition(topic.getName(), partitionId.partitionIndex()),
               state.leaderEpoch(),
               state.leaderId()));

@@ -38,7 +38,8 @@ final class SequenceGaps {
    * @param laterRetryCount how often the producer has gone back to a later batch than the earliest
    *     since that was last refused
    */
-  private record Gap(int leaderEpoch, int baseSequence, int refusalCount, int lastSequence, int laterRetryCount) {
+  private record Gap(
+      int leaderEpoch, int baseSequence, int refusalCount, int lastSequence, int laterRetryCount) {
     /** Returns whether the producer has gone back to {@code sequence} to retry from there. */
     boolean startsRetry(int sequence) {
       return !isAfter(sequence, lastSequence);
@@ -46,13 +47,15 @@ final class SequenceGaps {
 
     Gap addRefusal(int sequence) {
       if (isAfter(sequence, baseSequence)) {
-        return new Gap(leaderEpoch,
+        return new Gap(
+            leaderEpoch,
             baseSequence,
             refusalCount,
             sequence,
             laterRetryCount + (startsRetry(sequence) ? 1 : 0));
       }
-      return new Gap(leaderEpoch, sequence, sequence == baseSequence ? refusalCount + 1 : 1, sequence, 0);
+      return new Gap(
+          leaderEpoch, sequence, sequence == baseSequence ? refusalCount + 1 : 1, sequence, 0);
     }
   }
 
@@ -82,7 +85,10 @@ final class SequenceGaps {
         gaps.remove(new StreamKey(append));
       } else if (gap != null && gap.startsRetry(append.baseSequence)) {
         // The producer still has this batch, so the batches after it are not its oldest.
-        putGap(append, new Gap(gap.leaderEpoch(), gap.baseSequence(), gap.refusalCount(), append.baseSequence, 0));
+        putGap(
+            append,
+            new Gap(
+                gap.leaderEpoch(), gap.baseSequence(), gap.refusalCount(), append.baseSequence, 0));
       }
       return error;
     }

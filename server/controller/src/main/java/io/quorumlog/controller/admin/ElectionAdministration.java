@@ -88,7 +88,8 @@ final class ElectionAdministration {
     }
     if (image.getFullBrokerIds().contains(preferredId)) {
       throw Errors.PREFERRED_LEADER_NOT_AVAILABLE.exception(
-          "The preferred replica on broker %d refuses producers for lack of disk space.".formatted(preferredId));
+          "The preferred replica on broker %d refuses producers for lack of disk space."
+              .formatted(preferredId));
     }
     return OperatorElections.planPreferredElection(image, partitionId, state);
   }
@@ -146,6 +147,7 @@ final class ElectionAdministration {
                 leaderId,
                 Objects.requireNonNull(positionsByBrokerId.get(leaderId)),
                 state.getReplicaBit(leaderId),
-                /* mayLackRecords= */ true, /* joinPositionsByBrokerId= */ Map.of())));
+                /* mayLackRecords= */ true,
+                /* joinPositionsByBrokerId= */ Map.of())));
   }
 }

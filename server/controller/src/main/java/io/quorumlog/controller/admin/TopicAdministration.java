@@ -1,8 +1,6 @@
 package io.quorumlog.controller.admin;
 
 import io.quorumlog.common.PartitionId;
-import io.quorumlog.metadata.BrokerRegistration;
-import io.quorumlog.metadata.RecoveryState;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.AdminOperations;
@@ -12,6 +10,7 @@ import io.quorumlog.controller.balancer.MoveStarts;
 import io.quorumlog.controller.balancer.QueuedMove;
 import io.quorumlog.controller.placement.PlacementHints;
 import io.quorumlog.controller.placement.ReplicaPlacer;
+import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataBatches;
 import io.quorumlog.metadata.MetadataDelta;
@@ -20,6 +19,7 @@ import io.quorumlog.metadata.MetadataRecord.AddPartitions;
 import io.quorumlog.metadata.MetadataRecord.CreateTopic;
 import io.quorumlog.metadata.MetadataRecord.DeleteTopic;
 import io.quorumlog.metadata.MetadataRecord.NewPartition;
+import io.quorumlog.metadata.RecoveryState;
 import io.quorumlog.metadata.TopicConfigCatalog;
 import io.quorumlog.metadata.TopicDefaults;
 import io.quorumlog.metadata.TopicImage;
@@ -105,7 +105,8 @@ public final class TopicAdministration implements AdminOperations {
                 decideEach(
                     topics,
                     TopicGrowth::topicId,
-                    growth -> growTopic(image, getTopic(image, growth.topicId()), growth, allocator)));
+                    growth ->
+                        growTopic(image, getTopic(image, growth.topicId()), growth, allocator)));
           }
           case ConfigureResources(List<ResourceConfiguration> resources, boolean validateOnly) ->
               discardIfValidating(
@@ -324,8 +325,8 @@ public final class TopicAdministration implements AdminOperations {
         new CreatedTopic(topicId, partitionCount, firstReplicas.length, overrides));
   }
 
-  private static Decision<TopicResult> growTopic(ClusterImage image,
-      TopicImage topic, TopicGrowth growth, PartitionAllocator allocator) {
+  private static Decision<TopicResult> growTopic(
+      ClusterImage image, TopicImage topic, TopicGrowth growth, PartitionAllocator allocator) {
     OffsetsTopic.checkUnprotected(
         topic, "its partition count determines the coordinator of each group");
     if (isGrowthApplied(topic, growth)) {
@@ -344,23 +345,31 @@ public final class TopicAdministration implements AdminOperations {
             ? allocator.placePartitions(
                 new PlacementHints(topic.getName(), "", ""), addedCount, replicationFactor)
             : allocator.assignPartitions(growth.assignments(), replicationFactor);
-    List<MetadataRecord> records = new ArrayList<>(planPartitions(topic.getId(), partitions, !growth.assignments().isEmpty()));
+    List<MetadataRecord> records =
+        new ArrayList<>(planPartitions(topic.getId(), partitions, !growth.assignments().isEmpty()));
     if (image.getMinLeaderEpoch() > 0
-        && image.getBrokers().stream().anyMatch(broker -> broker.state() == BrokerRegistration.State.FENCED)) {
+        && image.getBrokers().stream()
+            .anyMatch(broker -> broker.state() == BrokerRegistration.State.FENCED)) {
       records.add(markFirstEpochs(topic, growth.partitionCount(), image.getMinLeaderEpoch()));
     }
     return new Decision<>(records, TopicResult.SUCCESS);
   }
 
   /**
-   * A broker that is down may hold the log of a partition with the same index, which the controllers
-   * have lost. It saves and replaces a log from before {@code leaderEpoch}, as after an unclean
-   * election.
+   * A broker that is down may hold the log of a partition with the same index, which the
+   * controllers have lost. It saves and replaces a log from before {@code leaderEpoch}, as after an
+   * unclean election.
    */
-  private static MetadataRecord markFirstEpochs(TopicImage topic, int partitionCount, int leaderEpoch) {
+  private static MetadataRecord markFirstEpochs(
+      TopicImage topic, int partitionCount, int leaderEpoch) {
     return new MetadataRecord.SetRecoveryStates(
         IntStream.range(topic.getPartitionCount(), partitionCount)
-            .mapToObj(index -> new RecoveryState(new PartitionId(topic.getId(), index), leaderEpoch, /* commitBound= */ null))
+            .mapToObj(
+                index ->
+                    new RecoveryState(
+                        new PartitionId(topic.getId(), index),
+                        leaderEpoch,
+                        /* commitBound= */ null))
             .toList());
   }
 

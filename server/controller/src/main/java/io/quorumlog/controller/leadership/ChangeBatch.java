@@ -1,6 +1,5 @@
 package io.quorumlog.controller.leadership;
 
-import java.util.TreeMap;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /** Collects the records of one atomic batch, with the partition changes grouped by topic. */

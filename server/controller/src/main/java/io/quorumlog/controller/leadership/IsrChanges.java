@@ -13,10 +13,7 @@ import io.quorumlog.metadata.PartitionState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 
 /** Decides a leader's ISR proposals by compare-and-set on the partition epoch. */

@@ -4,16 +4,11 @@ import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
-import io.quorumlog.metadata.PartitionState;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/**
- * Records the brokers' WAL positions, by which a later registration reveals a rollback.
- */
+/** Records the brokers' WAL positions, by which a later registration reveals a rollback. */
 public final class PositionCheckpoint {
   private PositionCheckpoint() {}
 
@@ -22,7 +17,8 @@ public final class PositionCheckpoint {
    *
    * @param heartbeats the current heartbeats of healthy brokers, by broker id
    */
-  public static List<MetadataRecord> planBatch(ClusterImage image, Map<Integer, Heartbeat> heartbeats) {
+  public static List<MetadataRecord> planBatch(
+      ClusterImage image, Map<Integer, Heartbeat> heartbeats) {
     Map<Integer, Long> walPositions = new TreeMap<>();
     for (BrokerRegistration broker : image.getBrokers()) {
       Heartbeat heartbeat = heartbeats.get(broker.brokerId());
@@ -33,6 +29,8 @@ public final class PositionCheckpoint {
         walPositions.put(broker.brokerId(), heartbeat.walPosition());
       }
     }
-    return walPositions.isEmpty() ? List.of() : List.of(new MetadataRecord.SetWalPositions(walPositions));
+    return walPositions.isEmpty()
+        ? List.of()
+        : List.of(new MetadataRecord.SetWalPositions(walPositions));
   }
 }

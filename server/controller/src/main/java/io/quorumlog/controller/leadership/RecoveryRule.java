@@ -1,6 +1,5 @@
 package io.quorumlog.controller.leadership;
 
-import java.util.TreeMap;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controller.ReplicaAnswers;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
@@ -17,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +81,8 @@ public final class RecoveryRule {
       int leaderId,
       ReplicaPosition leaderPosition,
       int isrMask,
-      boolean mayLackRecords, Map<Integer, Long> joinPositionsByBrokerId) {}
+      boolean mayLackRecords,
+      Map<Integer, Long> joinPositionsByBrokerId) {}
 
   private RecoveryRule() {}
 
@@ -200,7 +201,9 @@ public final class RecoveryRule {
     }
     Map<Integer, Long> joinPositions = new TreeMap<>();
     for (int brokerId : state.selectReplicas(isrMask & ~state.elrMask())) {
-      joinPositions.put(brokerId, Objects.requireNonNull(answers.findPosition(partitionId, brokerId)).walPosition());
+      joinPositions.put(
+          brokerId,
+          Objects.requireNonNull(answers.findPosition(partitionId, brokerId)).walPosition());
     }
     return new Election(partitionId, leaderId, leader, isrMask, mayLackRecords, joinPositions);
   }

@@ -350,7 +350,8 @@ final class PartitionModel {
     Broker broker = brokers.get(brokerId);
     return broker.running && getRegistration(broker).state() == State.ACTIVE
         ? new ReplicaPosition(
-            broker.getDisk().caughtUpEpoch(), broker.getDisk().log().size(), false).withWalPosition(broker.getDisk().walPosition())
+                broker.getDisk().caughtUpEpoch(), broker.getDisk().log().size(), false)
+            .withWalPosition(broker.getDisk().walPosition())
         : null;
   }
 

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the backlogs of one peer's sessions over a connection of their own, in rotation and without
- * waiting for each chunk's acknowledgement. Sessions that block writes go first. Each frame after the {@link Hello} is one {@link
- * AppendEntry}.
+ * waiting for each chunk's acknowledgement. Sessions that block writes go first. Each frame after
+ * the {@link Hello} is one {@link AppendEntry}.
  */
 final class CatchUpSender implements ConnectionHandler {
   /** The running disk reads together have the size limit of this many full chunks. */
@@ -145,7 +145,8 @@ final class CatchUpSender implements ConnectionHandler {
         && readingBytes < maxReadingBytes
         && readCount + unackedChunks.size() < MAX_UNACKED_CHUNK_COUNT
         && unackedBytes < window.getSizeBytes()) {
-      CatchUpSession session = (blockingSessions.isEmpty() ? readySessions : blockingSessions).remove();
+      CatchUpSession session =
+          (blockingSessions.isEmpty() ? readySessions : blockingSessions).remove();
       if (session.isCatchingUp() && !restartIfOvertaken(session)) {
         readChunk(session);
       }

@@ -24,7 +24,9 @@ public interface Follower {
   /** Returns whether the follower follows this epoch, apart from a brief change of session. */
   boolean confirmsLeader();
 
-  /** Returns whether the follower has synced the start of this epoch, and every committed record. */
+  /**
+   * Returns whether the follower has synced the start of this epoch, and every committed record.
+   */
   boolean hasSyncedCommittedRecords();
 
   boolean isLagging();

@@ -1,12 +1,12 @@
 package io.quorumlog.replication.isr;
 
-import java.util.Arrays;
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.link.Peer;
 import io.quorumlog.replication.link.PeerLink;
 import io.quorumlog.runtime.PauseAwareClock;
+import java.util.Arrays;
 
 /**
  * A leader's committed ISR, its one pending proposal, and the rules that choose the next (KIP-497).
@@ -56,7 +56,15 @@ public final class IsrState {
   }
 
   public boolean isBelowMinimum() {
-    return Integer.bitCount(state.isrMask()) < minIsr;
+    return Integer.bitCount(state.isrMask()) < minIsr || needsFollowerForTail();
+  }
+
+  /**
+   * Returns whether even a min ISR of 1 must wait for a follower. Committing an unreadable record
+   * would end the eligibility of the ELR, and no follower could copy the log beyond it.
+   */
+  private boolean needsFollowerForTail() {
+    return state.elrMask() != 0 && !hasFollowers() && leader.mayHaveUnreadableTail();
   }
 
   /**
@@ -133,6 +141,9 @@ public final class IsrState {
     boolean quorumReachable = environment.session().isQuorumReachable();
     leader.setConfirmed(quorumReachable || confirmedByFollowers);
     leader.advanceHighWatermark();
+    if (minIsr == 1 && needsFollowerForTail()) {
+      leader.verifyTail();
+    }
 
     int targetMask = (state.isrMask() & ~leavingMask) | joiningMask;
     if (Integer.bitCount(targetMask) < minIsr) {
@@ -258,7 +269,9 @@ public final class IsrState {
     }
     for (Follower follower : leader.getFollowers()) {
       PeerLink link = follower.getPeer().getLink();
-      if (link != null && follower.getPeer().getBrokerId() == brokerId && follower.hasSyncedCommittedRecords()) {
+      if (link != null
+          && follower.getPeer().getBrokerId() == brokerId
+          && follower.hasSyncedCommittedRecords()) {
         return link.getPeerWalPosition();
       }
     }

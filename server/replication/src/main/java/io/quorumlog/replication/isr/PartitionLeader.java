@@ -24,6 +24,12 @@ public interface PartitionLeader {
   /** Returns whether a follower could not copy the log's records above the high watermark. */
   boolean hasUnreadableTail();
 
+  /** Returns whether the log has an unreadable range that may lie above the high watermark. */
+  boolean mayHaveUnreadableTail();
+
+  /** Reads the records above the high watermark, once, and requests a review if that succeeds. */
+  void verifyTail();
+
   /** Returns whether it serves, and its high watermark covers all acknowledged records. */
   boolean isHighWatermarkCurrent();
 

@@ -215,7 +215,7 @@ public final class ReplicaManager implements Replicas {
         log.hasLostTail() || log.hasUnreadableRange(),
         replica != null && replica.hasUnreadableTail(),
         replica != null && replica.isHighWatermarkCurrent(),
- /* walPosition= */ 0);
+        /* walPosition= */ 0);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.quorumlog.replication.partition;
 
-import java.util.HashMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -18,6 +17,7 @@ import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -86,7 +86,10 @@ public final class DivergedRecords {
    * does not count if it has followed a later leader, or the elected log had all its records.
    */
   public boolean mayHoldLostRecords(PartitionId partitionId, PartitionLog log) {
-    int latestEpoch = Math.max(Reconciliation.getLatestEpoch(log), reconciledEpochs.getOrDefault(partitionId, ReadableLog.NO_EPOCH));
+    int latestEpoch =
+        Math.max(
+            Reconciliation.getLatestEpoch(log),
+            reconciledEpochs.getOrDefault(partitionId, ReadableLog.NO_EPOCH));
     return log.getStartOffset() < log.getEndOffset()
         && predatesUncleanElection(partitionId, latestEpoch)
         && (log.getCaughtUpEpoch() != ReadableLog.NO_EPOCH

@@ -58,6 +58,8 @@ public final class LeaderState implements PartitionLeader {
   /** No deletion that this leader has acknowledged lies above it. */
   private long committedStartOffset;
 
+  private boolean hasStartedTailVerification;
+  private boolean isTailVerified;
   private long localSyncedOffset = NOT_SYNCED;
   private long localSyncedStartOffset = NOT_SYNCED;
 
@@ -196,6 +198,31 @@ public final class LeaderState implements PartitionLeader {
   @Override
   public boolean hasUnreadableTail() {
     return replica.hasUnreadableTail();
+  }
+
+  @Override
+  public boolean mayHaveUnreadableTail() {
+    return log.hasUnreadableRange()
+        && log.getHighWatermark() < log.getEndOffset()
+        && !isTailVerified;
+  }
+
+  @Override
+  public void verifyTail() {
+    if (hasStartedTailVerification) {
+      return;
+    }
+    hasStartedTailVerification = true;
+    long endOffset = log.getEndOffset();
+    LogVerification.findReadableEnd(
+        services.repairBudgets(),
+        log,
+        log.getHighWatermark(),
+        this::isReplicating,
+        readableOffset -> {
+          isTailVerified = readableOffset >= endOffset;
+          services.proposer().requestReview(this);
+        });
   }
 
   @Override
@@ -486,5 +513,4 @@ public final class LeaderState implements PartitionLeader {
       services.proposer().requestReview(this);
     }
   }
-
 }

@@ -1,13 +1,11 @@
 package io.quorumlog.simulation.check;
 
-import org.jspecify.annotations.Nullable;
-import java.util.UUID;
 import io.quorumlog.harness.check.EpochLeaders;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
+import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A partition's leader epoch has one leader, and only that broker acknowledges the writes of the

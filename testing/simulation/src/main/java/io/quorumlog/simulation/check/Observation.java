@@ -1,10 +1,10 @@
 package io.quorumlog.simulation.check;
 
-import java.util.UUID;
 import io.quorumlog.metadata.ClusterImage;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.quorumlog.simulation.check;
 
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.metadata.BrokerConfigs;
@@ -30,6 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 

@@ -2,10 +2,10 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
-import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import io.quorumlog.simulation.client.AdminRequests;
 import java.util.List;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,11 +18,14 @@ class CancelledMoveTest {
 
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true"})
-  void deletesUnfinishedCopyAfterUncleanElection(boolean unregistersBroker, boolean restartsReceiver) {
+  void deletesUnfinishedCopyAfterUncleanElection(
+      boolean unregistersBroker, boolean restartsReceiver) {
     electWithoutBroker3(unregistersBroker);
     var requests = new AdminRequests(scenario.client, 1);
     scenario.<IncrementalAlterConfigsResponseData>callClient(
-        callback -> requests.changeConfig(AdminRequests.ALL_BROKERS, "replica.reassignment.rate", "1024", callback));
+        callback ->
+            requests.changeConfig(
+                AdminRequests.ALL_BROKERS, "replica.reassignment.rate", "1024", callback));
     scenario.<AlterPartitionReassignmentsResponseData>callClient(
         callback -> requests.reassignPartition(scenario.partition, List.of(1, 2, 4), callback));
     scenario.runForMillis(1000);

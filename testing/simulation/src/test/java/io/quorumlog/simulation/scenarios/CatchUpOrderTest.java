@@ -16,7 +16,11 @@ class CatchUpOrderTest {
   private static final int WRITABLE_PARTITION_COUNT = 200;
   private static final int BATCH_COUNT = 20;
 
-  private final Scenario scenario = new Scenario(Scenario.createBuilder().setting("replica.chunk.bytes", 2000).setting("replica.window.bytes", 8192));
+  private final Scenario scenario =
+      new Scenario(
+          Scenario.createBuilder()
+              .setting("replica.chunk.bytes", 2000)
+              .setting("replica.window.bytes", 8192));
 
   @Test
   void copiesPartitionBelowMinIsrBeforeWritableOnes() {
@@ -28,7 +32,8 @@ class CatchUpOrderTest {
     scenario.network.setDelay(Duration.ofMillis(5), Duration.ofMillis(5));
     scenario.startBrokers(3);
     scenario.waitForReplica(3);
-    scenario.cluster.waitUntil("the catch-up has started", () -> scenario.getLog(3).getEndOffset() > 0);
+    scenario.cluster.waitUntil(
+        "the catch-up has started", () -> scenario.getLog(3).getEndOffset() > 0);
 
     scenario.crashAndFence(2);
     scenario.waitForIsr(1);
@@ -43,9 +48,15 @@ class CatchUpOrderTest {
   }
 
   private List<TopicPartition> createPartitions(List<Integer> replicaIds) {
-    CreatableTopic topic = new CreatableTopic().setName("writable").setNumPartitions(-1).setReplicationFactor((short) -1);
+    CreatableTopic topic =
+        new CreatableTopic()
+            .setName("writable")
+            .setNumPartitions(-1)
+            .setReplicationFactor((short) -1);
     for (int index = 0; index < WRITABLE_PARTITION_COUNT; index++) {
-      topic.assignments().add(new CreatableReplicaAssignment().setPartitionIndex(index).setBrokerIds(replicaIds));
+      topic
+          .assignments()
+          .add(new CreatableReplicaAssignment().setPartitionIndex(index).setBrokerIds(replicaIds));
     }
     return scenario.cluster.createTopic(topic);
   }

@@ -1,14 +1,12 @@
 package io.quorumlog.simulation.scenarios;
 
-import org.jspecify.annotations.Nullable;
-import io.quorumlog.common.PartitionId;
-import io.quorumlog.replication.Replica;
-import io.quorumlog.broker.BrokerNode;
-import org.apache.kafka.common.ElectionType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.broker.BrokerNode;
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.replication.Replica;
 import io.quorumlog.simulated.UnsyncedSurvival;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.check.Observation;
@@ -21,7 +19,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -194,7 +194,8 @@ class ClientRecoveryTest {
     var scenario = new Scenario();
     List<String> values = Scenario.createValues("value", 7);
     List<ProducerBatch> batches = createIdempotentBatches(scenario, values);
-    assertThat(scenario.startProduce(1, batches.get(0), false).waitForResult().isSuccess()).isTrue();
+    assertThat(scenario.startProduce(1, batches.get(0), false).waitForResult().isSuccess())
+        .isTrue();
     for (int index : new int[] {2, 3, 3, 3}) {
       assertThat(scenario.startProduce(1, batches.get(index), true).waitForResult().error())
           .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
@@ -204,7 +205,8 @@ class ClientRecoveryTest {
     scenario.getMachine(1).resume();
     scenario.waitForIsr(1, 2, 3);
     assertThat(batches.subList(1, 4))
-        .allMatch(batch -> scenario.startProduce(leaderId, batch, true).waitForResult().isSuccess());
+        .allMatch(
+            batch -> scenario.startProduce(leaderId, batch, true).waitForResult().isSuccess());
     scenario.electLeaders(4, ElectionType.PREFERRED);
     assertThat(scenario.waitForLeader()).isOne();
 
@@ -303,8 +305,18 @@ class ClientRecoveryTest {
     List<Outcome<Long>> coordinatorOutcomes = new ArrayList<>();
     if (stallsReplay) {
       scenario.simulator.addInvariantCheck(
-          () -> scenario.cluster.getBrokers().forEach(
-              broker -> broker.getMachine().getDisk().setStalled(findOffsetsReplica(broker) != null && coordinatorOutcomes.isEmpty())));
+          () ->
+              scenario
+                  .cluster
+                  .getBrokers()
+                  .forEach(
+                      broker ->
+                          broker
+                              .getMachine()
+                              .getDisk()
+                              .setStalled(
+                                  findOffsetsReplica(broker) != null
+                                      && coordinatorOutcomes.isEmpty())));
     }
     for (int attempt = 0;
         attempt < 5000 && outcomes.stream().noneMatch(Outcome::isSuccess);

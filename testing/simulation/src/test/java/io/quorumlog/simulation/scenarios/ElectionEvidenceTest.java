@@ -100,6 +100,43 @@ class ElectionEvidenceTest {
     scenario.assertReplicasHold(VALUES);
   }
 
+  /** Committing the unreadable record would keep every follower and consumer from passing it. */
+  @Test
+  void doesNotCommitUnreadableRecordAloneWithMinIsrOfOne() {
+    recovery.configureTopic("min.insync.replicas", "1");
+    losePowerWithUncommittedRecord();
+    recovery.corruptValue(1, "tail-", "uncommitted");
+
+    scenario.startStoppedNodes();
+
+    scenario.assertReplicasHold(VALUES);
+  }
+
+  /** Brokers 2 and 3 stay in the ELR only if the damage is in the uncommitted record. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedLeaderCommitsOnlyReadableRecordsAfterMinIsrIsLowered(boolean isTailReadable) {
+    losePowerWithUncommittedRecord();
+    if (isTailReadable) {
+      recovery.truncateSegment(1, VALUES.getFirst());
+    } else {
+      recovery.corruptValue(1, "tail-", "uncommitted");
+    }
+    scenario.cutLink(1, 2);
+    scenario.cutLink(1, 3);
+    scenario.startStoppedNodes();
+    scenario.runForMillis(5000);
+    scenario.waitForIsr(1);
+
+    recovery.configureTopic("min.insync.replicas", "1");
+    scenario.runForMillis(2000);
+
+    assertThat(scenario.startProduce(1, "next").waitForResult().isSuccess())
+        .isEqualTo(isTailReadable);
+    scenario.network.heal();
+    scenario.waitForIsr(1, 2, 3);
+  }
+
   /** Broker 1 cannot know whether the others had synced these records, and were rolled back. */
   @Test
   void savesReadableRecordsOfLongerLogThatCannotBeCopied() {
@@ -196,6 +233,15 @@ class ElectionEvidenceTest {
 
     scenario.waitForIsr(1, 2, 3);
     assertThat(List.of(1, 2, 3)).allMatch(id -> scenario.readLog(id).equals(copiedValues));
+  }
+
+  private void losePowerWithUncommittedRecord() {
+    scenario.produceValues(VALUES);
+    recovery.losePower(2, 3);
+    scenario.getControllerMachines().forEach(SimulatedMachine::losePower);
+    scenario.startProduce(1, "uncommitted");
+    scenario.runForMillis(5000);
+    recovery.losePower(1);
   }
 
   private void restartScenario(ClusterBuilder builder) {

@@ -1,7 +1,5 @@
 package io.quorumlog.simulation.scenarios;
 
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.ElectionType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.simulation.client.Acks;
@@ -9,11 +7,13 @@ import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.ProducerBatch;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 /** The partition on brokers 1, 2 and 3, and brokers whose free space is near the reserve. */

@@ -23,7 +23,6 @@ import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All controllers return to a backup, while the brokers keep their records. */
 class LostMetadataTest {

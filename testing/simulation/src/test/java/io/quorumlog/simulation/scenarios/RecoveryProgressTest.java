@@ -1,18 +1,17 @@
 package io.quorumlog.simulation.scenarios;
 
-import io.quorumlog.simulation.client.AdminRequests;
-import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
-import io.quorumlog.simulated.SimulatedMachine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.simulated.SimulatedDisk;
+import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulation.client.AdminRequests;
 import java.util.List;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partitions that must get a leader without an operator, and without a broker that stays down. */
 class RecoveryProgressTest {
@@ -64,7 +63,9 @@ class RecoveryProgressTest {
     recovery.waitForCommitBound();
     scenario.crashAndFence(1);
     scenario.<AlterPartitionReassignmentsResponseData>callClient(
-        callback -> new AdminRequests(scenario.client, 4).reassignPartition(scenario.partition, List.of(4, 2, 3), callback));
+        callback ->
+            new AdminRequests(scenario.client, 4)
+                .reassignPartition(scenario.partition, List.of(4, 2, 3), callback));
     assertThat(scenario.getState().getTargetReplicas()).containsExactly(4, 2, 3);
 
     scenario.startBrokers(2, 3);

@@ -30,7 +30,8 @@ class RemovalProposalTest {
     scenario.produceValues("after");
     scenario.runForMillis(10_000);
     // A new leader records the WAL positions of its followers in one more entry.
-    assertThat(scenario.getState().partitionEpoch()).isEqualTo(partitionEpoch + (brokerId == 1 ? 3 : 2));
+    assertThat(scenario.getState().partitionEpoch())
+        .isEqualTo(partitionEpoch + (brokerId == 1 ? 3 : 2));
   }
 
   @Test
@@ -99,7 +100,8 @@ class RemovalProposalTest {
   private void assertElrIsReleasedPromptly() {
     long startNanos = scenario.simulator.getNanos();
     scenario.cluster.waitUntil("the ELR is empty", () -> scenario.getState().elrMask() == 0);
-    assertThat(Duration.ofNanos(scenario.simulator.getNanos() - startNanos)).isLessThan(Duration.ofMillis(15));
+    assertThat(Duration.ofNanos(scenario.simulator.getNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(15));
   }
 
   private PartitionState getLeaderView() {

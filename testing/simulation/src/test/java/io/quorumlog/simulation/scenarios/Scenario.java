@@ -266,9 +266,7 @@ final class Scenario {
 
   List<Errors> electLeaders(int brokerId, ElectionType type) {
     var request =
-        new ElectLeadersRequestData()
-            .setElectionType(type.value)
-            .setTopicPartitions(null);
+        new ElectLeadersRequestData().setElectionType(type.value).setTopicPartitions(null);
     Outcome<ElectLeadersResponseData> outcome =
         callClient(
             callback ->

@@ -1,9 +1,5 @@
 package io.quorumlog.simulation.run.fault;
 
-import io.quorumlog.simulation.client.AdminRequests;
-import java.util.Collections;
-import java.util.Arrays;
-import java.util.ArrayList;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.runtime.Service;
 import io.quorumlog.simulated.SimulatedDisk;
@@ -13,9 +9,13 @@ import io.quorumlog.simulated.UnsyncedSurvival;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.client.Acks;
+import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.ProducerBatch;
 import io.quorumlog.simulation.client.SimulatedClient;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -270,7 +270,9 @@ public final class ReplicationFaults {
     }
   }
 
-  /** Increments the partition epoch by a request to {@code brokerId}, and keeps the leader epoch. */
+  /**
+   * Increments the partition epoch by a request to {@code brokerId}, and keeps the leader epoch.
+   */
   private void reorderFollowers(TopicPartition partition, int brokerId) {
     PartitionState state = cluster.getState(partition);
     if (state.reassignment() == null) {
