@@ -10,9 +10,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /**
- * The time by which records expire: this broker's wall clock, but no later than both a connected
- * replication peer and a controller confirm. A clock that jumps forward therefore deletes nothing
- * early, even if the brokers of one machine share it.
+ * The time by which records expire: this broker's wall clock, but no later than a connected
+ * replication peer, most controllers and most of all these clocks confirm. A clock that jumps
+ * forward therefore deletes nothing early, even if the nodes of one machine share it.
  *
  * <p>The controllers may share this broker's machine too, so without a peer the monotonic clock
  * must agree. It counts from both this broker's and the controllers' time at start-up, so one of
@@ -65,13 +65,18 @@ public final class RetentionClock {
     }
   }
 
-  /** Returns the time that a controller and either a peer or the monotonic clock confirm. */
+  /**
+   * Returns the time that most controllers, most of all clocks, and either a peer or the monotonic
+   * clock confirm.
+   */
   long getConfirmedMillis(Peers peers) {
+    long ownMillis = loop.getWallClockMillis();
     long confirmedMillis =
         Math.min(
             estimatePeerClocks(peers).max().orElseGet(this::getMonotonicLimit),
-            session.estimateControllerClocks().max().orElse(UNKNOWN));
-    long ownMillis = loop.getWallClockMillis();
+            Math.min(
+                findMajorityMillis(session.estimateControllerClocks()),
+                findMajorityMillis(estimateAllClocks(ownMillis, peers))));
     if (ownMillis <= confirmedMillis) {
       var reading = new Reading(ownMillis, loop.getNanos());
       lowerReading = ownMillis >= extrapolateMillis(lowerReading) ? reading : lowerReading;
@@ -101,16 +106,9 @@ public final class RetentionClock {
    * clock which is behind has dated.
    */
   public long getAppendTimeMillis(long ownMillis, Peers peers) {
-    long[] peerClocksMillis = estimatePeerClocks(peers).toArray();
-    long[] clocksMillis =
-        LongStream.concat(
-                LongStream.of(ownMillis),
-                LongStream.concat(
-                    LongStream.of(peerClocksMillis), session.estimateControllerClocks()))
-            .sorted()
-            .toArray();
+    long[] clocksMillis = estimateAllClocks(ownMillis, peers).sorted().toArray();
     long appendMillis = Math.max(ownMillis, clocksMillis[clocksMillis.length / 2]);
-    return peerClocksMillis.length == 0
+    return estimatePeerClocks(peers).findAny().isEmpty()
         ? Math.max(appendMillis, extrapolateMillis(lowerReading))
         : appendMillis;
   }
@@ -120,6 +118,18 @@ public final class RetentionClock {
     return confirmedMillis == UNKNOWN
         ? ClockRange.UNKNOWN
         : new ClockRange(confirmedMillis, getLatestMillis(peers));
+  }
+
+  /** Returns the latest time that more than half of {@code clocksMillis} have reached. */
+  private static long findMajorityMillis(LongStream clocksMillis) {
+    long[] sortedMillis = clocksMillis.sorted().toArray();
+    return sortedMillis.length == 0 ? UNKNOWN : sortedMillis[(sortedMillis.length - 1) / 2];
+  }
+
+  private LongStream estimateAllClocks(long ownMillis, Peers peers) {
+    return LongStream.concat(
+        LongStream.of(ownMillis),
+        LongStream.concat(estimatePeerClocks(peers), session.estimateControllerClocks()));
   }
 
   /** The reading of a disconnected peer does not count, because no later one could correct it. */

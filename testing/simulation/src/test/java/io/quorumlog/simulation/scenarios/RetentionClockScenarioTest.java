@@ -135,6 +135,18 @@ class RetentionClockScenarioTest {
   }
 
   @Test
+  void keepsRecordsWhenClocksOfLeaderPeerAndOneControllerJumpTogether() {
+    cleanup.produceUpdates(1, 10);
+
+    jumpClock(1, Duration.ofDays(8));
+    jumpClock(2, Duration.ofDays(8));
+    scenario.waitForActiveController().getMachine().getClock().jumpWallClock(Duration.ofDays(8));
+    scenario.runForMillis(5_000);
+
+    assertThat(cleanup.listRecordCounts()).containsOnly(10);
+  }
+
+  @Test
   void keepsRecordsWhenClockJumpsAfterThatOfAStoppedPeer() {
     jumpClock(3, Duration.ofDays(30));
     scenario.runForMillis(2_000);

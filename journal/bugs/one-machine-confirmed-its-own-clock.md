@@ -1,0 +1,13 @@
+# One machine with two brokers and a controller confirmed its own wrong clock
+
+**Found by** a model-run test of deletion.
+
+**Symptom.** That machine's clock jumped 8 days ahead, and retention deleted new records on all replicas, although two of three controllers were right.
+
+**Cause.** [One peer and one controller](peers-confirmed-shared-clock.md) sufficed to confirm the time.
+
+**Fix.** Most of the controllers that answer must have reached the time, and so must most of all known clocks.
+
+**Cost.** Retention waits while half of either group is behind. A majority of both that is ahead still deletes early.
+
+**Test.** `RetentionClockScenarioTest.keepsRecordsWhenClocksOfLeaderPeerAndOneControllerJumpTogether`.
