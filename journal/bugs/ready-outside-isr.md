@@ -6,7 +6,7 @@
 
 **Cause.** Partitions without a leader were skipped, and the first success was remembered.
 
-**Fix.** Such a partition makes a starting broker unready. The launcher accepts that one reason, because `recover` needs running brokers.
+**Fix.** Such a partition makes a starting broker unready. The launcher [accepts that](start-killed-secured-cluster.md), because `recover` needs running brokers.
 
 **Cost.** An orchestrator must start the brokers in parallel, since none is ready before the elections.
 

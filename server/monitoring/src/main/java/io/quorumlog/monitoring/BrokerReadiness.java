@@ -59,7 +59,7 @@ final class BrokerReadiness {
     }
     String problem = findCatchUpProblem(state.image, state.peers, brokerId);
     hasCaughtUp = problem == null;
-    return problem;
+    return problem == null ? null : NodeMonitor.CATCH_UP_PREFIX + problem;
   }
 
   /** A replica that a move is adding makes no stop safer. */
@@ -90,7 +90,7 @@ final class BrokerReadiness {
     }
     return leaderlessCount == 0
         ? null
-        : "%s %d partitions".formatted(NodeMonitor.LEADERLESS_PROBLEM, leaderlessCount);
+        : "the broker waits for the election of %d partitions".formatted(leaderlessCount);
   }
 
   /** A broker that has lost the controllers is still ready, because its leaders keep serving. */

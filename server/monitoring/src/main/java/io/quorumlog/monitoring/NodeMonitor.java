@@ -21,8 +21,8 @@ public final class NodeMonitor {
   /** The file in a node's data directory that holds the base URL of its latest process. */
   public static final String URL_FILE_NAME = "http-url";
 
-  /** Starts the 503 response of a broker that is ready except for partitions without a leader. */
-  public static final String LEADERLESS_PROBLEM = "the broker waits for the election of";
+  /** Starts the 503 response of a broker that serves clients, and has yet to catch up. */
+  public static final String CATCH_UP_PREFIX = "catching up: ";
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeMonitor.class);
 

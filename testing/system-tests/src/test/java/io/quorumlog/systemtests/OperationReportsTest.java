@@ -17,6 +17,7 @@ import io.quorumlog.operations.Progress;
 import io.quorumlog.operations.RebalanceCommand;
 import io.quorumlog.operations.RollingRestartCommand;
 import io.quorumlog.operations.StopCheck;
+import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -30,7 +31,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -150,10 +154,7 @@ class OperationReportsTest {
               .boxed()
               .collect(Collectors.toMap(index -> index, index -> List.of(index == 0 ? 4 : 1, 2)));
       admin.createTopics(List.of(new NewTopic("orders", assignments))).all().get();
-      Path configFile = cluster.getDirectory().getConfigFile(4);
-      Map<String, String> values = new TreeMap<>(PropertiesReader.readValues(configFile));
-      values.put("log.disk.min.free.bytes", Long.toString(1L << 60));
-      PropertiesFiles.writeValues(configFile, values);
+      configureFullDisk(cluster, 4);
 
       assertThat(
               Commands.runQuorumlog(
@@ -208,6 +209,41 @@ class OperationReportsTest {
                         .doesNotHaveDuplicates());
       }
     }
+  }
+
+  @Test
+  void startsSecuredClusterWhoseFullBrokerStaysOutsideIsr() throws Exception {
+    Map<String, String> settings = new TreeMap<>(SETTINGS);
+    settings.put(
+        "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer");
+    settings.put("super.users", "User:ANONYMOUS");
+    try (var cluster = TemporaryCluster.start(1, 3, settings);
+        Admin admin = Clients.createAdmin(cluster)) {
+      admin.createTopics(List.of(new NewTopic("orders", Map.of(0, List.of(1, 2, 3))))).all().get();
+      cluster.killNode(3);
+      try (var producer =
+          new KafkaProducer<>(
+              Map.<String, Object>of("bootstrap.servers", cluster.getBootstrapServers()),
+              new StringSerializer(),
+              new StringSerializer())) {
+        producer.send(new ProducerRecord<>("orders", "value")).get();
+      }
+      configureFullDisk(cluster, 3);
+
+      cluster.getProcesses().startCluster(Duration.ofMinutes(1));
+
+      ClusterState state = ClusterState.readState(admin);
+      assertThat(cluster.getProcesses().isRunning(cluster.getNode(3))).isTrue();
+      assertThat(state.partitions().getLast().isrIds()).containsExactlyInAnyOrder(1, 2);
+    }
+  }
+
+  /** Takes effect at the broker's next start. */
+  private static void configureFullDisk(TemporaryCluster cluster, int brokerId) throws IOException {
+    Path configFile = cluster.getDirectory().getConfigFile(brokerId);
+    Map<String, String> values = new TreeMap<>(PropertiesReader.readValues(configFile));
+    values.put("log.disk.min.free.bytes", Long.toString(1L << 60));
+    PropertiesFiles.writeValues(configFile, values);
   }
 
   private static int getMachineNumber(int brokerId) {

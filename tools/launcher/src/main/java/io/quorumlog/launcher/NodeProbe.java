@@ -83,11 +83,11 @@ public final class NodeProbe {
       try {
         connection.setConnectTimeout(Math.toIntExact(TIMEOUT.toMillis()));
         connection.setReadTimeout(Math.toIntExact(TIMEOUT.toMillis()));
-        // An operator needs running brokers to recover a partition.
+        // An operator needs running brokers to recover a partition or to free disk space.
         return connection.getResponseCode() == HttpURLConnection.HTTP_OK
             || (connection.getResponseCode() == HttpURLConnection.HTTP_UNAVAILABLE
                 && new String(connection.getErrorStream().readAllBytes(), StandardCharsets.UTF_8)
-                    .startsWith(NodeMonitor.LEADERLESS_PROBLEM));
+                    .startsWith(NodeMonitor.CATCH_UP_PREFIX));
       } finally {
         connection.disconnect();
       }
