@@ -50,6 +50,23 @@ class ProducerStateTest {
   }
 
   @Test
+  void doesNotCountPauseTowardExpiration() {
+    appendBatch(0, 0, 1);
+    harness.openLog(0).advanceHighWatermark(1);
+    harness.waitForCheckpoint();
+
+    harness.machine.pause();
+    harness.simulator.runFor(Duration.ofMinutes(2));
+    harness.machine.resume();
+    harness.appendCheckpointed(1, 1, 10);
+    assertThat(checkSequence(0, 0, 0)).isEqualTo(new SequenceCheck.Duplicate(0, 1, 5));
+
+    harness.simulator.runFor(Duration.ofMinutes(1));
+    harness.appendCheckpointed(1, 1, 10);
+    assertThat(checkSequence(0, 0, 0)).isEqualTo(ACCEPTED);
+  }
+
+  @Test
   void releasesMemoryOfBacklogOnceItIsCommitted() {
     var arena = new ProducerArena();
     ProducerHistory history = arena.allocateHistory(1, 1, 0);
