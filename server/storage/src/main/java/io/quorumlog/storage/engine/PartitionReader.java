@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
@@ -183,6 +184,10 @@ final class PartitionReader {
    * Bisects for the end of the last record below {@code maxOffset} that has a timestamp, and
    * reports {@code minOffset} if none ends above it. The offsets after that record have not
    * expired: they are compacted, or their records have an unknown age.
+   *
+   * <p>By their indexes, the dated records below {@code maxOffset} have all expired. A probe reads
+   * only where an index shows such a record, so damage that no repair has removed since an earlier
+   * read counts as one.
    */
   private void findDatedRecordsEnd(
       long minOffset, long maxOffset, long probeOffset, LongConsumer callback) {
@@ -192,6 +197,9 @@ final class PartitionReader {
     }
     searchTimestamp(
         TimestampScan.forDatedRecord(state, probeOffset),
+        state.hasUnreadableRange
+            ? new TimestampSearch.Found(probeOffset, 0, ReadableLog.NO_EPOCH)
+            : new TimestampSearch.Failed(),
         result -> {
           if (result instanceof TimestampSearch.Failed) {
             callback.accept(SEARCH_FAILED);
@@ -205,6 +213,11 @@ final class PartitionReader {
   }
 
   void searchTimestamp(TimestampScan scan, Consumer<TimestampSearch> callback) {
+    searchTimestamp(scan, new TimestampSearch.Failed(), callback);
+  }
+
+  private void searchTimestamp(
+      TimestampScan scan, TimestampSearch resultIfDamaged, Consumer<TimestampSearch> callback) {
     int plannedResetCount = resetCount;
     store
         .getColdReader()
@@ -218,7 +231,10 @@ final class PartitionReader {
                     resetCount == plannedResetCount ? result : new TimestampSearch.Failed()),
             error -> {
               handleReadFailure(plannedResetCount, error);
-              callback.accept(new TimestampSearch.Failed());
+              callback.accept(
+                  error instanceof DamagedDataException && resetCount == plannedResetCount
+                      ? resultIfDamaged
+                      : new TimestampSearch.Failed());
             });
   }
 

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.file.FileNames;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.storage.PartitionLog;
@@ -33,6 +34,32 @@ class ExpirySearchTest {
     assertThat(findExpiredOffset(harness, log, 100)).isZero();
     assertThat(findExpiredOffset(harness, log, 101)).isEqualTo(3);
     assertThat(findExpiredOffset(harness, log, 201)).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiresUnreadableNewestBatchOnceTheDamageIsReported(boolean isSegmentMissing) {
+    StoreHarness harness = new StoreHarness(1);
+    harness.startStore();
+    for (long offset = 0; offset < 3; offset++) {
+      appendBatch(harness.openLog(0), offset, List.of(100 + offset));
+      harness.waitForCheckpoint();
+    }
+    String path = harness.listPaths(FileNames.SEGMENT_PREFIX).getLast();
+    appendBatch(harness.openLog(0), 3, List.of(NO_TIMESTAMP));
+    harness.waitForCheckpoint();
+    harness.restartAfterPowerLoss();
+    if (isSegmentMissing) {
+      harness.deleteFile(path);
+    } else {
+      harness.disk.flipBit(path, 100);
+    }
+    PartitionLog log = harness.openLog(0);
+
+    assertThat(findExpiredOffset(harness, log, 200)).isZero();
+    assertThat(log.hasUnreadableRange()).isTrue();
+    assertThat(findExpiredOffset(harness, log, 102)).isLessThan(3);
+    assertThat(findExpiredOffset(harness, log, 200)).isEqualTo(3);
   }
 
   @Test
