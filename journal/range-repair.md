@@ -26,7 +26,7 @@ None of the rejected ones was built.
 - Reads now stop at an extent's end, because the replaced blocks still follow in the old segment.
 - `UNREADABLE_RANGE` hid `LOST_TAIL` in one field, which was harmless while only a reset cleared it. They are now separate.
 - A patch may be less compacted than its neighbors, so the next compaction maps the keys again from the patch on.
-- A follower with a live leader still copies its whole log. Patching would be cheaper there too, but it would race with that copy.
+- A follower with an intact leader still copies its whole log. Patching would be cheaper there too, but it would race with that copy.
 
 ## Not done
 

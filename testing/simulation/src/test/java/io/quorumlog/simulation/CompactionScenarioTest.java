@@ -1,5 +1,7 @@
 package io.quorumlog.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -100,25 +102,36 @@ class CompactionScenarioTest {
   }
 
   /** A damaged log is not compacted, so its tombstone horizon never reaches its peer's. */
-  @Test
-  @ExpectedToFail("no range repair completes in this scenario; the cause is not diagnosed")
-  void repairsRangeFromReplicaThatHasRemovedMoreTombstones() {
-    damageReplicasWithDifferentHorizons("value-b", "value-c");
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void repairsRangeFromReplicaThatHasRemovedMoreTombstones(int lowHorizonId) {
+    damageReplicasWithDifferentHorizons(lowHorizonId, "value-b", "value-c");
 
-    assertRecordsOnAllReplicas("1:first=value-first", "2:b=value-b", "3:c=value-c", "5:d=value-d");
+    assertRecoveryOfAllRecords();
+    assertThat(cluster.getSimulator().getEventCount("replication.range_repair_completed"))
+        .isPositive();
+  }
+
+  @Test
+  void fillsEmptyReplicaFromDamagedReplicasWithDifferentHorizons() {
+    damageReplicasWithDifferentHorizons(2, "value-b", "value-c");
+    cluster.getBroker(3).getMachine().getDisk().wipe();
+
+    assertRecoveryOfAllRecords();
   }
 
   @Test
   @ExpectedToFail("the readable copy of a range may hold records whose tombstones are lost")
   void repairsRangeFromDamagedReplicaThatHasRemovedFewerTombstones() {
-    damageReplicasWithDifferentHorizons("value-b", "value-first");
+    damageReplicasWithDifferentHorizons(2, "value-b", "value-first");
+    cluster.getBroker(3).getMachine().getDisk().wipe();
 
-    assertRecordsOnAllReplicas("1:first=value-first", "2:b=value-b", "3:c=value-c", "5:d=value-d");
+    assertRecoveryOfAllRecords();
   }
 
-  /** Leaves one replica with a tombstone, one that has removed it, and one with an empty disk. */
+  /** Stops all brokers. Only {@code lowHorizonId} still has the tombstone. */
   private void damageReplicasWithDifferentHorizons(
-      String valueWithLowHorizon, String valueWithHighHorizon) {
+      int lowHorizonId, String valueWithLowHorizon, String valueWithHighHorizon) {
     cluster =
         SimulatedCluster.builder()
             .seed(7)
@@ -138,20 +151,25 @@ class CompactionScenarioTest {
     produceRecord("a", null);
     produceRecord("d", "value-d");
     cluster.getSimulator().runFor(Duration.ofSeconds(2));
-    SimulatedDisk.Snapshot snapshot = cluster.getBroker(2).getMachine().getDisk().takeSnapshot();
+    SimulatedDisk.Snapshot snapshot = cluster.getBroker(lowHorizonId).getMachine().getDisk().takeSnapshot();
     waitForCompaction();
     assertThat(getLog(1).getTombstoneHorizon()).isEqualTo(5);
 
     List.of(1, 2, 3).forEach(brokerId -> cluster.getBroker(brokerId).getMachine().losePower());
-    cluster.getBroker(2).getMachine().getDisk().restoreSnapshot(snapshot);
-    corruptValue(2, valueWithLowHorizon);
-    corruptValue(1, valueWithHighHorizon);
-    cluster.getBroker(3).getMachine().getDisk().wipe();
+    cluster.getBroker(lowHorizonId).getMachine().getDisk().restoreSnapshot(snapshot);
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      corruptValue(brokerId, brokerId == lowHorizonId ? valueWithLowHorizon : valueWithHighHorizon);
+    }
+  }
+
+  private void assertRecoveryOfAllRecords() {
     List.of(1, 2, 3).forEach(brokerId -> cluster.getBroker(brokerId).start());
     cluster.getSimulator().runFor(Duration.ofSeconds(60));
-    assertThat(cluster.getSimulator().getEventCount("replication.range_repair_completed"))
-        .isPositive();
+    assertThat(List.of(1, 2, 3))
+        .as("brokers in the ISR")
+        .allMatch(cluster.getImage().getTopic(partition.topic()).getPartition(0)::isInSync);
     cluster.waitUntilConverged();
+    assertRecordsOnAllReplicas("1:first=value-first", "2:b=value-b", "3:c=value-c", "5:d=value-d");
   }
 
   private void corruptValue(int brokerId, String value) {

@@ -47,6 +47,10 @@ public final class PartitionReplica implements Replica {
   private @Nullable ProducerRepair producerRepair;
   private boolean hasFailedTailRead;
   private int lastRefusedEpoch = ReadableLog.NO_EPOCH;
+
+  /** The last epoch whose leader has asked this replica for a range that it cannot read. */
+  private int damagedLeaderEpoch = ReadableLog.NO_EPOCH;
+
   private int publishedEpoch;
   private boolean publishedLeader;
   private boolean publishedCurrent;
@@ -301,6 +305,13 @@ public final class PartitionReplica implements Replica {
         && !services.divergedRecords().predatesUncleanElection(partitionId, earlierEpoch);
   }
 
+  public void handleRangeRequest(int peerId) {
+    if (peerId == state.leaderId()) {
+      damagedLeaderEpoch = state.leaderEpoch();
+      updateRepair();
+    }
+  }
+
   public void handleRangeData(int peerId, ControlMessage.RangeData data) {
     if (repair != null) {
       repair.handleData(peerId, data);
@@ -358,7 +369,10 @@ public final class PartitionReplica implements Replica {
     return services.repairBudgets();
   }
 
-  /** Another leader replaces the whole log instead, and repairs its own first if it must. */
+  /**
+   * An intact leader replaces a follower's whole log instead. A damaged one takes nothing from a
+   * follower that has removed fewer tombstones, so that follower must become intact and succeed it.
+   */
   private void updateRepair() {
     if (log.hasLostProducers() && producerRepair == null) {
       producerRepair = new ProducerRepair(environment, this);
@@ -366,7 +380,8 @@ public final class PartitionReplica implements Replica {
     }
     if (!log.hasUnreadableRange()
         || (state.leaderId() != environment.brokerId()
-            && state.leaderId() != PartitionState.NO_LEADER)) {
+            && state.leaderId() != PartitionState.NO_LEADER
+            && state.leaderEpoch() != damagedLeaderEpoch)) {
       stopRepair();
     } else if (repair == null) {
       repair = new RangeRepair(environment, services.peers(), this);

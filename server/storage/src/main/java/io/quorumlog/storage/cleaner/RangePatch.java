@@ -64,23 +64,22 @@ public record RangePatch(
     return endOffset;
   }
 
-  /**
-   * Changes the checkpoint worker's state, unless a key's record from one log could remain after
-   * the other has removed its tombstone.
-   */
-  boolean applyPatch(CleanerContext context, ByteBuffer window) throws IOException {
-    LogState log = context.state().logs.get(partitionId);
-    if (log == null || log.getTombstoneHorizon() > Math.max(sourceHorizon, fromOffset)) {
-      return false;
-    }
-    long patchHorizon = Math.min(sourceHorizon, findEndOffset());
-    boolean removesTombstones = patchHorizon > Math.max(log.getTombstoneHorizon(), fromOffset);
-    if (removesTombstones && prefixHorizon < patchHorizon) {
-      return false;
-    }
+  /** Returns false if a key's record from one log could remain without the other's tombstone. */
+  boolean isApplicableTo(LogState log) {
+    return log.getTombstoneHorizon() <= Math.max(sourceHorizon, fromOffset)
+        && (!removesTombstonesFrom(log) || prefixHorizon >= findHorizon());
+  }
+
+  /** Changes the checkpoint worker's state. Requires {@link #isApplicableTo}. */
+  void applyPatch(CleanerContext context, LogState log, ByteBuffer window) throws IOException {
     Extent patch = writeSegment(context, window);
     List<Extent> extents = new ArrayList<>();
     for (Extent extent : log.extents) {
+      if (extent.startOffset() < patch.endOffset() && extent.endOffset() > fromOffset) {
+        context
+            .usage()
+            .markStale(Segment.selectSegments(context.segmentSet().getSegments(), extent));
+      }
       if (extent.startOffset() < fromOffset) {
         extents.add(ExtentSlicer.sliceExtent(context, partitionId, extent, 0, fromOffset));
       }
@@ -94,13 +93,20 @@ public record RangePatch(
       }
     }
     log.extents = List.copyOf(extents);
-    if (removesTombstones) {
+    if (removesTombstonesFrom(log)) {
       log.tombstones =
           new TombstoneState(
-              patchHorizon, log.tombstones.pendingOffset(), log.tombstones.pendingMillis());
+              findHorizon(), log.tombstones.pendingOffset(), log.tombstones.pendingMillis());
     }
     context.runtime().countEvent("storage.range_patched");
-    return true;
+  }
+
+  private long findHorizon() {
+    return Math.min(sourceHorizon, findEndOffset());
+  }
+
+  private boolean removesTombstonesFrom(LogState log) {
+    return findHorizon() > Math.max(log.getTombstoneHorizon(), fromOffset);
   }
 
   private Extent writeSegment(CleanerContext context, ByteBuffer window) throws IOException {

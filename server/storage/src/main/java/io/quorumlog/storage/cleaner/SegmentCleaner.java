@@ -186,11 +186,16 @@ public final class SegmentCleaner {
 
   /** Returns whether {@code patch} was applied, so that a checkpoint must follow. */
   public boolean applyPatch(RangePatch patch) throws IOException {
+    LogState log = context.state().logs.get(patch.partitionId());
+    if (log == null || !patch.isApplicableTo(log)) {
+      return false;
+    }
     // A compaction that has mapped the keys of the replaced batches must not copy the new ones.
     close();
     try (var _ = context.reader()) {
-      return patch.applyPatch(context, getWindow(JobKind.REWRITE));
+      patch.applyPatch(context, log, getWindow(JobKind.REWRITE));
     }
+    return true;
   }
 
   /** Abandons the running jobs. */

@@ -125,7 +125,9 @@ final class Checkpointer {
   /** Whether the cleaner has changed segments that no started checkpoint lists. */
   private boolean hasCleanerChanges;
 
-  private final List<Runnable> nextCheckpointCallbacks = new ArrayList<>();
+  /** Each learns whether the next checkpoint has published the cleaner's changes. */
+  private final List<Consumer<Boolean>> nextCheckpointCallbacks = new ArrayList<>();
+
   private @Nullable Timer timer;
   private boolean isEarlyCheckpointScheduled;
 
@@ -224,7 +226,7 @@ final class Checkpointer {
         isApplied -> {
           if (isApplied) {
             hasCleanerChanges = true;
-            nextCheckpointCallbacks.add(() -> callback.accept(true));
+            nextCheckpointCallbacks.add(callback);
             requestCheckpoint();
           } else {
             callback.accept(false);
@@ -316,7 +318,7 @@ final class Checkpointer {
         lastWalStart = end;
         hasCleanerChanges = false;
         long nowMillis = clock.getMillis();
-        List<Runnable> callbacks = List.copyOf(nextCheckpointCallbacks);
+        List<Consumer<Boolean>> callbacks = List.copyOf(nextCheckpointCallbacks);
         nextCheckpointCallbacks.clear();
         worker.submit(
             planCheckpoint(end, nowMillis),
@@ -392,7 +394,7 @@ final class Checkpointer {
    * The WAL still holds everything, and the event loop knows its entries even where its sectors are
    * damaged. The delay is random, so that brokers on one file system take turns with its space.
    */
-  private void handleFailure(IOException error, List<Runnable> callbacks) {
+  private void handleFailure(IOException error, List<Consumer<Boolean>> callbacks) {
     boolean isDiskFull = error instanceof DiskFullException;
     if (!isDiskFull && ++failureCount == MAX_FAILURE_COUNT) {
       runtime.halt(error);
@@ -403,10 +405,13 @@ final class Checkpointer {
     }
     isDiskFullLogged |= isDiskFull;
     runtime.countEvent("storage.checkpoint_failed");
-    nextCheckpointCallbacks.addAll(callbacks);
     if (phase == Phase.CLOSED) {
       return;
     }
+    // The worker has discarded all patches with its state.
+    reportOutcome(callbacks, false);
+    reportOutcome(nextCheckpointCallbacks, false);
+    nextCheckpointCallbacks.clear();
     phase = Phase.AWAITING_RETRY;
     if (isDiskFull) {
       listener.handleFullDisk();
@@ -419,6 +424,10 @@ final class Checkpointer {
             startIfDue();
           }
         });
+  }
+
+  private void reportOutcome(List<Consumer<Boolean>> callbacks, boolean isPublished) {
+    callbacks.forEach(callback -> loop.execute(() -> callback.accept(isPublished)));
   }
 
   private void awaitSync() {
@@ -483,14 +492,14 @@ final class Checkpointer {
     }
   }
 
-  private void applyCheckpoint(CheckpointWriter.Result result, List<Runnable> callbacks) {
+  private void applyCheckpoint(CheckpointWriter.Result result, List<Consumer<Boolean>> callbacks) {
     if (phase != Phase.CLOSED) {
       listener.applyCheckpoint(result, () -> completeCheckpoint(result, callbacks));
     }
   }
 
   /** Retires the files, now that no log refers to them. */
-  private void completeCheckpoint(CheckpointWriter.Result result, List<Runnable> callbacks) {
+  private void completeCheckpoint(CheckpointWriter.Result result, List<Consumer<Boolean>> callbacks) {
     if (phase == Phase.CLOSED) {
       return;
     }
@@ -502,7 +511,7 @@ final class Checkpointer {
     producerGrowth.finishCheckpoint();
     batchGrowth.finishCheckpoint();
     listener.handleCheckpoint();
-    callbacks.forEach(loop::execute);
+    reportOutcome(callbacks, true);
     List<String> closedNames = new ArrayList<>(result.obsoleteFileNames());
     result
         .obsoleteGenerations()

@@ -1,5 +1,7 @@
 package io.quorumlog.storage.engine;
 
+import java.time.Duration;
+import io.quorumlog.simulated.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,6 +59,57 @@ class DamageIsolationTest {
 
     harness.restartAfterPowerLoss();
     assertThat(harness.openLog(0).getTombstoneHorizon()).isEqualTo(2);
+    harness.assertContents(0, batches);
+  }
+
+  /** The caller would go on to remove the tombstones of records that the log still holds. */
+  @Test
+  void reportsPatchAsRefusedIfItsCheckpointFails() {
+    List<TestBatch> batches = harness.appendCheckpointed(0, 3, 700);
+    List<Long> endOffsets = new ArrayList<>();
+    harness.openLog(0).patchRange(0, batches.get(1).encode(), 3, 3, endOffsets::add);
+    harness.simulator.waitUntil(
+        "the worker has the patch",
+        () -> harness.simulator.getEventCount("storage.range_patched") > 0);
+    harness.disk.failNext(SimulatedDisk.Operation.WRITE, 1);
+
+    harness.waitForCheckpoint();
+
+    assertThat(harness.simulator.getEventCount("storage.checkpoint_failed")).isOne();
+    harness.assertContents(0, batches);
+    assertThat(endOffsets).containsExactly(0L);
+  }
+
+  @Test
+  void refusedPatchesDoNotAbortRewrite() {
+    harness.setValue(StorageSettings.SEGMENT_BYTES, 65_536);
+    harness.setValue(StorageSettings.CLEANER_BYTES_PER_SECOND, 2_048);
+    harness.restartAfterPowerLoss();
+    List<TestBatch> batches = harness.appendCheckpointed(0, 2, 700);
+    harness.appendSynced(1, 5, 3_000);
+    harness.openLog(1).advanceHighWatermark(Long.MAX_VALUE);
+    harness.appendCheckpointed(2, 5, 3_000);
+    harness.store.deleteLog(StoreHarness.getPartitionId(2));
+
+    for (int second = 0; second < 60; second++) {
+      assertThat(patchBatch(harness.openLog(0), 1, batches.get(1), 2, 0)).isOne();
+      harness.simulator.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(harness.simulator.getEventCount("storage.segments_rewritten")).isPositive();
+  }
+
+  @Test
+  void freesBatchesThatPatchesHaveReplaced() {
+    List<TestBatch> batches = harness.appendCheckpointed(0, 3, 15_000);
+    long initialBytes = harness.sumFileBytes(FileNames.SEGMENT_PREFIX);
+
+    assertThat(patchBatch(harness.openLog(0), 0, batches.get(0), 0, 0)).isEqualTo(1);
+    assertThat(patchBatch(harness.openLog(0), 1, batches.get(1), 0, 0)).isEqualTo(2);
+    harness.waitForCheckpoint();
+    harness.waitForCheckpoint();
+
+    assertThat(harness.sumFileBytes(FileNames.SEGMENT_PREFIX) - initialBytes).isLessThan(15_000);
     harness.assertContents(0, batches);
   }
 
