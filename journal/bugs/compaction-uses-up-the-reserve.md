@@ -16,3 +16,6 @@ fixed limit was rejected: it would copy the whole store once for each `log.segme
 batches wait for the usual thresholds of a rewrite.
 
 **Test:** `CompactionScaleTest.keepsReserveWhilePartitionsThatShareSegmentsAreCompacted`.
+
+**A fault of this fix:** While any removed segment awaited its checkpoint, no rewrite could enter the reserve, and a small one started no early checkpoint. So the cleaner
+stood still for `log.checkpoint.interval.ms` again and again. A blocked compaction now requests that checkpoint (`CompactionScaleTest.doesNotWaitForCheckpointIntervalWhileSpaceIsShort`).

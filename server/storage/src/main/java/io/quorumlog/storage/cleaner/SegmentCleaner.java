@@ -35,9 +35,10 @@ public final class SegmentCleaner {
    * @param throttledBytes the bytes read that count toward the cleaner's rate
    * @param removedBytes the disk space that the next checkpoint frees
    * @param hasChanges whether files were replaced or removed, so that a checkpoint must follow
+   * @param awaitsCheckpoint whether no job can continue until {@code removedBytes} are freed
    */
   public record Step(
-      long throttledBytes, boolean hasMoreWork, long removedBytes, boolean hasChanges) {}
+      long throttledBytes, boolean hasMoreWork, long removedBytes, boolean hasChanges, boolean awaitsCheckpoint) {}
 
   private enum JobKind {
     REWRITE,
@@ -169,14 +170,13 @@ public final class SegmentCleaner {
       }
       recordGrowth(growthBytes);
       boolean hasMoreWork = job != null || context.usage().hasStaleSegments();
-      if (!hasMoreWork
-          && isCompactionPaused(usableBytes)
-          && context.segmentSet().getRemovedBytes() == 0) {
+      boolean isBlocked = !hasMoreWork && isCompactionPaused(usableBytes);
+      if (isBlocked && context.segmentSet().getRemovedBytes() == 0) {
         // Nothing is left to free, so waiting would not help.
         compactionGrowthBytes = 0;
         hasMoreWork = true;
       }
-      return new Step(readBytes, hasMoreWork, context.segmentSet().getRemovedBytes(), hasChanges);
+      return new Step(readBytes, hasMoreWork, context.segmentSet().getRemovedBytes(), hasChanges, isBlocked && !hasMoreWork);
     } catch (IOException e) {
       mayFindRewrite = true;
       close();

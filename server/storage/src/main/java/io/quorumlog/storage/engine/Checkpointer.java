@@ -487,6 +487,8 @@ final class Checkpointer {
     hasCleanerChanges |= step.hasChanges();
     if (hasCleanerChanges && step.removedBytes() >= checkpointBytes) {
       requestCheckpoint();
+    } else if (hasCleanerChanges && step.awaitsCheckpoint()) {
+      requestEarlyCheckpoint();
     } else if (hasCleanerChanges) {
       scheduleCheckpoint();
     }

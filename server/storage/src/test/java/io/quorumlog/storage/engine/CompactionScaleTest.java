@@ -101,6 +101,32 @@ class CompactionScaleTest {
     assertThat(harness.simulator.getEventCount("storage.log_compacted")).isEqualTo(partitionCount);
   }
 
+  /** A small segment becomes obsolete, which alone is no reason for an early checkpoint. */
+  @Test
+  void doesNotWaitForCheckpointIntervalWhileSpaceIsShort() {
+    harness.setValue(StorageSettings.CHECKPOINT_BYTES, 1 << 20);
+    harness.startStore();
+    int partitionCount = 16;
+    for (int round = 0; round < 12; round++) {
+      int batchCount = round % 2 == 0 ? 1 : 8;
+      for (int index = 0; index < batchCount * partitionCount; index++) {
+        PartitionLog log = harness.openLog(index % partitionCount);
+        appendBatch(log, new AtomicInteger((int) log.getEndOffset())::getAndIncrement);
+      }
+      harness.waitForCheckpoint();
+    }
+    harness.setValue(StorageSettings.CHECKPOINT_INTERVAL, Duration.ofHours(1).toMillis());
+    harness.restartAfterPowerLoss();
+    harness.disk.setCapacityBytes(harness.sumFileBytes("") + (5 << 20) + (3 << 20));
+
+    for (int partitionIndex = 0; partitionIndex < partitionCount; partitionIndex++) {
+      harness.openLog(partitionIndex).requestCompaction(DEFAULT_POLICY);
+    }
+    harness.simulator.runFor(Duration.ofMinutes(10));
+
+    assertThat(harness.simulator.getEventCount("storage.log_compacted")).isEqualTo(partitionCount);
+  }
+
   /** The disk has no room for the log to become half uncompacted. */
   @Test
   void refusesNoWriteWhileLogFillsHalfOfTheDisk() {
