@@ -16,6 +16,4 @@ Its copy would have to replace everything up to the higher horizon in one step, 
 
 **Test.** `CompactionScenarioTest.repairsRangeFromReplicaThatHasRemovedMoreTombstones`, and `DamageIsolationTest.patchRaisesTombstoneHorizonOnlyAfterPrefixWithThatHorizon`.
 `CompactionScenarioTest.repairsRangeFromDamagedReplicaThatHasRemovedFewerTombstones` is expected to fail.
-
-**Open again.** The scenario passed with this fix alone. Together with the other changes of feature level 4, no repair completes in it. That is not diagnosed, and the test is expected to fail.
 The first test once left an empty third replica. Depending on the timing, that one copied a part from each damaged log in turn, so no repair ran. It now damages all three, with the lower horizon on each in turn.

@@ -52,6 +52,10 @@ record SimulatedDirectory(
     if (file == null) {
       throw new NoSuchFileException(path + "/" + sourceName);
     }
+    if (contents.findFile(targetName) == null) {
+      // A new name may need another block of the directory.
+      disk.requireSpace(1);
+    }
     contents.changeEntries(sourceName, targetName, file);
   }
 

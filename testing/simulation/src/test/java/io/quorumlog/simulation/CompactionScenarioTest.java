@@ -1,7 +1,5 @@
 package io.quorumlog.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -29,6 +27,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CompactionScenarioTest {
@@ -151,7 +151,8 @@ class CompactionScenarioTest {
     produceRecord("a", null);
     produceRecord("d", "value-d");
     cluster.getSimulator().runFor(Duration.ofSeconds(2));
-    SimulatedDisk.Snapshot snapshot = cluster.getBroker(lowHorizonId).getMachine().getDisk().takeSnapshot();
+    SimulatedDisk.Snapshot snapshot =
+        cluster.getBroker(lowHorizonId).getMachine().getDisk().takeSnapshot();
     waitForCompaction();
     assertThat(getLog(1).getTombstoneHorizon()).isEqualTo(5);
 

@@ -56,11 +56,11 @@ final class LogFile {
       file.truncate(0);
       file.write(0, header.flip());
       logFile.appendEntries(start.endOffset(), entries);
+      disk.renameFile(TEMPORARY_NAME, NAME);
     } catch (IOException e) {
       file.close();
       throw e;
     }
-    disk.renameFile(TEMPORARY_NAME, NAME);
     disk.syncDirectory();
     return logFile;
   }

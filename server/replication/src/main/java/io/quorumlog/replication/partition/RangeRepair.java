@@ -19,8 +19,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes an unreadable log whole where no leader can replace it: on the leader itself, or while the
- * partition has no leader or a damaged one. It reads the log from its start and fills each unreadable range from
- * whichever replica can read it, so no replica needs to be intact and none discards anything.
+ * partition has no leader or a damaged one. It reads the log from its start and fills each
+ * unreadable range from whichever replica can read it, so no replica needs to be intact and none
+ * discards anything.
  */
 public final class RangeRepair {
   private static final Logger LOG = LoggerFactory.getLogger(RangeRepair.class);

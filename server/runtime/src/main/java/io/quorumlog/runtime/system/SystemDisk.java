@@ -141,10 +141,12 @@ final class SystemDisk implements Disk {
 
   @Override
   public void renameFile(String sourceName, String targetName) throws IOException {
-    Files.move(
-        directory.resolve(sourceName),
-        directory.resolve(targetName),
-        StandardCopyOption.ATOMIC_MOVE);
+    Path targetPath = directory.resolve(targetName);
+    try {
+      Files.move(directory.resolve(sourceName), targetPath, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw SystemFile.classifyWriteError(targetPath, e);
+    }
   }
 
   @Override

@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 public final class CleanerScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(CleanerScheduler.class);
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final SegmentCleaner.Step EMPTY_STEP = new SegmentCleaner.Step(0, false, 0, false, false);
+  private static final SegmentCleaner.Step EMPTY_STEP =
+      new SegmentCleaner.Step(0, false, 0, false, false);
 
   private final NodeRuntime runtime;
   private final EventLoop loop;

@@ -38,7 +38,11 @@ public final class SegmentCleaner {
    * @param awaitsCheckpoint whether no job can continue until {@code removedBytes} are freed
    */
   public record Step(
-      long throttledBytes, boolean hasMoreWork, long removedBytes, boolean hasChanges, boolean awaitsCheckpoint) {}
+      long throttledBytes,
+      boolean hasMoreWork,
+      long removedBytes,
+      boolean hasChanges,
+      boolean awaitsCheckpoint) {}
 
   private enum JobKind {
     REWRITE,
@@ -176,7 +180,12 @@ public final class SegmentCleaner {
         compactionGrowthBytes = 0;
         hasMoreWork = true;
       }
-      return new Step(readBytes, hasMoreWork, context.segmentSet().getRemovedBytes(), hasChanges, isBlocked && !hasMoreWork);
+      return new Step(
+          readBytes,
+          hasMoreWork,
+          context.segmentSet().getRemovedBytes(),
+          hasChanges,
+          isBlocked && !hasMoreWork);
     } catch (IOException e) {
       mayFindRewrite = true;
       close();

@@ -501,7 +501,8 @@ final class Checkpointer {
   }
 
   /** Retires the files, now that no log refers to them. */
-  private void completeCheckpoint(CheckpointWriter.Result result, List<Consumer<Boolean>> callbacks) {
+  private void completeCheckpoint(
+      CheckpointWriter.Result result, List<Consumer<Boolean>> callbacks) {
     if (phase == Phase.CLOSED) {
       return;
     }

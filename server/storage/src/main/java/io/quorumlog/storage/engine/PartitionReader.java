@@ -1,8 +1,8 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.state.LogState;

@@ -83,7 +83,11 @@ public final class WalLogStore implements LogStore {
       throws IOException {
     this.runtime = runtime;
     this.loop = loop;
-    this.clock = new RunningClock(loop, recovered.checkpoint().runningMillis(), settings.get(StorageSettings.PRODUCER_EXPIRATION));
+    this.clock =
+        new RunningClock(
+            loop,
+            recovered.checkpoint().runningMillis(),
+            settings.get(StorageSettings.PRODUCER_EXPIRATION));
     this.checkpointIntervalMillis = settings.get(StorageSettings.CHECKPOINT_INTERVAL).toMillis();
     this.wal =
         new WriteAheadLog(

@@ -115,10 +115,12 @@ public final class WalFileWriter implements Closeable {
   private FrameWriter startNextFile() throws IOException {
     int nextGeneration = cursor.generation() + 1;
     String nextName = FileNames.getFrameFileName(nextGeneration);
-    Integer spareGeneration = spareGenerations.poll();
+    Integer spareGeneration = spareGenerations.peek();
     if (spareGeneration != null && disk.containsFile(FileNames.getFrameFileName(spareGeneration))) {
       disk.renameFile(FileNames.getFrameFileName(spareGeneration), nextName);
     }
+    // After a failed rename the file stays a spare one, which a full disk then deletes.
+    spareGenerations.poll();
     createFile(disk, nextGeneration);
     FrameWriter sealWriter =
         new FrameWriter(disk, buffer, file, cursor.generation(), cursor.fileOffset());

@@ -1,17 +1,17 @@
 package io.quorumlog.storage.engine;
 
-import java.time.Duration;
-import io.quorumlog.simulated.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.common.StartupException;
+import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TestBatch;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.wal.WalSector;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;

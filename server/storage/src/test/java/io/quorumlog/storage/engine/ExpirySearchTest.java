@@ -1,10 +1,10 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.file.FileNames;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.TestBatch;
+import io.quorumlog.storage.file.FileNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;

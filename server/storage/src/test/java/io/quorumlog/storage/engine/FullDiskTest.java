@@ -44,6 +44,26 @@ class FullDiskTest {
     assertRecovery();
   }
 
+  @Test
+  void renameOfSpareWalFileWaitsForSpaceAndFreesThatFile() {
+    retainedBatches.addAll(harness.appendCheckpointed(0, 3, 40_000));
+    retainedBatches.addAll(harness.appendSynced(0, 1, 40_000));
+    assertThat(harness.listPaths(FileNames.WAL_PREFIX)).hasSizeGreaterThan(1);
+    harness.disk.setFull(true);
+    retainedBatches.add(TestBatch.createPlain(4, 0, 100));
+    harness.openLog(0).appendBatches(retainedBatches.getLast().encode());
+    harness.store.requestSync();
+
+    harness.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(harness.listPaths(FileNames.WAL_PREFIX))
+        .filteredOn(path -> harness.disk.getSizeBytes(path) > 0)
+        .hasSize(1);
+    harness.disk.setFull(false);
+    harness.syncStore();
+
+    assertRecovery();
+  }
+
   /** The sizes fail the segment, the tail file and each checkpoint copy in turn. */
   @ParameterizedTest
   @ValueSource(ints = {0, 4_096, 12_288, 16_384, 20_480, 20_600})
