@@ -183,6 +183,12 @@
         <version>${kafka.version}</version>
       </dependency>
       <dependency>
+        <!-- The version that kafka-clients depends on. -->
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <version>1.5.7-17</version>
+      </dependency>
+      <dependency>
         <groupId>it.unimi.dsi</groupId>
         <artifactId>fastutil-core</artifactId>
         <version>8.5.18</version>

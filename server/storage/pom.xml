@@ -19,6 +19,10 @@
       <artifactId>kafka-clients</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.quorumlog</groupId>
       <artifactId>quorumlog-simulated-runtime</artifactId>
       <scope>test</scope>

@@ -5,7 +5,6 @@ import io.netty.buffer.Unpooled;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.RecordReader;
 import io.quorumlog.storage.file.DamagedDataException;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.BufferUnderflowException;
@@ -15,7 +14,6 @@ import java.util.BitSet;
 import java.util.function.Predicate;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -71,9 +69,10 @@ final class BatchRecords {
 
   /**
    * Returns the batch with only the records that {@code isRetained} accepts. Its offset range,
-   * epoch and producer fields stay, even if no record does.
+   * epoch and producer fields stay, even if no record does. Returns null if {@code encoder} does.
    */
-  ByteBuf filterRecords(Predicate<Entry> isRetained) throws IOException {
+  @Nullable ByteBuf filterRecords(Predicate<Entry> isRetained, RecordEncoder encoder)
+      throws IOException {
     BitSet retainedIndexes = new BitSet();
     long[] maxTimestampMillis = {RecordBatch.NO_TIMESTAMP};
     visitRecords(
@@ -95,30 +94,15 @@ final class BatchRecords {
                   BatchHeader.ATTRIBUTES,
                   batch.getShort(BatchHeader.ATTRIBUTES) & ~RecordReader.CODEC_MASK);
     } else {
-      output =
-          copyRecords(retainedIndexes).setLong(BatchHeader.MAX_TIMESTAMP, maxTimestampMillis[0]);
+      output = encoder.encodeRecords(batch, retainedIndexes);
+      if (output == null) {
+        return null;
+      }
+      output.setLong(BatchHeader.MAX_TIMESTAMP, maxTimestampMillis[0]);
     }
     output.setInt(BatchHeader.RECORD_COUNT, retainedIndexes.cardinality());
     output.setInt(BatchHeader.LENGTH, output.writerIndex() - BatchHeader.LEADER_EPOCH);
     return output.setInt(BatchHeader.CRC, BatchHeader.computeChecksum(output, 0));
-  }
-
-  /** Returns the unchanged header, followed by the records at {@code retainedIndexes}. */
-  private ByteBuf copyRecords(BitSet retainedIndexes) throws IOException {
-    ByteBufferOutputStream bytes = new ByteBufferOutputStream(batch.writerIndex());
-    bytes.write(batch.nioBuffer(0, BatchHeader.SIZE_BYTES));
-    try (var records = new RecordReader(batch);
-        var output =
-            new DataOutputStream(
-                RecordReader.getCompression(batch)
-                    .wrapForOutput(bytes, RecordBatch.MAGIC_VALUE_V2))) {
-      while (records.readNextRecord()) {
-        if (retainedIndexes.get(records.getRecordIndex())) {
-          records.copyRecord(output);
-        }
-      }
-    }
-    return Unpooled.wrappedBuffer(bytes.buffer().flip());
   }
 
   private static @Nullable ByteBuffer readKey(RecordReader records) throws IOException {

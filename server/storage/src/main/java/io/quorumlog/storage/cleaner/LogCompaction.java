@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One compaction of one log. It first maps the keys of the uncompacted batches, as far as memory
@@ -35,6 +37,8 @@ final class LogCompaction {
   interface Output {
     int writeBatch(PartitionId partitionId, ByteBuf batch) throws IOException;
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(LogCompaction.class);
 
   /** Retention by size deletes whole extents, so the result is divided into several. */
   private static final int MAX_EXTENT_COUNT = 16;
@@ -70,6 +74,9 @@ final class LogCompaction {
   private long committedOffset;
   private long removedTombstoneOffset;
   private boolean hasRetainedTombstones;
+
+  /** Whether a batch could not be encoded, so that the copy ends before it. */
+  private boolean isBlocked;
 
   LogCompaction(
       CleanerContext context,
@@ -129,7 +136,7 @@ final class LogCompaction {
               isMapping ? log.getCheckpointedOffset() : targetOffset,
               Math.min(maxBytes, MAX_READ_BYTES))
           .writeTo(batches);
-      while (batches.isReadable() && (!isMapping || mappedOffset < targetOffset)) {
+      while (batches.isReadable() && !isBlocked && (!isMapping || mappedOffset < targetOffset)) {
         ByteBuf batch =
             batches.readSlice(BatchHeader.getBatchSizeBytes(batches, batches.readerIndex()));
         if (isMapping) {
@@ -141,7 +148,7 @@ final class LogCompaction {
     } catch (DamagedDataException e) {
       log.markUnreadable(partitionId, e);
     }
-    if (copiedOffset == targetOffset) {
+    if (copiedOffset == targetOffset || isBlocked) {
       recentBatches.clear();
       offsetsByKey = null;
     }
@@ -250,7 +257,23 @@ final class LogCompaction {
   }
 
   private void copyBatch(ByteBuf batch, KeyOffsetMap keys, Output output) throws IOException {
-    ByteBuf filtered = new BatchRecords(batch).filterRecords(entry -> retainRecord(entry, keys));
+    long previousRemovedOffset = removedTombstoneOffset;
+    ByteBuf filtered =
+        new BatchRecords(batch)
+            .filterRecords(
+                entry -> retainRecord(entry, keys),
+                new RecordEncoder(context.runtime().getMemoryBudget()));
+    if (filtered == null) {
+      // Skipping the batch would let its superseded records outlive their tombstones.
+      isBlocked = true;
+      removedTombstoneOffset = previousRemovedOffset;
+      context.runtime().countEvent("storage.compaction_blocked");
+      LOG.error(
+          "Partition {} is not compacted from baseOffset={} on, because that batch would grow beyond an eighth of the heap: give the broker more memory",
+          partitionId,
+          batch.getLong(BatchHeader.BASE_OFFSET));
+      return;
+    }
     copiedOffset = BatchHeader.getEndOffset(batch, 0);
     if (filtered.getInt(BatchHeader.RECORD_COUNT) == 0 && !isHeaderNeeded(batch)) {
       return;
