@@ -55,8 +55,10 @@ final class ClientConnection implements ConnectionHandler {
   private boolean hasReceivedFrame;
   private boolean startScheduled;
 
-  /** Set if the client has disconnected while requests were waiting to start. */
+  /** Set if the client has disconnected while requests were waiting, here or in the transport. */
   private @Nullable Timer drainTimer;
+
+  private boolean transportClosed;
 
   private @Nullable Timer throttleTimer;
   private long throttleEndNanos;
@@ -165,14 +167,22 @@ final class ClientConnection implements ConnectionHandler {
     updateReadEnabled();
   }
 
+  /** A client may disconnect right after a Produce with acks=0, or an asynchronous commit. */
+  @Override
+  public void handlePendingClose() {
+    if (drainTimer == null) {
+      drainTimer = server.getLoop().schedule(DRAIN_TIMEOUT_NANOS, this::close);
+    }
+  }
+
   @Override
   public void handleClose(CloseReason reason) {
     if (order.getWaitingCount() == 0) {
       close();
       return;
     }
-    // A client may disconnect right after a Produce with acks=0, or an asynchronous commit.
-    drainTimer = server.getLoop().schedule(DRAIN_TIMEOUT_NANOS, this::close);
+    transportClosed = true;
+    handlePendingClose();
     memoryAccount.releaseRequest();
     List.copyOf(inFlightRequests).forEach(ClientRequest::handleDisconnect);
     scheduleWaitingRequests();
@@ -198,7 +208,7 @@ final class ClientConnection implements ConnectionHandler {
 
   /** Returns whether a response can still reach the client. */
   boolean isOpen() {
-    return open && drainTimer == null;
+    return open && !transportClosed;
   }
 
   long getHeldBytes() {
@@ -423,7 +433,7 @@ final class ClientConnection implements ConnectionHandler {
       startRequest(order.removeFrame());
     }
     startScheduled = false;
-    if (drainTimer != null && order.getWaitingCount() == 0) {
+    if (transportClosed && order.getWaitingCount() == 0) {
       close();
     }
   }
@@ -432,7 +442,7 @@ final class ClientConnection implements ConnectionHandler {
     return readSuspensionCount == 0
         && throttleTimer == null
         // A client that reads no responses must not make the broker produce further ones.
-        && (drainTimer != null
+        && (transportClosed
             || (transport.isWritable() && bufferedBytes < limits.maxBufferedBytes() / 16));
   }
 

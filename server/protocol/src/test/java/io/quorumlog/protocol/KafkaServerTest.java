@@ -166,6 +166,25 @@ class KafkaServerTest {
     assertThat(clients).as("within max.connections").noneMatch(other -> other.closed);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4000, 2", "6000, 0"})
+  void startsThrottledRequestsOfDisconnectedClientWithinDrainTimeout(
+      int throttleMillis, int expectedProduceCount) {
+    handler =
+        context -> {
+          context.throttleConnection(throttleMillis);
+          context.completeWithoutResponse();
+        };
+    Client client = new Client();
+    client.sendHeartbeats(1);
+    client.sendRequest(new ProduceRequestData(), 9);
+    client.sendRequest(new ProduceRequestData(), 9);
+    client.connection.close();
+
+    simulator.runFor(Duration.ofSeconds(7));
+    assertThat(produceCount).isEqualTo(expectedProduceCount);
+  }
+
   @Test
   void containsFailureOfWorkerCallbackAndServesNextTask() {
     ResponseWorker worker = new ResponseWorker(loop, "test");

@@ -46,6 +46,12 @@ public interface ConnectionHandler {
    */
   default void handleBufferChange() {}
 
+  /**
+   * Called at least once if the peer has closed the connection while frames wait for reads to be
+   * enabled. {@link #handleClose} follows only after those frames.
+   */
+  default void handlePendingClose() {}
+
   /** Called once, unless the connection was closed locally. */
   void handleClose(CloseReason reason);
 }

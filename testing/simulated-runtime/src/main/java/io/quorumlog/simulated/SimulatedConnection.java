@@ -263,6 +263,9 @@ final class SimulatedConnection implements Connection {
         case Segment.Close(CloseReason reason) -> closeAndNotify(reason);
       }
     }
+    if (open && received.peekLast() instanceof Segment.Close) {
+      getHandler().handlePendingClose();
+    }
     if (open && !writable && isBelowLowWatermark()) {
       writable = true;
       getHandler().handleWritable();

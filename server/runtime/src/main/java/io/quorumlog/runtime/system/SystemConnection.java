@@ -334,6 +334,8 @@ final class SystemConnection implements Connection {
       // output that can no longer be sent.
       if (closedByPeer && (!hasFrame() || !writable)) {
         closeAndNotify(CloseReason.CLOSED_BY_PEER);
+      } else if (closedByPeer) {
+        getHandler().handlePendingClose();
       } else if (open && reader.getBufferedBytes() >= Integer.BYTES && !hasFrame()) {
         getHandler().handleIncompleteFrame(reader.getFrameBytes());
       }
