@@ -8,6 +8,7 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.Network;
 import io.quorumlog.runtime.NodeRuntime;
 import java.util.ArrayList;
@@ -34,6 +35,9 @@ import org.slf4j.event.Level;
 public final class KafkaServer {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaServer.class);
 
+  /** The heap of an idle connection without TLS. */
+  private static final int CONNECTION_STATE_BYTES = 2000;
+
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final ApiTable apis;
@@ -51,6 +55,8 @@ public final class KafkaServer {
   private int maxHostConnectionCount;
   private Map<String, Integer> maxCountsByHost = Map.of();
   private final Map<String, Integer> connectionCountsByHost = new HashMap<>();
+  private final Map<ClientConnection, Long> stateBytesByConnection = new HashMap<>();
+  private long totalStateBytes;
   private boolean sweepScheduled;
   private long lastOpenNanos = Long.MIN_VALUE;
 
@@ -170,6 +176,8 @@ public final class KafkaServer {
     connectionCountsByHost.computeIfPresent(
         connection.getRemoteHost(), (_, count) -> count == 1 ? null : count - 1);
     connections.remove(connection);
+    Long stateBytes = stateBytesByConnection.remove(connection);
+    totalStateBytes -= stateBytes == null ? 0 : stateBytes;
   }
 
   /**
@@ -207,9 +215,36 @@ public final class KafkaServer {
           "protocol.connection_limit",
           "max.connections=%d is reached".formatted(maxConnectionCount),
           null);
+    } else {
+      transport.setTlsStateListener(tlsStateBytes -> chargeState(connection, tlsStateBytes));
+      chargeState(connection, listener.protocol().usesTls() ? Connection.MIN_TLS_STATE_BYTES : 0);
     }
     scheduleSweep();
     return connection;
+  }
+
+  /**
+   * Closes {@code connection} if its state grows beyond the pool. It grows only until the end of
+   * the TLS handshake, so established connections stay open.
+   */
+  private void chargeState(ClientConnection connection, long tlsStateBytes) {
+    long stateBytes = CONNECTION_STATE_BYTES + tlsStateBytes;
+    Long previousBytes = stateBytesByConnection.put(connection, stateBytes);
+    long addedBytes = stateBytes - (previousBytes == null ? 0 : previousBytes);
+    totalStateBytes += addedBytes;
+    long limitBytes = runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.CONNECTION_STATE);
+    if (previousBytes == null && tlsStateBytes > 0) {
+      // New connections must leave room for the handshakes in progress to complete.
+      limitBytes -= limitBytes / 8;
+    }
+    if (addedBytes > 0 && totalStateBytes > limitBytes) {
+      abortConnection(
+          connection,
+          "protocol.connection_limit",
+          "max.connections is lowered to fit the heap: %d connections need more than %d bytes"
+              .formatted(connections.size(), limitBytes),
+          null);
+    }
   }
 
   private void scheduleSweep() {

@@ -16,7 +16,7 @@ public final class ProtocolSettings {
           100_000,
           1,
           Integer.MAX_VALUE,
-          "The most client connections, and at most half of the file descriptor limit.");
+          "The most client connections, lowered to fit the JVM and to half of the file descriptor limit.");
   public static final Setting<Integer> MAX_CONNECTIONS_PER_IP =
       Setting.ofInt(
           "max.connections.per.ip",

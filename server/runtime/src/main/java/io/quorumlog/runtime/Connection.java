@@ -5,6 +5,7 @@ import io.quorumlog.common.Timing;
 import io.quorumlog.common.wire.WireCodec;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 public interface Connection {
+  /** The heap of the TLS state of an idle connection whose peer has no certificate. */
+  int MIN_TLS_STATE_BYTES = 5000;
+
   /**
    * Calls {@code encoder} at once to append one frame's bytes at the writer index of a buffer that
    * it must not keep. Frames sent in one loop iteration leave in one system call. Does nothing if
@@ -47,6 +51,12 @@ public interface Connection {
   default int getUndeliveredBytes() {
     return 0;
   }
+
+  /**
+   * Passes each new size of an accepted connection's TLS state, in bytes of heap, to {@code
+   * listener}. The size starts at {@link #MIN_TLS_STATE_BYTES}.
+   */
+  default void setTlsStateListener(LongConsumer listener) {}
 
   /** Suspends or resumes the delivery of frames, which applies TCP backpressure to the peer. */
   void setReadEnabled(boolean enabled);

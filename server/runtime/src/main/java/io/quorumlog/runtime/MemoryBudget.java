@@ -25,6 +25,11 @@ public record MemoryBudget(long heapBytes, long directBytes) {
   public enum Pool {
     /** Requests and unsent responses, which may be in either kind of memory. */
     CLIENT_CONNECTIONS(25, 25),
+    /**
+     * What idle client connections take, TLS included. This pool is in addition to the others' four
+     * fifths, and shrinks the young generation if all are full.
+     */
+    CONNECTION_STATE(25, 0),
     DEFERRED_BATCHES(4, 0),
     FETCH_SESSIONS(5, 0),
     METADATA_RESPONSES(14, 0),
@@ -62,6 +67,11 @@ public record MemoryBudget(long heapBytes, long directBytes) {
     return Math.min(
         pool.heapPercent == 0 ? Long.MAX_VALUE : pooledHeapBytes / 100 * pool.heapPercent,
         pool.directPercent == 0 ? Long.MAX_VALUE : directBytes / 100 * pool.directPercent);
+  }
+
+  /** Returns the limit on the TLS memory of unauthenticated connections to the internal port. */
+  public long getNodeHandshakeBytes() {
+    return Math.min(heapBytes, directBytes) / 5;
   }
 
   /** Returns {@code configuredBytes}, or the size of {@code pool} if that is less. */

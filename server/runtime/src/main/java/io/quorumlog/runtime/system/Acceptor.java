@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -18,7 +19,9 @@ import io.quorumlog.runtime.Service;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -64,8 +67,11 @@ final class Acceptor {
   private final Transport transport;
   private final Map<Integer, Binding> bindingsByServiceOrdinal = new ConcurrentHashMap<>();
 
-  /** In the order of arrival. Guarded by itself. */
-  private final LinkedHashSet<Channel> unauthenticatedChannels = new LinkedHashSet<>();
+  /** The TLS memory of each channel, in the order of arrival. Guarded by itself. */
+  private final LinkedHashMap<Channel, Long> unauthenticatedChannels = new LinkedHashMap<>();
+
+  /** The sum of the values of {@link #unauthenticatedChannels}, which guards it. */
+  private long unauthenticatedBytes;
 
   private final DescriptorLimit descriptorLimit;
 
@@ -108,7 +114,8 @@ final class Acceptor {
   /** Also called when a channel closes. */
   void removeUnauthenticated(Channel channel) {
     synchronized (unauthenticatedChannels) {
-      unauthenticatedChannels.remove(channel);
+      Long heldBytes = unauthenticatedChannels.remove(channel);
+      unauthenticatedBytes -= heldBytes == null ? 0 : heldBytes;
     }
   }
 
@@ -187,28 +194,42 @@ final class Acceptor {
   }
 
   /**
-   * The oldest connection makes room, because a node completes its handshake within a round trip.
+   * Charges {@code heldBytes} for {@code channel}. The oldest connections make room, because a node
+   * completes its handshake within a round trip.
    */
-  private void startHandshake(Channel channel) {
-    Channel evicted;
+  private void chargeUnauthenticated(Channel channel, long heldBytes) {
+    List<Channel> evictedChannels = new ArrayList<>();
     synchronized (unauthenticatedChannels) {
-      unauthenticatedChannels.add(channel);
-      int count = unauthenticatedChannels.size();
-      // The descriptor limit is at least 1,024, and reading it would slow a controller's start.
-      evicted =
-          count > 128
-                  && count
-                      > Math.min(
-                          MAX_UNAUTHENTICATED_COUNT, DescriptorLimit.getMaxDescriptorCount() / 8)
-              ? unauthenticatedChannels.removeFirst()
-              : null;
+      Long previousBytes = unauthenticatedChannels.replace(channel, heldBytes);
+      unauthenticatedBytes += previousBytes == null ? 0 : heldBytes - previousBytes;
+      while (exceedsUnauthenticatedLimits()) {
+        Channel oldest = unauthenticatedChannels.sequencedKeySet().getFirst();
+        removeUnauthenticated(oldest);
+        evictedChannels.add(oldest);
+      }
     }
-    if (evicted != null) {
+    for (Channel evicted : evictedChannels) {
       loop.runtime.countEvent("network.handshake_evicted");
       var _ = evicted.close();
     }
+  }
+
+  private boolean exceedsUnauthenticatedLimits() {
+    int count = unauthenticatedChannels.size();
+    // The descriptor limit is at least 1,024, and reading it would slow a controller's start.
+    return unauthenticatedBytes > loop.runtime.getMemoryBudget().getNodeHandshakeBytes()
+        || (count > 128
+            && count
+                > Math.min(MAX_UNAUTHENTICATED_COUNT, DescriptorLimit.getMaxDescriptorCount() / 8));
+  }
+
+  private void startHandshake(Channel channel) {
+    synchronized (unauthenticatedChannels) {
+      unauthenticatedChannels.put(channel, 0L);
+    }
     channel.closeFuture().addListener(_ -> removeUnauthenticated(channel));
     TlsContext tls = loop.runtime.getSecurity().findNodeTls();
+    chargeUnauthenticated(channel, tls == null ? 0 : Connection.MIN_TLS_STATE_BYTES);
     if (tls != null) {
       tls.secureAcceptedChannel(channel, loop.runtime.getNodeTlsExecutor());
     }
@@ -220,6 +241,15 @@ final class Acceptor {
   private final class RequestCheck extends HandshakeStep {
     RequestCheck() {
       super(Acceptor.this.loop, Handshake.REQUEST_BYTES);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof AcceptedTlsHandler.MemoryUsage usage) {
+        chargeUnauthenticated(context.channel(), usage.getTotalBytes());
+      } else {
+        context.fireUserEventTriggered(event);
+      }
     }
 
     @Override

@@ -144,6 +144,15 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof AcceptedTlsHandler.MemoryUsage usage) {
+      runOnOwner(() -> owner.runFailStop(() -> connection.handleTlsMemoryUsage(usage)));
+    } else {
+      context.fireUserEventTriggered(event);
+    }
+  }
+
+  @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (channel.isWritable()) {
       runOnOwner(connection::scheduleFlush);

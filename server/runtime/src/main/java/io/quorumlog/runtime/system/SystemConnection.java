@@ -14,6 +14,7 @@ import io.quorumlog.runtime.ConnectionHandler.CloseReason;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,9 @@ final class SystemConnection implements Connection {
   private @Nullable ConnectionHandler handler;
   private @Nullable ChannelFuture connectAttempt;
   private @Nullable MovableChannel channel;
+
+  private LongConsumer tlsStateListener = _ -> {};
+  private int tlsInputBytes;
 
   private @Nullable ByteBuf output;
 
@@ -238,7 +242,22 @@ final class SystemConnection implements Connection {
 
   @Override
   public int getUndeliveredBytes() {
-    return reader.getCapacityBytes();
+    return reader.getCapacityBytes() + tlsInputBytes;
+  }
+
+  @Override
+  public void setTlsStateListener(LongConsumer listener) {
+    tlsStateListener = listener;
+  }
+
+  void handleTlsMemoryUsage(AcceptedTlsHandler.MemoryUsage usage) {
+    tlsInputBytes = usage.inputBytes();
+    if (open) {
+      tlsStateListener.accept(usage.stateBytes());
+    }
+    if (open) {
+      getHandler().handleBufferChange();
+    }
   }
 
   /**

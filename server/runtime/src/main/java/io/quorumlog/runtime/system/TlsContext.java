@@ -111,7 +111,10 @@ final class TlsContext {
   }
 
   void secureAcceptedChannel(Channel channel, Executor handshakeExecutor) {
-    addHandler(channel, serverContext.newHandler(channel.alloc(), handshakeExecutor));
+    addHandler(
+        channel,
+        new AcceptedTlsHandler(
+            serverContext.newEngine(channel.alloc()), channel, handshakeExecutor));
   }
 
   void secureConnectedChannel(Channel channel, Endpoint peer, Executor handshakeExecutor) {
