@@ -1,5 +1,6 @@
 package io.quorumlog.replication.isr;
 
+import io.quorumlog.metadata.RecoveryState.CommitBound;
 import io.quorumlog.replication.link.Peer;
 
 /** What a {@link PartitionLeader} knows about one of its followers. */
@@ -42,4 +43,9 @@ public interface Follower {
   boolean canAnswerElection();
 
   boolean hasReportedIntactLog();
+
+  /**
+   * Returns whether the follower's latest session has reported a log that reaches {@code bound}.
+   */
+  boolean reachesBound(CommitBound bound);
 }

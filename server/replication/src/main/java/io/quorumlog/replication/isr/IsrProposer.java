@@ -30,6 +30,11 @@ public final class IsrProposer {
 
   private boolean reviewScheduled;
   private boolean sliceScheduled;
+  private boolean isBarrierPending;
+
+  /** Whether the review in progress directly follows a barrier at the controller quorum. */
+  private boolean hasPassedBarrier;
+
   private long lastExpansionNanos = PauseAwareClock.NEVER;
   private long quorumReachableSinceNanos = PauseAwareClock.NEVER;
 
@@ -69,10 +74,38 @@ public final class IsrProposer {
   }
 
   /**
-   * Returns whether an expansion that no write needs may be proposed now. Followers catch up one
-   * partition after another, and every broker of the cluster applies each resulting entry.
+   * Returns whether an expansion that no write needs may be proposed now, and otherwise starts the
+   * barrier that must precede it. Commits wait for a proposed member until a controller answers,
+   * and a quorum counts as reachable for some time after it has failed.
    */
-  boolean isExpansionDue() {
+  boolean prepareExpansion() {
+    if (!isExpansionDue()) {
+      return false;
+    }
+    if (!hasPassedBarrier && !isBarrierPending) {
+      isBarrierPending = true;
+      environment
+          .session()
+          .waitForCurrentMetadata(
+              environment.config().maxLagNanos(),
+              passed -> environment.loop().execute(() -> handleBarrier(passed)));
+    }
+    return hasPassedBarrier;
+  }
+
+  private void handleBarrier(boolean passed) {
+    isBarrierPending = false;
+    if (passed && !leadersToReview.isEmpty()) {
+      hasPassedBarrier = true;
+      reviewLeaders();
+    }
+  }
+
+  /**
+   * Followers catch up one partition after another, and every broker of the cluster applies each
+   * resulting entry.
+   */
+  private boolean isExpansionDue() {
     return lastExpansionNanos == PauseAwareClock.NEVER
         || environment
             .clock()
@@ -110,6 +143,7 @@ public final class IsrProposer {
     }
     batch.sendProposals();
     sliceScheduled = !dueLeaders.isEmpty();
+    hasPassedBarrier &= sliceScheduled;
     if (sliceScheduled) {
       environment.loop().execute(this::reviewSlice);
     }

@@ -2,6 +2,7 @@ package io.quorumlog.replication.isr;
 
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.RecoveryState.CommitBound;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.link.Peer;
 import io.quorumlog.replication.link.PeerLink;
@@ -189,7 +190,7 @@ public final class IsrState {
     }
     boolean onlyAdds = (state.isrMask() & ~targetMask) == 0 && !needsConfirmation();
     if (onlyAdds
-        && (targetMask == state.isrMask() || !(isBelowMinimum() || proposer.isExpansionDue()))) {
+        && (targetMask == state.isrMask() || !(isBelowMinimum() || proposer.prepareExpansion()))) {
       if (!hasFormerMembers || !hasAllWalPositions()) {
         return false;
       }
@@ -208,18 +209,27 @@ public final class IsrState {
   private boolean hasElectableElrMember() {
     int intactElrMask = 0;
     int missingMask = 0;
+    int provenMask = 0;
+    CommitBound bound =
+        environment
+            .metadata()
+            .getImage()
+            .getRecoveryStates()
+            .getState(leader.getPartitionId())
+            .commitBound();
     for (Follower follower : leader.getFollowers()) {
       if (!follower.canAnswerElection()) {
         missingMask |= follower.getReplicaBit();
       } else if (follower.hasReportedIntactLog()) {
         intactElrMask |= follower.getReplicaBit() & state.elrMask();
+        provenMask |= bound != null && follower.reachesBound(bound) ? follower.getReplicaBit() : 0;
       }
     }
     return (intactElrMask & ~state.unverifiedMask()) != 0
         // An unverified member ranks behind this log for as long as it can still catch up with it.
         || (intactElrMask != 0
             && leader.hasUnreadableTail()
-            && (missingMask & getSuccessorMask()) == 0);
+            && ((intactElrMask & provenMask) != 0 || (missingMask & getSuccessorMask()) == 0));
   }
 
   /** Returns whether the partition has not changed since {@code proposal} was made. */

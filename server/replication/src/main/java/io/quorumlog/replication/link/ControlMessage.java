@@ -62,6 +62,7 @@ public sealed interface ControlMessage {
       long endOffset,
       long startOffset,
       long highWatermark,
+      int caughtUpEpoch,
       boolean unreadable,
       boolean damaged)
       implements ControlMessage {}

@@ -1,6 +1,7 @@
 package io.quorumlog.replication.partition;
 
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.RecoveryState.CommitBound;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.isr.Follower;
 import io.quorumlog.replication.link.ControlMessage;
@@ -42,6 +43,7 @@ final class FollowerProgress implements Follower, PeerReplica {
    */
   private boolean reportedIntact;
 
+  private ControlMessage.@Nullable Position reportedPosition;
   private boolean hasHadSession;
 
   /**
@@ -225,6 +227,7 @@ final class FollowerProgress implements Follower, PeerReplica {
   public void openSession() {
     closeSession();
     reportedIntact = false;
+    reportedPosition = null;
     PeerLink link = peer.getLink();
     if (link != null && leader.isReplicating()) {
       session =
@@ -249,6 +252,18 @@ final class FollowerProgress implements Follower, PeerReplica {
       markFaulty();
     }
     leader.advanceHighWatermark();
+  }
+
+  void handlePosition(ControlMessage.Position position) {
+    reportedPosition = position;
+    handleDamageReport(position.damaged());
+  }
+
+  @Override
+  public boolean reachesBound(CommitBound bound) {
+    return reportedPosition != null
+        && reportedPosition.caughtUpEpoch() >= bound.leaderEpoch()
+        && reportedPosition.endOffset() >= bound.endOffset();
   }
 
   void handleDamageReport(boolean damaged) {

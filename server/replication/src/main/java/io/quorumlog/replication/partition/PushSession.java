@@ -214,7 +214,7 @@ final class PushSession implements SendSession, CatchUpSession {
       follower.countRefusedDirectStart();
     }
     finishOpening();
-    follower.handleDamageReport(position.damaged());
+    follower.handlePosition(position);
     state = State.PROBING;
     if (Reconciliation.sharesCommittedRecords(log, position, follower.isElectable())) {
       leader.adoptOffsets(position.startOffset(), position.highWatermark());

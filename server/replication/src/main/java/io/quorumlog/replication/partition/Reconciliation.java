@@ -28,6 +28,7 @@ final class Reconciliation {
         epochEnd.endOffset(),
         log.getStartOffset(),
         log.getHighWatermark(),
+        log.getCaughtUpEpoch(),
         log.getDamage() == PartitionLog.Damage.UNREADABLE_RANGE,
         log.getDamage() != PartitionLog.Damage.NONE);
   }

@@ -137,6 +137,27 @@ class ElectionEvidenceTest {
     scenario.waitForIsr(1, 2, 3);
   }
 
+  /** Broker 3 stays down, so only the commit bound can prove the log of broker 2. */
+  @Test
+  void leaderWithUnreadableTailYieldsToElrMemberThatReachesCommitBound() {
+    scenario.produceValues(VALUES);
+    recovery.losePower(2, 3);
+    scenario.startProduce(1, "uncommitted");
+    recovery.waitForCommitBound();
+    scenario.runForMillis(5000);
+    scenario.crashAndFence(1);
+    scenario.startBrokers(1);
+    scenario.waitForIsr(1);
+    recovery.corruptValue(1, "tail-", "uncommitted");
+
+    scenario.startBrokers(2);
+
+    scenario.waitForIsr(1, 2);
+    assertThat(scenario.getState().leaderId()).isEqualTo(2);
+    assertThat(recovery.fetchValues(0)).isEqualTo(VALUES);
+    scenario.produceValues("next");
+  }
+
   /** Broker 1 cannot know whether the others had synced these records, and were rolled back. */
   @Test
   void savesReadableRecordsOfLongerLogThatCannotBeCopied() {

@@ -116,6 +116,29 @@ class ReplicatedOffsetsTest {
     assertThat(recovery.fetchValues(0)).endsWith("last");
   }
 
+  /** Broker 2 has the same disk as if the record had been acknowledged, and broker 3 lacks it. */
+  @Test
+  void soleSurvivorServesNoRecordThatTheNextOneLacks() {
+    scenario.runForMillis(1000);
+    scenario.cutLink(1, 3);
+    scenario.startProduce(1, "last");
+    scenario.runForMillis(20);
+    List.of(1, 2, 3).forEach(brokerId -> scenario.getMachine(brokerId).crash());
+    scenario.runForMillis(3000);
+    scenario.startBrokers(2);
+    scenario.waitForIsr(2);
+    scenario.runForMillis(1000);
+    assertThat(scenario.readLog(2)).endsWith("last");
+    List<String> servedValues = recovery.fetchValues(0);
+
+    scenario.crashAndFence(2);
+    scenario.startBrokers(3);
+    scenario.waitForIsr(3);
+    scenario.runForMillis(1000);
+
+    assertThat(recovery.fetchValues(0)).isEqualTo(servedValues).isEqualTo(VALUES);
+  }
+
   /** Broker 2 crashes before it learns of the last commit, which the controllers record. */
   @Test
   void newLeaderTakesHighWatermarkFromCommitBound() {

@@ -16,6 +16,9 @@ import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader that neither a controller quorum nor all its possible successors confirm. */
 class UnconfirmedLeaderTest {
@@ -103,6 +106,57 @@ class UnconfirmedLeaderTest {
     scenario.produceValues("third");
     assertThat(readStartOffset(scenario.partition).getResult()).isZero();
     assertThat(findLeader(scenario.client, 1, scenario.partition).isSuccess()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("a successor behind a cut may have raised the start offset")
+  void reportsStartOffsetWithoutControllersAndOneFollower() {
+    scenario.produceValues("first");
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    scenario.getMachine(3).crash();
+    scenario.runForMillis(3_000);
+
+    assertThat(readStartOffset(scenario.partition).error()).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 4_000})
+  void servesWritesAfterLosingFollowerThatCaughtUpDuringControllerOutage(long returnDelayMillis) {
+    removeBroker3FromIsr();
+    scenario.getControllerMachines().forEach(SimulatedMachine::losePower);
+    scenario.runForMillis(returnDelayMillis);
+    scenario.network.heal();
+
+    assertServesWritesAfterLosingBroker3();
+  }
+
+  @Test
+  @ExpectedToFail("the unanswered proposal may have added the follower to the ISR")
+  void servesWritesAfterLosingFollowerWhoseProposalWasInFlight() {
+    removeBroker3FromIsr();
+    long proposalCount = scenario.getEventCount("replication.expansion_proposed");
+    scenario.network.heal();
+    scenario.cluster.waitUntil(
+        "broker 3 is proposed",
+        () -> scenario.getEventCount("replication.expansion_proposed") > proposalCount);
+    scenario.getControllerMachines().forEach(SimulatedMachine::losePower);
+
+    assertServesWritesAfterLosingBroker3();
+  }
+
+  private void removeBroker3FromIsr() {
+    scenario.cutLink(1, 3);
+    scenario.produceValues("first");
+    scenario.waitForIsr(1, 2);
+    scenario.runForMillis(200);
+  }
+
+  private void assertServesWritesAfterLosingBroker3() {
+    scenario.runForMillis(4_000);
+    assertThat(scenario.getLog(3).getEndOffset()).isOne();
+    scenario.getMachine(3).crash();
+    scenario.runForMillis(3_000);
+    assertThat(scenario.startProduce(1, "second").waitForResult().error()).isEqualTo(Errors.NONE);
   }
 
   private void assertKeepsNoClient() {

@@ -1,0 +1,15 @@
+# Without controllers, a partition with a dead follower refuses its start offset
+
+**Found by** a model's review of the design.
+
+**Symptom** Only consumers that already have a position can read the partition.
+
+**Cause** The leader observes the same as if it were cut off from the controllers and that follower. Then the follower leads, and may have acknowledged a DeleteRecords.
+
+**Fix** None. An attempt let an unconfirmed leader report its start offset. That made the test below pass, and `keepsNoClientWhenCutOffTogetherWithOneFollower` fail. That test stages the second run, in
+which the answer would be stale. Reports from peers are no proof either, because a whole cell can be cut off.
+
+A proof exists only while some controllers run: those and half of the witnesses intersect every quorum, and could confirm that nothing newer is committed. That needs a new request to the witnesses, and a rule for
+uncommitted entries and voter changes. It was not built.
+
+**Test** `UnconfirmedLeaderTest.reportsStartOffsetWithoutControllersAndOneFollower` is expected to fail.
