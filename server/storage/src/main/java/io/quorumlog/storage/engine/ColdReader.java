@@ -109,8 +109,15 @@ final class ColdReader {
     }
     worker.submit(
         () -> {
-          for (TailBatch batch : batches) {
-            slice.addBatches(batch.readBatch(), toOffset, maxBytes);
+          try {
+            for (TailBatch batch : batches) {
+              slice.addBatches(batch.readBatch(), toOffset, maxBytes);
+            }
+          } catch (DamagedDataException e) {
+            // As in a segment, only the read that starts at the damage fails.
+            if (slice.getSizeBytes() == 0) {
+              throw e;
+            }
           }
           return slice;
         },

@@ -143,6 +143,19 @@ class DamageIsolationTest {
   }
 
   @Test
+  void readOfTailFileReturnsBatchesBeforeDamagedOne() {
+    harness.appendSynced(0, 3, 100);
+    harness.waitForCheckpoint();
+    harness.disk.flipBit(harness.listPaths(FileNames.TAIL_PREFIX).getFirst(), 600);
+    harness.restartAfterPowerLoss();
+
+    LogSlice slice = harness.readSlice(harness.openLog(0), 0, 3, 1 << 20);
+
+    assertThat(slice).extracting(LogSlice::getEndOffset).isEqualTo(1L);
+    assertThat(listUnreadableOffsets(0)).containsExactly(1L);
+  }
+
+  @Test
   void checkpointKeepsNeighborsOfDamagedBatch() {
     harness.appendSynced(0, 3, 100);
     harness.waitForCheckpoint();
