@@ -25,6 +25,9 @@ public record CompactionPolicy(
   public static final CompactionPolicy DISABLED =
       new CompactionPolicy(0, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 1, 0, 0, 0);
 
+  /** A log merges its extents, so it cannot keep many more than this within the minimum lag. */
+  private static final int MAX_EXTENTS_PER_MIN_LAG = 64;
+
   /** Creates a policy for all committed records. */
   public CompactionPolicy(
       long maxNowMillis,
@@ -41,6 +44,19 @@ public record CompactionPolicy(
         Long.MAX_VALUE,
         Long.MAX_VALUE,
         0);
+  }
+
+  /**
+   * Returns the age at which a batch needs a checkpoint for the sake of the minimum lag, and the
+   * interval at which to check for that. An extent is compacted only once its last record has the
+   * minimum lag, and its first must not be overdue before.
+   */
+  public long getCheckpointDelayMillis() {
+    return recordCutoffMillis == Long.MAX_VALUE || overdueCutoffMillis < 0
+        ? Long.MAX_VALUE
+        : Math.max(
+            (recordCutoffMillis - overdueCutoffMillis) / 2,
+            (maxNowMillis - recordCutoffMillis) / MAX_EXTENTS_PER_MIN_LAG);
   }
 
   /** Returns this policy with {@code minDirtyRatio} and {@code maxTailBytes} at most the limits. */

@@ -1,5 +1,6 @@
 package io.quorumlog.simulation;
 
+import io.quorumlog.storage.StorageSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -279,6 +280,26 @@ class CompactionScenarioTest {
 
       assertRecordsOnAllReplicas((2 * round + 1) + ":a=new");
     }
+  }
+
+  @Test
+  void minCompactionLagDoesNotExtendMaxCompactionLag() {
+    cluster =
+        SimulatedCluster.builder()
+            .seed(7)
+            .setting("log.checkpoint.bytes", 32 << 20)
+            .setting("log.checkpoint.interval.ms", 600_000)
+            .setting(StorageSettings.MAX_EXTENTS.key(), 64)
+            .build();
+    createPartition(
+        Map.of("cleanup.policy", "compact", "min.compaction.lag.ms", 30_000, "max.compaction.lag.ms", 40_000));
+
+    for (int second = 0; second < 60; second++) {
+      produceRecord("a", "value");
+      cluster.getSimulator().runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(readRecords(1)).hasSizeBetween(29, 46);
   }
 
   @Test

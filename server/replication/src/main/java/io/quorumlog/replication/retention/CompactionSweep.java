@@ -177,6 +177,7 @@ public final class CompactionSweep {
     if (oldestMillis > policy.overdueCutoffMillis() && oldestMillis < now.earliestMillis()) {
       delayMillis -= now.earliestMillis() - oldestMillis;
     }
+    delayMillis = Math.min(delayMillis, policy.getCheckpointDelayMillis());
     requestSweep(Math.min(maxIntervalNanos, TimeUnit.MILLISECONDS.toNanos(delayMillis)));
   }
 

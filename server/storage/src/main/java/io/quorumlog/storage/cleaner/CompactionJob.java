@@ -28,6 +28,9 @@ final class CompactionJob implements CleanerJob {
   /** A segment holds what remains of this fraction of {@code log.segment.bytes}. */
   private static final int SEGMENT_INPUT_DIVISOR = 4;
 
+  /** The cleaner accounts only for complete segments, so each takes little of the free space. */
+  private static final int FREE_SPACE_DIVISOR = 16;
+
   private final CleanerContext context;
   private final NavigableMap<PartitionId, CompactionRequest> requests;
   private final ByteBuffer window;
@@ -39,6 +42,7 @@ final class CompactionJob implements CleanerJob {
   private @Nullable SegmentWriter writer;
   private int fileNumber;
   private long inputBytes;
+  private long remainingOutputBytes;
   private boolean isFinished;
 
   /** The job removes from {@code requests} those that it starts. */
@@ -57,7 +61,7 @@ final class CompactionJob implements CleanerJob {
   public long runStep(long maxBytes) throws IOException {
     long readBytes = 0;
     while (readBytes < maxBytes && !isFinished) {
-      if (inputBytes >= maxInputBytes) {
+      if (inputBytes >= maxInputBytes || (writer != null && remainingOutputBytes <= 0)) {
         commitSegment();
       } else if (!compactions.isEmpty() && !compactions.getLast().isFinished()) {
         boolean isCopying = compactions.getLast().isCopying();
@@ -106,7 +110,9 @@ final class CompactionJob implements CleanerJob {
     if (writer == null) {
       fileNumber = context.segmentSet().allocateNumber();
       writer = context.createWriter(fileNumber, window);
+      remainingOutputBytes = context.disk().getUsableBytes() / FREE_SPACE_DIVISOR;
     }
+    remainingOutputBytes -= batch.readableBytes();
     writer.indexBatch(
         partitionId,
         BatchHeader.getEndOffset(batch, 0),

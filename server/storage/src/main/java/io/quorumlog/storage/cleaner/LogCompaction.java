@@ -192,11 +192,11 @@ final class LogCompaction {
             ? new TombstoneState(
                 previous.removedOffset(),
                 previous.pendingOffset(),
-                Math.min(previous.pendingMillis(), policy.maxNowMillis()))
+                previous.isUndated() ? TombstoneState.UNDATED : Math.min(previous.pendingMillis(), policy.maxNowMillis()))
             : new TombstoneState(
                 removedTombstoneOffset,
                 hasRetainedTombstones ? targetOffset : 0,
-                policy.maxNowMillis());
+                TombstoneState.UNDATED);
     context.runtime().countEvent("storage.log_compacted");
   }
 

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.cleaner;
 
+import io.quorumlog.storage.state.TombstoneState;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
@@ -136,6 +137,14 @@ public final class SegmentCleaner {
     rebuildRequests.put(partitionId, request);
   }
 
+  /** Starts the retention of the undated tombstones below {@code pendingOffset}. */
+  public void dateTombstones(PartitionId partitionId, long pendingOffset, long nowMillis) {
+    LogState log = context.state().logs.get(partitionId);
+    if (log != null && log.tombstones.isUndated() && log.tombstones.pendingOffset() == pendingOffset) {
+      log.tombstones = new TombstoneState(log.tombstones.removedOffset(), pendingOffset, nowMillis);
+    }
+  }
+
   /** Merges all producer files, which finds their damage and writes two intact copies. */
   public void requestFullProducerMerge() {
     isFullProducerMergeDue = true;
@@ -175,8 +184,9 @@ public final class SegmentCleaner {
       recordGrowth(growthBytes);
       boolean hasMoreWork = job != null || context.usage().hasStaleSegments();
       boolean isBlocked = !hasMoreWork && isCompactionPaused(usableBytes);
-      if (isBlocked && context.segmentSet().getRemovedBytes() == 0) {
-        // Nothing is left to free, so waiting would not help.
+      if (isBlocked && usableBytes > minFreeBytes && context.segmentSet().getRemovedBytes() == 0) {
+        // Nothing is left to free, so waiting would not help. The reserve, however, must remain for
+        // the rewrites that follow a deletion.
         compactionGrowthBytes = 0;
         hasMoreWork = true;
       }
@@ -224,9 +234,9 @@ public final class SegmentCleaner {
     return growthBytes;
   }
 
-  /** Compaction waits for rewrites once it has taken a third of the space above the reserve. */
+  /** Compaction waits for rewrites once it has taken a third of the space above the reserve, or about a ninth of what is left of the reserve. */
   private boolean isCompactionPaused(long usableBytes) {
-    return compactionGrowthBytes > Math.max(minFreeBytes / 8, (usableBytes - minFreeBytes) / 2)
+    return compactionGrowthBytes > Math.max(Math.min(minFreeBytes, usableBytes) / 8, (usableBytes - minFreeBytes) / 2)
         && (jobs.containsKey(JobKind.COMPACTION)
             || !currentRequests.isEmpty()
             || !nextRequests.isEmpty());

@@ -188,6 +188,13 @@ final class Checkpointer {
     cleanerScheduler.requestCompaction(partitionId, request);
   }
 
+  void dateTombstones(PartitionId partitionId, long pendingOffset, long nowMillis) {
+    cleanerScheduler.submitRequest(
+        current -> current.dateTombstones(partitionId, pendingOffset, nowMillis));
+    hasCleanerChanges = true;
+    scheduleCheckpoint();
+  }
+
   /** Starts an early checkpoint, which lists what a running job has committed so far. */
   void publishCleanerChanges() {
     hasCleanerChanges = true;

@@ -221,11 +221,15 @@ final class WalPartitionLog implements PartitionLog {
     CompactionPolicy policy =
         topicPolicy.limitDiskUse(store.getMaxDirtyRatio(), store.getMaxTailBytes());
     return state.hasOverdueTail(policy)
+        || canDateTombstones(topicPolicy)
         || state.findCompactionOffset(policy, policy.maxOffset()) > 0;
   }
 
   @Override
   public void requestCompaction(CompactionPolicy topicPolicy) {
+    if (canDateTombstones(topicPolicy)) {
+      store.getCheckpointer().dateTombstones(partitionId, state.tombstones.pendingOffset(), topicPolicy.maxNowMillis());
+    }
     CompactionPolicy policy =
         topicPolicy.limitDiskUse(store.getMaxDirtyRatio(), store.getMaxTailBytes());
     long maxOffset = Math.min(policy.maxOffset(), state.getCheckpointedOffset());
@@ -475,6 +479,10 @@ final class WalPartitionLog implements PartitionLog {
       applyMutation(WalEntry.Type.LOST_PRODUCERS, lostSpillNumber);
       store.reportDamage(partitionId);
     }
+  }
+
+  private boolean canDateTombstones(CompactionPolicy topicPolicy) {
+    return state.tombstones.isUndated() && !topicPolicy.equals(CompactionPolicy.DISABLED);
   }
 
   private void markUnreadable(String cause) {

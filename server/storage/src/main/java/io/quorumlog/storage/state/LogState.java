@@ -283,12 +283,12 @@ public final class LogState {
     return Long.MAX_VALUE;
   }
 
-  /** Returns whether an overdue batch waits for a checkpoint, without which it is not compacted. */
+  /** Returns whether a batch needs a checkpoint now, without which it is not compacted in time. */
   public boolean hasOverdueTail(CompactionPolicy policy) {
     int index = tail.findBatch(getCheckpointedOffset());
     return index < tail.findBatch(highWatermark)
         && tail.getMaxTimestamp(index)
-            <= Math.min(policy.overdueCutoffMillis(), policy.recordCutoffMillis());
+            <= Math.max(policy.overdueCutoffMillis(), policy.maxNowMillis() - policy.getCheckpointDelayMillis());
   }
 
   public void markUnreadable(PartitionId partitionId, DamagedDataException cause) {

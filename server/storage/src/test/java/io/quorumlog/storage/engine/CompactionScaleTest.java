@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -125,6 +126,38 @@ class CompactionScaleTest {
     harness.simulator.runFor(Duration.ofMinutes(10));
 
     assertThat(harness.simulator.getEventCount("storage.log_compacted")).isEqualTo(partitionCount);
+  }
+
+  /** The free space holds the live half of a segment, and no record is superseded. */
+  @ParameterizedTest
+  @ValueSource(ints = {1600, 1800})
+  void leavesSpaceForRewriteAfterDeletionOnFullDisk(int freeKibibytes) {
+    harness.setValue(StorageSettings.CHECKPOINT_BYTES, SEGMENT_BYTES);
+    harness.startStore();
+    for (int round = 0; round < 12; round++) {
+      for (int index = 0; index < 110; index++) {
+        PartitionLog log = harness.openLog(index % 2 == 1 ? 1 : index % 16);
+        appendBatch(log, new AtomicInteger((int) log.getEndOffset())::getAndIncrement);
+        harness.syncStore();
+      }
+      harness.waitForCheckpoint();
+    }
+    for (int round = 0; round < 2; round++) {
+      // The first round frees the spare WAL files.
+      harness.disk.setCapacityBytes(harness.sumFileBytes("") + (freeKibibytes << 10));
+      harness.appendCheckpointed(3, 1, 10);
+    }
+    for (int second = 0; second < 120; second++) {
+      for (int partitionIndex = 0; partitionIndex < 16; partitionIndex += 2) {
+        harness.openLog(partitionIndex).requestCompaction(DEFAULT_POLICY);
+      }
+      harness.simulator.runFor(Duration.ofSeconds(1));
+    }
+
+    harness.store.deleteLog(StoreHarness.getPartitionId(1));
+    harness.simulator.runFor(Duration.ofMinutes(2));
+
+    assertThat(harness.store.isDiskNearlyFull()).isFalse();
   }
 
   /** The disk has no room for the log to become half uncompacted. */

@@ -1,5 +1,7 @@
 package io.quorumlog.storage.engine;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.netty.buffer.ByteBuf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -144,6 +146,65 @@ class CompactionTest {
     assertThat(harness.damageReports).isEmpty();
     assertThat(harness.simulator.getEventCount("storage.log_compacted")).isOne();
     harness.assertContents(0, batches);
+  }
+
+  @Test
+  void agesTombstoneOnlyOnceReadersNoLongerSeeItsValue() {
+    StoreHarness harness = new StoreHarness(1);
+    harness.startStore();
+    appendValue(harness.openLog(0), new byte[1]);
+    appendValue(harness.openLog(0), null);
+    harness.waitForCheckpoint();
+    int retentionSeconds = 4;
+
+    List<Integer> recordCounts = new ArrayList<>();
+    for (long nowMillis = 10_000; nowMillis < 70_000; nowMillis += 1000) {
+      long cutoffMillis = nowMillis - 1000L * retentionSeconds;
+      harness.openLog(0).requestCompaction(
+              new CompactionPolicy(nowMillis, Long.MAX_VALUE, Long.MIN_VALUE, cutoffMillis, 0));
+      harness.simulator.runFor(Duration.ofSeconds(1));
+      recordCounts.add(countRecords(harness.readAll(harness.openLog(0))));
+    }
+
+    assertThat(recordCounts).startsWith(2).endsWith(0);
+    assertThat(recordCounts).filteredOn(count -> count == 1).hasSizeGreaterThan(retentionSeconds);
+  }
+
+  @Test
+  @ExpectedToFail("a compaction copies the log from its start, and so cannot pass damage")
+  void compactsRecordsAfterUnreadableRange() {
+    StoreHarness harness = new StoreHarness(1);
+    harness.startStore();
+    appendValue(harness.openLog(0), new byte[1_000]);
+    harness.waitForCheckpoint();
+    harness.disk.flipBit(harness.listPaths(FileNames.SEGMENT_PREFIX).getFirst(), 100);
+    harness.restartAfterPowerLoss();
+    PartitionLog log = harness.openLog(0);
+    for (int index = 0; index < 10; index++) {
+      appendValue(log, new byte[1_000]);
+    }
+    harness.waitForCheckpoint();
+
+    log.requestCompaction(REMOVE_TOMBSTONES);
+    harness.waitForCheckpoint();
+
+    assertThat(log.getSizeBytes()).isLessThan(3_000);
+  }
+
+  private static void appendValue(PartitionLog log, byte @Nullable [] value) {
+    SimpleRecord record = new SimpleRecord(0, new byte[1], value);
+    log.appendBatches(
+        Unpooled.wrappedBuffer(
+            MemoryRecords.withRecords(log.getEndOffset(), Compression.NONE, 0, record).buffer()));
+    log.advanceHighWatermark(log.getEndOffset());
+  }
+
+  private static int countRecords(ByteBuf batches) {
+    int recordCount = 0;
+    for (var batch : MemoryRecords.readableRecords(batches.nioBuffer()).batches()) {
+      recordCount += batch.countOrNull();
+    }
+    return recordCount;
   }
 
   private static void runSeed(int seed) {
