@@ -1,5 +1,6 @@
 package io.quorumlog.replication.manager;
 
+import java.util.concurrent.TimeUnit;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -47,6 +48,9 @@ import org.jspecify.annotations.Nullable;
  * Assembles the replication of one broker, exposes it as {@link Replicas}, and runs the monitor.
  */
 public final class ReplicaManager implements Replicas {
+  /** Free space varies with each checkpoint, and each change of the report moves leaderships. */
+  private static final long FULL_DISK_HYSTERESIS_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private final ReplicationEnvironment environment;
   private final PartitionServices services;
   private final Peers peers;
@@ -56,6 +60,7 @@ public final class ReplicaManager implements Replicas {
   private final ReplicaLifecycle lifecycle;
   private final IsolationDetector isolation;
   private @Nullable IsrWithdrawal withdrawal;
+  private long fullDiskReportEndNanos;
 
   /** Starts serving peers. No replica exists until this broker's registration is applied. */
   public ReplicaManager(
@@ -189,7 +194,13 @@ public final class ReplicaManager implements Replicas {
 
   @Override
   public boolean isDiskNearlyFull() {
-    return environment.store().isDiskNearlyFull();
+    long nowNanos = environment.clock().getNanos();
+    if (environment.store().isDiskNearlyFull()) {
+      fullDiskReportEndNanos = nowNanos + FULL_DISK_HYSTERESIS_NANOS;
+    } else if (environment.store().getCopyHeadroomBytes() > 0) {
+      fullDiskReportEndNanos = 0;
+    }
+    return nowNanos < fullDiskReportEndNanos;
   }
 
   @Override

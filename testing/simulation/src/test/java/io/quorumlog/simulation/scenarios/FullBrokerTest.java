@@ -113,6 +113,21 @@ class FullBrokerTest {
   }
 
   @Test
+  void keepsLeadershipOffBrokerWhoseFreeSpaceOscillatesAroundTheReserve() {
+    setFreeBytes(1, RESERVE_BYTES * 9 / 10);
+    int leaderEpoch = scenario.getState().leaderEpoch();
+    for (int round = 0; round < 3; round++) {
+      setFreeBytes(1, RESERVE_BYTES * 11 / 10);
+      setFreeBytes(1, RESERVE_BYTES * 9 / 10);
+    }
+    assertThat(scenario.getState().leaderEpoch()).isEqualTo(leaderEpoch);
+
+    setFreeBytes(1, RESERVE_BYTES * 11 / 10);
+    scenario.runForMillis(60_000);
+    assertThat(scenario.getState().leaderId()).isEqualTo(1);
+  }
+
+  @Test
   void keepsTheLeaderIfAllReplicasAreFull() {
     List.of(2, 3, 1).forEach(brokerId -> setFreeBytes(brokerId, RESERVE_BYTES * 9 / 10));
     int leaderEpoch = scenario.getState().leaderEpoch();
