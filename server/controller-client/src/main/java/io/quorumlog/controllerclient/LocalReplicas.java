@@ -20,7 +20,10 @@ public interface LocalReplicas {
   /** Returns how long the oldest unfinished WAL sync has been running, or 0. */
   long getSyncStallNanos();
 
-  /** Returns whether producers are refused for lack of disk space, or recently were and little has been freed since. */
+  /**
+   * Returns whether producers are refused for lack of disk space, or recently were and little has
+   * been freed since.
+   */
   boolean isDiskNearlyFull();
 
   /** Returns how long the latest completed WAL sync took, or 0. */

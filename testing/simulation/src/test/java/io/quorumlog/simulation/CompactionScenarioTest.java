@@ -1,6 +1,5 @@
 package io.quorumlog.simulation;
 
-import io.quorumlog.storage.StorageSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -11,6 +10,7 @@ import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
+import io.quorumlog.storage.StorageSettings;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -292,7 +292,13 @@ class CompactionScenarioTest {
             .setting(StorageSettings.MAX_EXTENTS.key(), 64)
             .build();
     createPartition(
-        Map.of("cleanup.policy", "compact", "min.compaction.lag.ms", 30_000, "max.compaction.lag.ms", 40_000));
+        Map.of(
+            "cleanup.policy",
+            "compact",
+            "min.compaction.lag.ms",
+            30_000,
+            "max.compaction.lag.ms",
+            40_000));
 
     for (int second = 0; second < 60; second++) {
       produceRecord("a", "value");

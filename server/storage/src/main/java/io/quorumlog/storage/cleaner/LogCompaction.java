@@ -192,7 +192,9 @@ final class LogCompaction {
             ? new TombstoneState(
                 previous.removedOffset(),
                 previous.pendingOffset(),
-                previous.isUndated() ? TombstoneState.UNDATED : Math.min(previous.pendingMillis(), policy.maxNowMillis()))
+                previous.isUndated()
+                    ? TombstoneState.UNDATED
+                    : Math.min(previous.pendingMillis(), policy.maxNowMillis()))
             : new TombstoneState(
                 removedTombstoneOffset,
                 hasRetainedTombstones ? targetOffset : 0,

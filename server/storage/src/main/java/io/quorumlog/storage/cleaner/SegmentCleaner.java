@@ -1,6 +1,5 @@
 package io.quorumlog.storage.cleaner;
 
-import io.quorumlog.storage.state.TombstoneState;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
@@ -15,6 +14,7 @@ import io.quorumlog.storage.segment.SegmentReader;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.StoreState;
+import io.quorumlog.storage.state.TombstoneState;
 import io.quorumlog.storage.wal.WalSector;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -140,7 +140,9 @@ public final class SegmentCleaner {
   /** Starts the retention of the undated tombstones below {@code pendingOffset}. */
   public void dateTombstones(PartitionId partitionId, long pendingOffset, long nowMillis) {
     LogState log = context.state().logs.get(partitionId);
-    if (log != null && log.tombstones.isUndated() && log.tombstones.pendingOffset() == pendingOffset) {
+    if (log != null
+        && log.tombstones.isUndated()
+        && log.tombstones.pendingOffset() == pendingOffset) {
       log.tombstones = new TombstoneState(log.tombstones.removedOffset(), pendingOffset, nowMillis);
     }
   }
@@ -234,9 +236,13 @@ public final class SegmentCleaner {
     return growthBytes;
   }
 
-  /** Compaction waits for rewrites once it has taken a third of the space above the reserve, or about a ninth of what is left of the reserve. */
+  /**
+   * Compaction waits for rewrites once it has taken a third of the space above the reserve, or
+   * about a ninth of what is left of the reserve.
+   */
   private boolean isCompactionPaused(long usableBytes) {
-    return compactionGrowthBytes > Math.max(Math.min(minFreeBytes, usableBytes) / 8, (usableBytes - minFreeBytes) / 2)
+    return compactionGrowthBytes
+            > Math.max(Math.min(minFreeBytes, usableBytes) / 8, (usableBytes - minFreeBytes) / 2)
         && (jobs.containsKey(JobKind.COMPACTION)
             || !currentRequests.isEmpty()
             || !nextRequests.isEmpty());

@@ -228,7 +228,10 @@ final class WalPartitionLog implements PartitionLog {
   @Override
   public void requestCompaction(CompactionPolicy topicPolicy) {
     if (canDateTombstones(topicPolicy)) {
-      store.getCheckpointer().dateTombstones(partitionId, state.tombstones.pendingOffset(), topicPolicy.maxNowMillis());
+      store
+          .getCheckpointer()
+          .dateTombstones(
+              partitionId, state.tombstones.pendingOffset(), topicPolicy.maxNowMillis());
     }
     CompactionPolicy policy =
         topicPolicy.limitDiskUse(store.getMaxDirtyRatio(), store.getMaxTailBytes());
@@ -422,6 +425,7 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   void delete() {
+    cancelCompaction();
     if (isStored) {
       wal.appendEntry(WalEntry.Type.DELETE, partitionId, 0);
     }

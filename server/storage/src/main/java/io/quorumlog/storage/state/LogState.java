@@ -288,7 +288,9 @@ public final class LogState {
     int index = tail.findBatch(getCheckpointedOffset());
     return index < tail.findBatch(highWatermark)
         && tail.getMaxTimestamp(index)
-            <= Math.max(policy.overdueCutoffMillis(), policy.maxNowMillis() - policy.getCheckpointDelayMillis());
+            <= Math.max(
+                policy.overdueCutoffMillis(),
+                policy.maxNowMillis() - policy.getCheckpointDelayMillis());
   }
 
   public void markUnreadable(PartitionId partitionId, DamagedDataException cause) {

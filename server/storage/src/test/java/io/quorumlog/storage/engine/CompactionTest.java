@@ -1,9 +1,8 @@
 package io.quorumlog.storage.engine;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.netty.buffer.ByteBuf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.runtime.SliceScheduler;
 import io.quorumlog.storage.CompactionPolicy;
@@ -29,6 +28,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random keyed writes in every codec, with retention and with compactions that power losses
@@ -160,7 +160,9 @@ class CompactionTest {
     List<Integer> recordCounts = new ArrayList<>();
     for (long nowMillis = 10_000; nowMillis < 70_000; nowMillis += 1000) {
       long cutoffMillis = nowMillis - 1000L * retentionSeconds;
-      harness.openLog(0).requestCompaction(
+      harness
+          .openLog(0)
+          .requestCompaction(
               new CompactionPolicy(nowMillis, Long.MAX_VALUE, Long.MIN_VALUE, cutoffMillis, 0));
       harness.simulator.runFor(Duration.ofSeconds(1));
       recordCounts.add(countRecords(harness.readAll(harness.openLog(0))));
@@ -189,6 +191,27 @@ class CompactionTest {
     harness.waitForCheckpoint();
 
     assertThat(log.getSizeBytes()).isLessThan(3_000);
+  }
+
+  /** The topic's policy may have changed while the partition was on another broker. */
+  @Test
+  void dropsQueuedRequestOfDeletedLog() {
+    StoreHarness harness = new StoreHarness(1);
+    harness.setValue(StorageSettings.SEGMENT_BYTES, 16_384);
+    harness.setValue(StorageSettings.CLEANER_BYTES_PER_SECOND, 4_096);
+    harness.startStore();
+    harness.appendCheckpointed(0, 50, 1_000);
+    harness.appendCheckpointed(2, 2, 10);
+    harness.openLog(0).requestCompaction(REMOVE_TOMBSTONES);
+    harness.openLog(2).requestCompaction(REMOVE_TOMBSTONES);
+
+    harness.store.deleteLog(StoreHarness.getPartitionId(2));
+    appendValue(harness.openLog(2), new byte[1]);
+    appendValue(harness.openLog(2), new byte[1]);
+    harness.syncStore();
+    harness.simulator.runFor(Duration.ofMinutes(10));
+
+    assertThat(countRecords(harness.readAll(harness.openLog(2)))).isEqualTo(2);
   }
 
   private static void appendValue(PartitionLog log, byte @Nullable [] value) {
