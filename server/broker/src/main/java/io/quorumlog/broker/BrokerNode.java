@@ -34,6 +34,7 @@ import io.quorumlog.raft.RaftSettings;
 import io.quorumlog.raft.log.StoredMetadataLog;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.replication.ReplicationSettings;
+import io.quorumlog.replication.manager.MetadataLossMarker;
 import io.quorumlog.replication.manager.ReplicaManager;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Node;
@@ -116,13 +117,12 @@ public final class BrokerNode implements Node {
             runtime.getDisk(), NodeIdentity.Role.BROKER, brokerId, loop.getRandom());
 
     LogStore store = WalLogStore.open(runtime, loop, settings);
+    boolean hasMetadataLog = StoredMetadataLog.isPresent(runtime.getDisk());
+    if (!hasMetadataLog) {
+      MetadataLossMarker.markLogs(runtime.getDisk(), store);
+    }
     history =
-        new IncarnationHistory(
-            runtime,
-            loop,
-            identity,
-            store.getSyncedPosition(),
-            StoredMetadataLog.isPresent(runtime.getDisk()));
+        new IncarnationHistory(runtime, loop, identity, store.getSyncedPosition(), hasMetadataLog);
     // This sync listener must be the first, because the later ones send acknowledgements.
     store.addSyncListener(() -> history.recordSync(store.getSyncedPosition()));
     MetadataLoader metadata =

@@ -70,7 +70,9 @@ public final class IncarnationHistory {
     this.directoryId = identity.directoryId();
     this.incarnationId = Uuids.createRandomUuid(loop.getRandom());
     this.recoveredWalPosition = recoveredWalPosition;
-    this.predecessors = hasMetadataLog ? readPredecessors() : List.of();
+    List<EndedIncarnation> stored = readPredecessors();
+    this.predecessors =
+        hasMetadataLog || stored.isEmpty() ? stored : List.of(EndedIncarnation.DISCARDED);
     // The file is written first, because the new entry replaces the predecessor's position.
     writeFile(UNKNOWN_POSITION);
     this.sharedWalPosition =

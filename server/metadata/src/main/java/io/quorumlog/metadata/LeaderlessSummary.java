@@ -24,7 +24,8 @@ public record LeaderlessSummary(
     for (PartitionId partitionId : partitionIds) {
       PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
       boolean isBlocked = false;
-      for (int brokerId : state.selectReplicas(state.elrMask() | state.unverifiedMask())) {
+      int candidateMask = image.getRecoveryStates().getState(partitionId).getCandidateMask(state);
+      for (int brokerId : state.selectReplicas(candidateMask)) {
         BrokerRegistration broker = image.getBroker(brokerId);
         if (broker != null && broker.state() != BrokerRegistration.State.ACTIVE) {
           blockedCounts.merge(brokerId, 1, Integer::sum);

@@ -20,10 +20,38 @@ public record RecoveryState(
   /**
    * In the log of the leader of {@code leaderEpoch}, every committed record is below the offset.
    */
-  public record CommitBound(int leaderEpoch, long endOffset) {}
+  public record CommitBound(int leaderEpoch, long endOffset) {
+    private static final int UNKNOWN_EPOCH = Integer.MAX_VALUE;
+
+    /**
+     * Returns whether the controllers may have lost later changes of the partition. The records
+     * below {@code endOffset} are then committed, but any replica may have further ones.
+     */
+    public boolean mayBeOutdated() {
+      return leaderEpoch == UNKNOWN_EPOCH;
+    }
+  }
+
+  /** Returns this state with a bound that {@link CommitBound#mayBeOutdated}. */
+  public RecoveryState withOutdatedBound() {
+    return withCommitBound(
+        new CommitBound(
+            CommitBound.UNKNOWN_EPOCH, commitBound == null ? 0 : commitBound.endOffset()));
+  }
 
   public RecoveryState withCommitBound(@Nullable CommitBound bound) {
     return new RecoveryState(partitionId, uncleanLeaderEpoch, bound);
+  }
+
+  public boolean hasOutdatedBound() {
+    return commitBound != null && commitBound.mayBeOutdated();
+  }
+
+  /** Returns the replicas for which an election without a proof waits. */
+  public int getCandidateMask(PartitionState state) {
+    return hasOutdatedBound()
+        ? state.computeMask(state.replicas())
+        : state.elrMask() | state.unverifiedMask();
   }
 
   boolean isEmpty() {

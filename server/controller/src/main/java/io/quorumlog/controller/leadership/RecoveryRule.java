@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * acknowledged records, so it leads until a follower has copied them. And no log leads that ends
  * below an offset which is known to be committed. A log whose last records no follower can copy is
  * passed over, and saves the readable ones as after an unclean election.
+ *
+ * <p>If the controllers may have lost changes of the partition, its bound is no proof, and every
+ * replica is a candidate. If none has a log, the partition has moved, and nobody leads.
  */
 public final class RecoveryRule {
   private static final Comparator<ReplicaPosition> COMPLETENESS =
@@ -92,6 +95,7 @@ public final class RecoveryRule {
     RecoveryState recovery = image.getRecoveryStates().getState(partitionId);
     CommitBound bound = recovery.commitBound();
     List<ReplicaPosition> positions = new ArrayList<>(state.replicas().length);
+    int candidateMask = recovery.getCandidateMask(state);
     boolean missesActiveBroker = false;
     boolean missesInactiveBroker = false;
     int intactElrCount = 0;
@@ -100,11 +104,10 @@ public final class RecoveryRule {
     for (int index = 0; index < state.replicas().length; index++) {
       int brokerId = state.replicas()[index];
       boolean isInElr = (state.elrMask() & (1 << index)) != 0;
-      boolean isUnverified = (state.unverifiedMask() & (1 << index)) != 0;
       ReplicaPosition position = answers.findPosition(partitionId, brokerId);
       if (position == null) {
         BrokerRegistration broker = image.getBroker(brokerId);
-        if (broker != null && (isInElr || isUnverified)) {
+        if (broker != null && (candidateMask & (1 << index)) != 0) {
           missesActiveBroker |= broker.state() == BrokerRegistration.State.ACTIVE;
           missesInactiveBroker |= broker.state() != BrokerRegistration.State.ACTIVE;
         }
@@ -129,6 +132,7 @@ public final class RecoveryRule {
     }
     if (intactElrCount == 0
         || best == null
+        || (recovery.hasOutdatedBound() && best.getLatestEpoch() < 0)
         || best.endOffset() < findCommittedOffset(recovery, positions)) {
       return new Outcome.NoCompleteReplica();
     }

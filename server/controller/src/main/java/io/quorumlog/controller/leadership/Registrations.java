@@ -2,6 +2,7 @@ package io.quorumlog.controller.leadership;
 
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.controller.Decision;
+import io.quorumlog.controllerclient.EndedIncarnation;
 import io.quorumlog.controllerclient.message.ControllerRequest.Register;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -78,11 +79,32 @@ public final class Registrations {
     List<MetadataRecord> records =
         new ArrayList<>(EpochSkips.planRegistrationSkip(image, request.lastLeaderEpoch()));
     records.addAll(transitions.buildRecords());
+    if (previous != null
+        && diskCheck instanceof DiskCheck.Unverified
+        && hasDiscardedHistory(previous, request)) {
+      records.add(markBoundsOutdated(image, request.brokerId()));
+    }
     if (!request.supportedLevels().equals(image.getFeatures().getBrokerRange(request.brokerId()))) {
       records.add(
           new MetadataRecord.SetBrokerFeatureRange(request.brokerId(), request.supportedLevels()));
     }
     return new Decision<>(records, new ControllerResponse.Completed());
+  }
+
+  /**
+   * A broker discards its history with its metadata log, after the controllers have lost entries.
+   */
+  private static boolean hasDiscardedHistory(BrokerRegistration previous, Register request) {
+    return request.predecessors().contains(EndedIncarnation.DISCARDED)
+        && request.predecessors().stream()
+            .noneMatch(ended -> ended.incarnationId().equals(previous.incarnationId()));
+  }
+
+  private static MetadataRecord markBoundsOutdated(ClusterImage image, int brokerId) {
+    return new MetadataRecord.SetRecoveryStates(
+        image.listPartitionsOfBroker(brokerId).stream()
+            .map(partitionId -> image.getRecoveryStates().getState(partitionId).withOutdatedBound())
+            .toList());
   }
 
   private static @Nullable ControllerResponse findResponseWithoutChange(

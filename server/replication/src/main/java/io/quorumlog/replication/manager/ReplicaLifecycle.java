@@ -30,6 +30,7 @@ final class ReplicaLifecycle {
   private final PartitionServices services;
   private final Peers peers;
   private final Map<PartitionId, PartitionReplica> replicas;
+  private final MetadataLossMarker lossMarker;
   private long brokerEpoch = ControllerSession.UNREGISTERED;
 
   /**
@@ -47,6 +48,7 @@ final class ReplicaLifecycle {
     this.services = services;
     this.peers = services.peers();
     this.replicas = replicas;
+    this.lossMarker = MetadataLossMarker.readFrom(environment.runtime().getDisk());
   }
 
   void applyDelta(MetadataDelta delta) {
@@ -102,7 +104,15 @@ final class ReplicaLifecycle {
     int deletedCount = 0;
     for (PartitionId partitionId : environment.store().listPartitions()) {
       PartitionState state = image.getPartition(partitionId);
-      if (state == null || !isAssigned(state)) {
+      if (state != null
+          && !isAssigned(state)
+          && lossMarker.coversLog(environment.store().openLog(partitionId))) {
+        LOG.warn(
+            "Keeping the log of {}-{}, which is not assigned to this broker: the controllers may have lost the move that brought it here. See docs/emergencies.md",
+            Objects.requireNonNull(image.getTopic(partitionId.topicId())).getName(),
+            partitionId.partitionIndex());
+        environment.runtime().countEvent("replication.unassigned_log_kept");
+      } else if (state == null || !isAssigned(state)) {
         deleteLog(partitionId);
         deletedCount++;
       }

@@ -175,11 +175,7 @@ public final class ReplicaManager implements Replicas {
 
   @Override
   public int findLastLeaderEpoch() {
-    return environment.store().listPartitions().stream()
-        .map(environment.store()::openLog)
-        .mapToInt(log -> Math.max(log.getLastEpoch(), log.getCaughtUpEpoch()))
-        .max()
-        .orElse(-1);
+    return MetadataLossMarker.findLastLeaderEpoch(environment.store());
   }
 
   @Override

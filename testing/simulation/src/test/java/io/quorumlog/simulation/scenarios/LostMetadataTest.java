@@ -8,6 +8,7 @@ import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.check.Observation;
 import io.quorumlog.simulation.client.Acks;
+import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.ProducerBatch;
 import java.io.IOException;
@@ -23,12 +24,13 @@ import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All controllers return to a backup, while the brokers keep their records. */
 class LostMetadataTest {
-  private final Scenario scenario =
+  private Scenario scenario =
       new Scenario(Scenario.createBuilder().brokerCount(3).setting("min.insync.replicas", 1));
-  private final List<ClusterNode> controllers = scenario.cluster.getControllers();
+  private List<ClusterNode> controllers = scenario.cluster.getControllers();
   private final List<SimulatedDisk.Snapshot> backups = new ArrayList<>();
 
   @ParameterizedTest
@@ -111,14 +113,82 @@ class LostMetadataTest {
     scenario.crashAndFence(1);
     scenario.waitForIsr(2, 3);
     scenario.produceValues("second");
-    restoreControllers(/* areClocksSetBack= */ false);
 
-    controllers.forEach(scenario::startNode);
-    scenario.startBrokers(1);
-    scenario.runForMillis(10_000);
+    assertKeepsBothValuesIfFirstToStart(1);
+  }
+
+  @Test
+  void electsNoReplicaByCommitBoundThatTheLostMetadataHadDropped() throws IOException {
+    startSixBrokersWithDefaultMinIsr();
+    scenario.produceValues("first");
+    scenario.crashAndFence(3);
+    scenario.crashAndFence(2);
+    new RecoveryScenario(scenario).waitForCommitBound();
+    backUpControllers();
     scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+    scenario.crashAndFence(2);
+    scenario.waitForIsr(1, 3);
+    scenario.produceValues("second");
+
+    assertKeepsBothValuesIfFirstToStart(2);
+  }
+
+  @Test
+  void waitsForReplicasThatJoinedTheIsrInTheLostMetadata() throws IOException {
+    scenario.crashAndFence(3);
+    scenario.crashAndFence(2);
+    scenario.produceValues("first");
+    scenario.runForMillis(10_000);
+    backUpControllers();
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+    scenario.crashAndFence(1);
+    scenario.waitForIsr(2, 3);
+    scenario.produceValues("second");
+
+    assertKeepsBothValuesIfFirstToStart(1);
+  }
+
+  @Test
+  void keepsMovedPartitionLeaderlessUntilItsMoveIsRepeated() throws IOException {
+    startSixBrokersWithDefaultMinIsr();
+    scenario.produceValues("first");
+    backUpControllers();
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+    moveToOtherBrokers();
+    scenario.produceValues("second");
+    restoreControllers(/* areClocksSetBack= */ false);
+    scenario.startStoppedNodes();
+    scenario.runForMillis(5000);
+    scenario.assertStaysLeaderless();
+    crashAllNodes();
+    scenario.startStoppedNodes();
+    scenario.assertStaysLeaderless();
+
+    moveToOtherBrokers();
 
     scenario.assertReplicasHold("first", "second");
+  }
+
+  @Test
+  @ExpectedToFail("the controllers do not ask brokers about logs that are not assigned to them")
+  void electsNoFormerReplicaThatWasDownDuringLostMove() throws IOException {
+    startSixBrokersWithDefaultMinIsr();
+    scenario.produceValues("first");
+    backUpControllers();
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+    scenario.crashAndFence(3);
+    moveToOtherBrokers();
+    scenario.produceValues("second");
+    restoreControllers(/* areClocksSetBack= */ false);
+
+    scenario.startStoppedNodes();
+    scenario.runForMillis(10_000);
+
+    assertThat(scenario.getState().leaderId()).isNotIn(1, 2, 3);
   }
 
   @Test
@@ -144,6 +214,29 @@ class LostMetadataTest {
     var addedId = new PartitionId(scenario.partitionId.topicId(), 1);
     assertThat(scenario.cluster.getImage().getPartition(addedId).isrMask()).isEqualTo(0b111);
     assertThat(new RecoveryScenario(scenario).readDivergedValues(3)).containsExactly("old");
+  }
+
+  private void startSixBrokersWithDefaultMinIsr() {
+    scenario = new Scenario(Scenario.createBuilder().brokerCount(6));
+    controllers = scenario.cluster.getControllers();
+  }
+
+  private void assertKeepsBothValuesIfFirstToStart(int brokerId) throws IOException {
+    restoreControllers(/* areClocksSetBack= */ false);
+    controllers.forEach(scenario::startNode);
+    scenario.startBrokers(brokerId);
+    scenario.runForMillis(10_000);
+    scenario.startStoppedNodes();
+
+    scenario.assertReplicasHold("first", "second");
+  }
+
+  private void moveToOtherBrokers() {
+    new AdminRequests(scenario.client, 4)
+        .reassignPartition(scenario.partition, List.of(4, 5, 6), _ -> {});
+    scenario.cluster.waitUntil(
+        "the move has completed", () -> scenario.getState().getReplicaBit(1) == 0);
+    scenario.runForMillis(1000);
   }
 
   private void loseAddedPartition() throws IOException {

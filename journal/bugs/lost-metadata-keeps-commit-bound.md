@@ -1,0 +1,15 @@
+# After a loss of metadata, an old commit bound elected a stale replica
+
+**Found by** a model-run test of the operator's procedures.
+
+**Symptom.** The controllers returned to an image with a commit bound. A replica that had left the ISR since then led alone, with 100 of 600 acknowledged records.
+
+**Cause.** The [earlier fix](lost-metadata-elects-former-isr-member.md) discarded only the proofs of the disks. The bound is a proof too, and the image's set of candidates
+can be as outdated as its ISR.
+
+**Fix.** If a broker registers after it has discarded its proofs, the bounds of its partitions are marked as outdated. Such a bound still excludes shorter logs,
+but proves no log complete and sets no high watermark, and the election waits for every replica. The mark ends when the ISR reaches its minimum.
+
+**Cost.** After that procedure, a partition needs all its replicas or `recover`.
+
+**Test.** `LostMetadataTest.electsNoReplicaByCommitBoundThatTheLostMetadataHadDropped` and `waitsForReplicasThatJoinedTheIsrInTheLostMetadata`.

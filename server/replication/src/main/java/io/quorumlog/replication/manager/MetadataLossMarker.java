@@ -1,0 +1,65 @@
+package io.quorumlog.replication.manager;
+
+import io.quorumlog.common.StartupException;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.VersionedFile;
+import io.quorumlog.storage.LogStore;
+import io.quorumlog.storage.PartitionLog;
+import java.io.IOException;
+
+/**
+ * Records that a broker has started with logs but without metadata. The controllers may have lost
+ * the moves that brought those logs here, so the lack of an assignment does not make one obsolete.
+ *
+ * @param lastLeaderEpoch the highest epoch of any log at that start, or -1 if there was none. The
+ *     broker's registration makes all later epochs higher.
+ */
+public record MetadataLossMarker(int lastLeaderEpoch) {
+  private static final VersionedFile<MetadataLossMarker> FILE =
+      new VersionedFile<>("metadata-loss", 1, WireCodec.forType(MetadataLossMarker.class));
+
+  /** Marks the logs of {@code store}. Must precede the new metadata log. Blocks. */
+  public static void markLogs(Disk disk, LogStore store) {
+    int lastLeaderEpoch = findLastLeaderEpoch(store);
+    try {
+      if (lastLeaderEpoch >= 0) {
+        FILE.write(disk, new MetadataLossMarker(lastLeaderEpoch));
+      }
+    } catch (IOException e) {
+      throw new StartupException(
+          "cannot write %s/%s: %s".formatted(disk.getPath(), FILE.name(), e.getMessage()), e);
+    }
+  }
+
+  /** Returns a marker that covers every log if the file is unreadable. Blocks. */
+  static MetadataLossMarker readFrom(Disk disk) {
+    try {
+      MetadataLossMarker marker = FILE.read(disk);
+      return marker == null ? new MetadataLossMarker(-1) : marker;
+    } catch (IOException | MalformedMessageException e) {
+      return new MetadataLossMarker(Integer.MAX_VALUE);
+    }
+  }
+
+  /** Returns the highest leader epoch that any log holds, or -1. */
+  static int findLastLeaderEpoch(LogStore store) {
+    return store.listPartitions().stream()
+        .map(store::openLog)
+        .mapToInt(MetadataLossMarker::getLatestEpoch)
+        .max()
+        .orElse(-1);
+  }
+
+  /** Returns whether {@code log} has records, and has seen no new leader epoch since that start. */
+  boolean coversLog(PartitionLog log) {
+    return lastLeaderEpoch >= 0
+        && log.getStartOffset() < log.getEndOffset()
+        && getLatestEpoch(log) <= lastLeaderEpoch;
+  }
+
+  private static int getLatestEpoch(PartitionLog log) {
+    return Math.max(log.getLastEpoch(), log.getCaughtUpEpoch());
+  }
+}
