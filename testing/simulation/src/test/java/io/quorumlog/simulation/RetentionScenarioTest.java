@@ -113,6 +113,13 @@ class RetentionScenarioTest {
 
     restartWithClockOffset(2, Duration.ofDays(-1));
     restartWithClockOffset(3, Duration.ofDays(-1));
+    assertThat(cluster.produceRecord(1, partition, "confirmed by controllers", Acks.ALL).error())
+        .isEqualTo(Errors.NONE);
+
+    cluster
+        .getControllers()
+        .forEach(node -> node.getMachine().getClock().jumpWallClock(Duration.ofDays(-1)));
+    runForSeconds(10);
     assertThat(cluster.produceRecord(1, partition, "refused", Acks.ALL).error())
         .isEqualTo(Errors.INVALID_TIMESTAMP);
   }
