@@ -26,6 +26,10 @@ public final class ProducerProfile {
     }
   }
 
+  public boolean isJavaClient() {
+    return writtenTopicIds != null;
+  }
+
   /** Notes that the client writes to a topic, and so holds the metadata of all its partitions. */
   public void recordWrittenTopic(UUID topicId, int topicPartitionCount) {
     if (writtenTopicIds != null && allowsHints() && writtenTopicIds.add(topicId)) {

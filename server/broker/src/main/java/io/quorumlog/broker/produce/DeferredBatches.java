@@ -279,7 +279,7 @@ final class DeferredBatches {
       queue.removeFirst();
       queuedBytes -= oldest.batch.limit() + OVERHEAD_BYTES;
       if (timedOut) {
-        oldest.append.request.sequenceGaps.translateError(oldest.append, Errors.REQUEST_TIMED_OUT);
+        oldest.append.refuseBatch(Errors.REQUEST_TIMED_OUT, null);
       } else {
         oldest.append.request.context.runContained(
             () ->

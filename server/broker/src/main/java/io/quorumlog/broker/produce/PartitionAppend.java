@@ -26,13 +26,20 @@ final class PartitionAppend implements Replica.AppendCallback {
   long logStartOffset = -1;
   @Nullable LeaderHint leaderHint;
 
-  // From the batch header, once it is known to be valid.
+  // From the batch header, if it is complete.
   long producerId = -1;
   short producerEpoch;
   int baseSequence;
+  int recordCount;
 
   /** The epoch of the leader that the batch has reached, or -1. */
   int leaderEpoch = -1;
+
+  // Managed by FinalRefusals.
+  FinalRefusals.@Nullable BatchStream stream;
+  @Nullable Errors withheldError;
+  boolean hasResult;
+  boolean awaitsRetry;
 
   private boolean usesLogAppendTime;
 
@@ -43,6 +50,10 @@ final class PartitionAppend implements Replica.AppendCallback {
   }
 
   void readProducerFields(ByteBuffer batch) {
+    if (batch.limit() < BatchHeader.SIZE_BYTES) {
+      return;
+    }
+    recordCount = batch.getInt(BatchHeader.RECORD_COUNT);
     producerId = batch.getLong(BatchHeader.PRODUCER_ID);
     producerEpoch = batch.getShort(BatchHeader.PRODUCER_EPOCH);
     baseSequence = batch.getInt(BatchHeader.BASE_SEQUENCE);
@@ -89,6 +100,6 @@ final class PartitionAppend implements Replica.AppendCallback {
       this.baseOffset = baseOffset;
       logAppendTimeMillis = usesLogAppendTime ? maxTimestampMillis : -1;
     }
-    request.handleAppendCompletion();
+    request.finalRefusals.reportResult(this);
   }
 }

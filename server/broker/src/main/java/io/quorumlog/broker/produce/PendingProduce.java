@@ -25,6 +25,7 @@ final class PendingProduce extends Deadlines.Entry {
   private static final int CURRENT_LEADER_TAG = 0;
 
   final SequenceGaps sequenceGaps;
+  final FinalRefusals finalRefusals;
   final RequestContext context;
 
   /** Gets all appends if the request times out. It is set once a batch is deferred. */
@@ -53,11 +54,13 @@ final class PendingProduce extends Deadlines.Entry {
       RequestContext context,
       LeaderLookup leaders,
       SequenceGaps sequenceGaps,
+      FinalRefusals finalRefusals,
       RefusalLog refusalLog,
       SliceScheduler slices,
       int brokerId,
       boolean expectsResponse) {
     this.sequenceGaps = sequenceGaps;
+    this.finalRefusals = finalRefusals;
     this.context = context;
     this.leaders = leaders;
     this.refusalLog = refusalLog;

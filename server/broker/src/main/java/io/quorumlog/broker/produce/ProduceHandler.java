@@ -65,6 +65,7 @@ public final class ProduceHandler {
   private final LeaderLookup leaders;
   private final Deadlines deadlines;
   private final SequenceGaps sequenceGaps;
+  private final FinalRefusals finalRefusals = new FinalRefusals();
   private final TopicRules topicRules;
   private final ProducerIdLimit producerIdLimit;
   private final DeferredBatches deferredBatches;
@@ -108,7 +109,14 @@ public final class ProduceHandler {
   private void handleProduce(ProduceRequestData request, RequestContext context) {
     PendingProduce pending =
         new PendingProduce(
-            context, leaders, sequenceGaps, refusalLog, slices, brokerId, request.acks() != 0);
+            context,
+            leaders,
+            sequenceGaps,
+            finalRefusals,
+            refusalLog,
+            slices,
+            brokerId,
+            request.acks() != 0);
     // A partition's batches are appended in the order of their submission.
     context.allowPipelining();
     remainingInlineBytes = inlineDecompressionBytes;
@@ -213,6 +221,8 @@ public final class ProduceHandler {
 
   private void submitBatch(
       PartitionAppend append, @Nullable TopicImage topic, ByteBuffer batch, short version) {
+    append.readProducerFields(batch);
+    finalRefusals.addBatch(append);
     Validation validation = topic == null ? null : TopicRules.checkSize(topic, batch);
     if (validation == null) {
       validation = validator.checkHeader(batch, version);
@@ -225,7 +235,6 @@ public final class ProduceHandler {
       append.refuseBatch(error, message);
       return;
     }
-    append.readProducerFields(batch);
     Replica leader = leaders.findLeader(topic, append.partitionIndex, LeaderLookup.NO_EPOCH);
     if (topic != null
         && leader != null

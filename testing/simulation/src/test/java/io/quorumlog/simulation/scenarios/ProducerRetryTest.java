@@ -18,6 +18,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -81,17 +82,69 @@ class ProducerRetryTest {
     assertRenumberingStoresNoDuplicate(REQUEST_TIMEOUT_MILLIS + 5000);
   }
 
+  /** After a final error, the Java producer renumbers the partition's other pending batches. */
+  @ParameterizedTest
+  @EnumSource(names = {"INVALID_TIMESTAMP", "MESSAGE_TOO_LARGE"})
+  void givesJavaProducerNoFinalErrorWhileAnEarlierBatchAwaitsItsRetry(Errors finalError) {
+    SimpleRecord invalid =
+        finalError == Errors.INVALID_TIMESTAMP
+            ? createFutureRecord()
+            : new SimpleRecord(new byte[1_100_000]);
+    announceClient("apache-kafka-java");
+    scenario.crashAndFence(3);
+    scenario.getMachine(2).pause();
+    var storedResponse = startProduce(0, 0);
+    var invalidResponse = startProduce(0, 1, invalid);
+    assertThat(waitForError(storedResponse)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
+    assertThat(waitForError(invalidResponse)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    scenario.getMachine(2).resume();
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+
+    assertThat(produceBatch(0, 0)).isEqualTo(Errors.NONE);
+    assertThat(waitForError(startProduce(0, 1, invalid))).isEqualTo(finalError);
+    assertThat(waitForError(startProduce(1, 0, invalid)))
+        .as("the first batch of an epoch")
+        .isEqualTo(finalError);
+    assertThat(scenario.readLog(1)).containsExactly("value-0");
+  }
+
+  /** A backoff would make the following batches larger, and more likely to be refused too. */
+  @Test
+  void givesJavaProducerFinalErrorAtOnceAfterItsEarlierBatchesHaveSucceeded() {
+    announceClient("apache-kafka-java");
+    var storedResponse = startProduce(0, 0);
+    var invalidResponse = startProduce(0, 1, createFutureRecord());
+
+    assertThat(waitForError(storedResponse)).isEqualTo(Errors.NONE);
+    assertThat(waitForError(invalidResponse)).isEqualTo(Errors.INVALID_TIMESTAMP);
+  }
+
+  @Test
+  void givesJavaProducerNoFinalErrorAtFirstAttemptOnAnotherConnection() {
+    announceClient("apache-kafka-java");
+    assertThat(produceBatch(0, 0)).isEqualTo(Errors.NONE);
+    scenario.network.resetConnections(scenario.cluster.getClientMachine(), scenario.getMachine(1));
+    scenario.runForMillis(100);
+    announceClient("apache-kafka-java");
+    assertThat(produceBatch(0, 1)).isEqualTo(Errors.NONE);
+
+    assertThat(waitForError(startProduce(0, 2, createFutureRecord())))
+        .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(waitForError(startProduce(0, 2, createFutureRecord())))
+        .isEqualTo(Errors.INVALID_TIMESTAMP);
+  }
+
+  private static SimpleRecord createFutureRecord() {
+    return new SimpleRecord(Long.MAX_VALUE / 2, new byte[1]);
+  }
+
   /**
    * Acts as librdkafka does after a final error in another partition: it waits for its request in
    * flight, and sends a batch that has failed again with a new epoch.
    */
   private void assertRenumberingStoresNoDuplicate(int outageMillis) {
-    var versions =
-        new ApiVersionsRequestData()
-            .setClientSoftwareName("librdkafka")
-            .setClientSoftwareVersion("2.14.1");
-    scenario.<ApiVersionsResponseData>callClient(
-        callback -> client.sendRequest(1, versions, 3, ApiVersionsResponseData.class, callback));
+    announceClient("librdkafka");
     scenario.crashAndFence(3);
     scenario.getMachine(2).pause();
     var response = startProduce(0, 0);
@@ -104,6 +157,15 @@ class ProducerRetryTest {
       assertThat(produceBatch(1, 0)).isEqualTo(Errors.NONE);
     }
     assertThat(scenario.readLog(1)).containsExactly("value-0");
+  }
+
+  private void announceClient(String softwareName) {
+    var versions =
+        new ApiVersionsRequestData()
+            .setClientSoftwareName(softwareName)
+            .setClientSoftwareVersion("2.14.1");
+    scenario.<ApiVersionsResponseData>callClient(
+        callback -> client.sendRequest(1, versions, 3, ApiVersionsResponseData.class, callback));
   }
 
   /** Sends up to five batches in turn, and gives each up after {@code retryCount} retries. */
@@ -123,9 +185,14 @@ class ProducerRetryTest {
 
   private Pending<Outcome<ProduceResponseData>> startProduce(int producerEpoch, int sequence) {
     byte[] key = ("value-" + sequence).getBytes(StandardCharsets.UTF_8);
+    return startProduce(producerEpoch, sequence, new SimpleRecord(key, key));
+  }
+
+  private Pending<Outcome<ProduceResponseData>> startProduce(
+      int producerEpoch, int sequence, SimpleRecord record) {
     var records =
         MemoryRecords.withIdempotentRecords(
-            Compression.NONE, 7, (short) producerEpoch, sequence, new SimpleRecord(key, key));
+            Compression.NONE, 7, (short) producerEpoch, sequence, record);
     var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(REQUEST_TIMEOUT_MILLIS);
     request
         .topicData()
