@@ -10,6 +10,9 @@
 **Fix.** The stored batch of an idempotent librdkafka producer now waits for its commit until the request's timeout. The duplicate remains possible after that
 timeout, a leader change or a lost connection. A renumbered batch cannot be told from a new one with equal records, and dropping that would lose data.
 
+With a follower paused for 45 s, Kafka 4.4.0 stores the same duplicate. Never timing the request out does not help either: with `request.timeout.ms=900000`,
+which has that effect, a pause of 66 s exceeded the client's socket timeout and gave the duplicate again.
+
 **Cost.** Later responses on that connection wait as long, by default up to 30 s.
 
 **Test.** `ProducerRetryTest.storesLibrdkafkaBatchOnceIfOutageIsShorterThanRequestTimeout`. The test of a longer outage is expected to fail.

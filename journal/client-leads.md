@@ -1,0 +1,20 @@
+# Leads about clients that needed no change
+
+Model-run tests of the clients left these leads. The runs used librdkafka 2.14.1 and three brokers, and Apache Kafka 4.4.0 for comparison.
+
+| Lead | Result |
+|---|---|
+| librdkafka reports a delivery without an offset | The cause is `REQUEST_TIMED_OUT` for one batch and success for the next, which the client takes as an acknowledgement of both. With `request.timeout.ms=1000` and a follower paused for 1.3 s, it happened in 2 of 3 rounds, and on Kafka in 3 of 3. Failing the second batch too would expose it to [renumbering](bugs/librdkafka-renumbers-stored-batch.md). |
+| librdkafka with `retries=0` stores duplicates | Its source does not count a retry after `NOT_LEADER_OR_FOLLOWER`, which a deposed leader also returns for a stored batch. Only idempotence prevents that. One staged run did not reach the case. |
+| A static member never syncs after a coordinator change | A silent one is removed at its session timeout (`StaticMembershipTest`). One that sends heartbeats but no SyncGroup stays, which no documented client is known to do. |
+| An emptied batch blocks a small fetch size | Covered by the [fix for large batches](bugs/consumer-stuck-at-emptied-batch.md): `FetchProgressTest` fetches 130 bytes. |
+| Other pairs of requests overtake each other | [`RequestOrder`](bugs/requests-of-one-connection-out-of-order.md) orders all pairs of APIs. |
+| `CommitOrder` ignores a pending commit | Fixed earlier: a commit that is not yet applied always counts as a conflict. |
+| A sequence gap outlives later batches, or an expired batch blocks its producer | [Fixed earlier](bugs/producer-blocked-after-outage.md) (`ProducerRetryTest`). |
+| Membership records above 8 MiB, and uncharged member metadata | [Fixed earlier](bugs/classic-groups-bypassed-memory-limit.md). |
+
+Not settled:
+
+- Members got `onPartitionsLost` three times in 30 rounds of protocol changes. That test was not kept, and the case was not run again.
+- A Java 2.8.2 producer with `delivery.timeout.ms=1200` stored records twice in one fault run (22 violations, of which the 10 printed were duplicates), and 4.4.0 did not. No record of that
+  partition was refused at that time. The suspected cause is that this version raises its epoch when an error arrives for a batch that has already expired. It was not traced.
