@@ -1,18 +1,17 @@
 package io.quorumlog.protocol;
 
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Worker;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
-import org.apache.kafka.common.protocol.ObjectSerializationCache;
 
 /**
  * Runs the slow part of requests off the event loop, one at a time. A connection is not read while
@@ -43,8 +42,8 @@ public final class ResponseWorker {
    * @param responseBuilder may run on the worker, so it must read only immutable state
    */
   public void sendConfigResponse(
-      RequestContext context, int topicCount, Supplier<ApiMessage> responseBuilder) {
-    sendSizedResponse(context, (long) ENTRIES_PER_CONFIG * topicCount, responseBuilder);
+      RequestContext context, int topicCount, Supplier<ListResponse<?>> responseBuilder) {
+    sendSizedList(context, (long) ENTRIES_PER_CONFIG * topicCount, responseBuilder);
   }
 
   /**
@@ -54,10 +53,16 @@ public final class ResponseWorker {
    */
   public void sendSizedResponse(
       RequestContext context, long entryCount, Supplier<ApiMessage> responseBuilder) {
+    sendSizedList(context, entryCount, () -> ListResponse.of(responseBuilder.get()));
+  }
+
+  /** Like {@link #sendSizedResponse}, for a response that can be far larger than its request. */
+  public void sendSizedList(
+      RequestContext context, long entryCount, Supplier<ListResponse<?>> responseBuilder) {
     if (entryCount <= MAX_INLINE_ENTRY_COUNT) {
-      context.sendResponse(responseBuilder.get());
+      context.sendResponse(responseBuilder.get().buildMessage());
     } else {
-      sendResponse(context, responseBuilder::get);
+      sendList(context, responseBuilder::get);
     }
   }
 
@@ -73,25 +78,36 @@ public final class ResponseWorker {
 
   /** Builds and encodes a response on the worker, and sends it. */
   public void sendResponse(RequestContext context, Worker.Task<ApiMessage> responseBuilder) {
-    short version = context.getApiVersion();
-    int maxBytes = context.getMaxResponseBytes();
+    sendList(context, () -> ListResponse.of(responseBuilder.run()));
+  }
+
+  /** Like {@link #sendResponse}, for a response that can be far larger than its request. */
+  public void sendList(RequestContext context, Worker.Task<ListResponse<?>> responseBuilder) {
+    // The connection is also charged for the chunk that its socket is sending.
+    int maxBytes = context.getMaxResponseBytes() / 64 * 63;
+    var encoder = new ListResponseEncoder(context.getApiVersion(), maxBytes, context::countError);
     submitTask(
         context,
-        () -> {
-          ApiMessage response = responseBuilder.run();
-          ResponseErrors.forEachError(response, context::countError);
-          ObjectSerializationCache cache = new ObjectSerializationCache();
-          int sizeBytes = response.size(cache, version);
-          if (sizeBytes < 0 || sizeBytes > maxBytes) {
-            throw new IOException(
-                "its response exceeds the %d bytes of connections.max.memory.bytes: ask for less"
-                    .formatted(maxBytes));
-          }
-          ByteBuffer body = ByteBuffer.allocate(sizeBytes);
-          response.write(new ByteBufferAccessor(body), cache, version);
-          return body.array();
-        },
-        body -> context.sendSharedResponse(List.of(body), body.length));
+        () -> encodeWithinLimit(responseBuilder.run(), encoder),
+        parts ->
+            context.sendSharedResponse(parts, parts.stream().mapToLong(part -> part.length).sum()));
+  }
+
+  private static List<byte[]> encodeWithinLimit(
+      ListResponse<?> response, ListResponseEncoder encoder) throws IOException {
+    List<byte[]> parts = encoder.encodeResponse(response);
+    if (parts != null) {
+      return parts;
+    }
+    String reason =
+        "The response exceeds the %d bytes that connections.max.memory.bytes and the heap allow: ask for less."
+            .formatted(encoder.maxBytes());
+    var fallbackBuilder = response.fallbackBuilder();
+    if (fallbackBuilder == null) {
+      throw new IOException(reason);
+    }
+    return encodeWithinLimit(
+        fallbackBuilder.apply(new ApiError(Errors.POLICY_VIOLATION, reason)), encoder);
   }
 
   /** Calls {@code onSuccess} on the loop, unless it closes the connection of {@code context}. */

@@ -1,5 +1,10 @@
 package io.quorumlog.broker.admin;
 
+import org.apache.kafka.common.message.DescribeAclsResponseData.DescribeAclsResource;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import java.util.Comparator;
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.metadata.Acl;
 import io.quorumlog.metadata.SecurityChange;
 import io.quorumlog.metadata.SecurityImage;
@@ -47,6 +52,17 @@ final class AclHandler {
   /** Bounds the memory of a DeleteAcls request, whose response lists an ACL once per filter. */
   private static final int MAX_REPEATED_MATCH_COUNT = 10_000;
 
+  /** A resource with more ACLs is listed several times, which bounds one entry of a response. */
+  private static final int MAX_ENTRY_ACL_COUNT = 2_000;
+
+  /** The heap of one match of a DeleteAcls, without the three encoded copies of its names. */
+  private static final int MATCH_HEAP_BYTES = 160;
+
+  private static final Comparator<Acl> RESOURCE_ORDER =
+      Comparator.comparingInt(Acl::resourceTypeCode)
+          .thenComparing(Acl::resourceName)
+          .thenComparing(Acl::isPrefixed);
+
   private final SecurityChannel channel;
   private final BooleanSupplier enforcesAcls;
 
@@ -76,19 +92,28 @@ final class AclHandler {
         context,
         image -> {
           try {
-            return new DescribeAclsResponseData()
-                .setErrorMessage(null)
-                .setResources(
-                    DescribeAclsResponse.aclsResources(
-                        findAcls(filter, image).stream()
-                            .map(AclHandler::convertToBinding)
-                            .toList()));
+            return new ListResponse<>(
+                describeResources(findAcls(filter, image)),
+                resources ->
+                    new DescribeAclsResponseData().setErrorMessage(null).setResources(resources),
+                AclHandler::createDescriptionError);
           } catch (ApiException e) {
-            return new DescribeAclsResponseData()
-                .setErrorCode(Errors.forException(e).code())
-                .setErrorMessage(e.getMessage());
+            return createDescriptionError(new ApiError(Errors.forException(e), e.getMessage()));
           }
         });
+  }
+
+  private static ListResponse<?> createDescriptionError(ApiError error) {
+    return ListResponse.of(
+        new DescribeAclsResponseData()
+            .setErrorCode(error.error().code())
+            .setErrorMessage(error.message()));
+  }
+
+  private static Stream<DescribeAclsResource> describeResources(List<Acl> matches) {
+    return SortedGroups.streamGroups(matches, RESOURCE_ORDER, MAX_ENTRY_ACL_COUNT)
+        .map(acls -> acls.stream().map(AclHandler::convertToBinding).toList())
+        .map(bindings -> DescribeAclsResponse.aclsResources(bindings).getFirst());
   }
 
   private void createAcls(CreateAclsRequestData request, RequestContext context) {
@@ -121,6 +146,8 @@ final class AclHandler {
         request.filters().stream().map(_ -> new DeleteAclsFilterResult()).toList();
     Set<Acl> matchedAcls = new HashSet<>();
     AtomicInteger repeatedMatchCount = new AtomicInteger();
+    AtomicLong matchedBytes = new AtomicLong();
+    int maxBytes = context.getMaxResponseBytes();
     channel.forwardChanges(
         context,
         IntStream.range(0, filterResults.size()).boxed().toList(),
@@ -130,6 +157,14 @@ final class AclHandler {
           checkRepeatedMatches(
               repeatedMatchCount.addAndGet(
                   (int) matches.stream().filter(matchedAcls::contains).count()));
+          long totalBytes =
+              matchedBytes.get() + matches.stream().mapToLong(AclHandler::estimateMatchBytes).sum();
+          if (totalBytes > maxBytes) {
+            throw Errors.POLICY_VIOLATION.exception(
+                "With this filter's %d ACLs, the request exceeds the %d bytes that connections.max.memory.bytes and the heap allow: delete fewer at once."
+                    .formatted(matches.size(), maxBytes));
+          }
+          matchedBytes.set(totalBytes);
           matchedAcls.addAll(matches);
           filterResults
               .get(index)
@@ -153,6 +188,11 @@ final class AclHandler {
           }
           return new DeleteAclsResponseData().setFilterResults(filterResults);
         });
+  }
+
+  private static long estimateMatchBytes(Acl acl) {
+    return MATCH_HEAP_BYTES
+        + 3L * (acl.principal().length() + acl.host().length() + acl.resourceName().length());
   }
 
   private static void checkRepeatedMatches(int repeatedMatchCount) {

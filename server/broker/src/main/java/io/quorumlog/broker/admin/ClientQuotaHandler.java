@@ -1,5 +1,8 @@
 package io.quorumlog.broker.admin;
 
+import org.apache.kafka.common.requests.ApiError;
+import java.util.Comparator;
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.metadata.ClientQuota;
 import io.quorumlog.metadata.ClientQuota.Kind;
 import io.quorumlog.metadata.ClientQuota.Match;
@@ -18,7 +21,6 @@ import org.apache.kafka.common.message.AlterClientQuotasResponseData;
 import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
 import org.apache.kafka.common.message.DescribeClientQuotasRequestData.ComponentData;
 import org.apache.kafka.common.message.DescribeClientQuotasResponseData;
-import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.requests.DescribeClientQuotasRequest;
@@ -49,41 +51,57 @@ final class ClientQuotaHandler {
         ApiBinding.of(AlterClientQuotasRequestData.class, 0, 1, this::alterQuotas));
   }
 
-  private static ApiMessage describeQuotas(
+  private static ListResponse<?> describeQuotas(
       DescribeClientQuotasRequestData request, SecurityImage image) {
-    List<ComponentData> components = request.components();
-    if (!isValidFilter(components)) {
-      return new DescribeClientQuotasResponseData()
-          .setErrorCode(Errors.INVALID_REQUEST.code())
-          .setErrorMessage(
-              "The filter has an unknown or repeated entity type, or an unknown match type.")
-          .setEntries(null);
+    if (!isValidFilter(request.components())) {
+      return createDescriptionError(
+          new ApiError(
+              Errors.INVALID_REQUEST,
+              "The filter has an unknown or repeated entity type, or an unknown match type."));
     }
-    Map<ClientQuota.Key, DescribeClientQuotasResponseData.EntryData> entries = new TreeMap<>();
-    for (ClientQuota quota : image.getQuotas()) {
-      ClientQuota.Key key = quota.key();
-      List<DescribeClientQuotasResponseData.EntityData> entity = new ArrayList<>();
-      addEntityPart(entity, ClientQuotaEntity.USER, key.userMatch(), key.userName());
-      addEntityPart(entity, ClientQuotaEntity.CLIENT_ID, key.clientMatch(), key.clientId());
-      if ((!request.strict() || entity.size() == components.size())
-          && components.stream()
-              .allMatch(
-                  component ->
-                      entity.stream().anyMatch(part -> matchesComponent(part, component)))) {
-        entries
-            .computeIfAbsent(
-                withKind(key, Kind.PRODUCE),
-                _ -> new DescribeClientQuotasResponseData.EntryData().setEntity(entity))
-            .values()
-            .add(
-                new DescribeClientQuotasResponseData.ValueData()
-                    .setKey(QUOTA_NAMES.get(key.kind().ordinal()))
-                    .setValue((double) quota.bytesPerSecond()));
-      }
+    Comparator<ClientQuota> entityOrder =
+        Comparator.comparing(quota -> withKind(quota.key(), Kind.PRODUCE));
+    return new ListResponse<>(
+        SortedGroups.streamGroups(image.getQuotas(), entityOrder, QUOTA_NAMES.size())
+            .map(ClientQuotaHandler::describeEntity)
+            .filter(entry -> matchesFilter(entry.entity(), request)),
+        entries -> new DescribeClientQuotasResponseData().setErrorMessage(null).setEntries(entries),
+        ClientQuotaHandler::createDescriptionError);
+  }
+
+  private static ListResponse<?> createDescriptionError(ApiError error) {
+    return ListResponse.of(
+        new DescribeClientQuotasResponseData()
+            .setErrorCode(error.error().code())
+            .setErrorMessage(error.message())
+            .setEntries(null));
+  }
+
+  /** All {@code quotas} have the same entity. */
+  private static DescribeClientQuotasResponseData.EntryData describeEntity(
+      List<ClientQuota> quotas) {
+    ClientQuota.Key key = quotas.getFirst().key();
+    var entry = new DescribeClientQuotasResponseData.EntryData();
+    addEntityPart(entry.entity(), ClientQuotaEntity.USER, key.userMatch(), key.userName());
+    addEntityPart(entry.entity(), ClientQuotaEntity.CLIENT_ID, key.clientMatch(), key.clientId());
+    for (ClientQuota quota : quotas) {
+      entry
+          .values()
+          .add(
+              new DescribeClientQuotasResponseData.ValueData()
+                  .setKey(QUOTA_NAMES.get(quota.key().kind().ordinal()))
+                  .setValue((double) quota.bytesPerSecond()));
     }
-    return new DescribeClientQuotasResponseData()
-        .setErrorMessage(null)
-        .setEntries(List.copyOf(entries.values()));
+    return entry;
+  }
+
+  private static boolean matchesFilter(
+      List<DescribeClientQuotasResponseData.EntityData> entity,
+      DescribeClientQuotasRequestData request) {
+    return (!request.strict() || entity.size() == request.components().size())
+        && request.components().stream()
+            .allMatch(
+                component -> entity.stream().anyMatch(part -> matchesComponent(part, component)));
   }
 
   private static boolean isValidFilter(List<ComponentData> components) {

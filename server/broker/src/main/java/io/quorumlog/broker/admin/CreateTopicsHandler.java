@@ -1,5 +1,7 @@
 package io.quorumlog.broker.admin;
 
+import java.util.stream.Stream;
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.metadata.BrokerConfigs;
@@ -15,9 +17,7 @@ import io.quorumlog.protocol.admin.AdminRequest.TopicCreation;
 import io.quorumlog.protocol.admin.TopicResult;
 import io.quorumlog.protocol.admin.TopicResult.CreatedTopic;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.acl.AclOperation;
@@ -67,18 +67,33 @@ final class CreateTopicsHandler {
         });
   }
 
-  private static CreateTopicsResponseData buildResponse(
+  /** The topics exist by now, so a response that is too large omits only their configurations. */
+  private static ListResponse<?> buildResponse(
       List<ItemResult<CreatableTopic>> results, Access access, BrokerConfigs configs) {
+    return new ListResponse<>(
+        convertResults(results, access, configs),
+        CreateTopicsHandler::createEnvelope,
+        error ->
+            new ListResponse<>(
+                convertResults(results, access, configs)
+                    .map(topic -> omitConfigs(topic, error.error())),
+                CreateTopicsHandler::createEnvelope));
+  }
+
+  private static Stream<CreatableTopicResult> convertResults(
+      List<ItemResult<CreatableTopic>> results, Access access, BrokerConfigs configs) {
+    return results.stream()
+        .map(result -> convertResult(result.item().name(), result.outcome(), access, configs));
+  }
+
+  private static CreatableTopicResult omitConfigs(CreatableTopicResult topic, Errors error) {
+    return topic.configs().isEmpty()
+        ? topic
+        : topic.setConfigs(List.of()).setTopicConfigErrorCode(error.code());
+  }
+
+  private static CreateTopicsResponseData createEnvelope(List<CreatableTopicResult> converted) {
     var response = new CreateTopicsResponseData();
-    // Topics with equal configurations share their descriptions, which are most of a response.
-    Map<List<ConfigEntry>, List<CreatableTopicConfigs>> sharedConfigs = new HashMap<>();
-    List<CreatableTopicResult> converted =
-        results.stream()
-            .map(
-                result ->
-                    convertResult(
-                        result.item().name(), result.outcome(), access, configs, sharedConfigs))
-            .toList();
     ResponseTables.fillByName(
         response.topics(), converted, CreatableTopicResult::name, CreatableTopicResult::setName);
 
@@ -114,8 +129,7 @@ final class CreateTopicsHandler {
       String name,
       TopicResult result,
       Access access,
-      BrokerConfigs configs,
-      Map<List<ConfigEntry>, List<CreatableTopicConfigs>> sharedConfigs) {
+      BrokerConfigs configs) {
     var converted =
         new CreatableTopicResult()
             .setName(name)
@@ -133,17 +147,14 @@ final class CreateTopicsHandler {
           .setNumPartitions(topic.partitionCount())
           .setReplicationFactor((short) topic.replicationFactor());
       converted.setConfigs(
-          sharedConfigs.computeIfAbsent(
-              ConfigEntry.listTopicEntries(name, topic.configOverrides(), configs),
-              entries ->
-                  entries.stream()
+          ConfigEntry.listTopicEntries(name, topic.configOverrides(), configs).stream()
                       .map(
                           entry ->
                               new CreatableTopicConfigs()
                                   .setName(entry.getName())
                                   .setValue(entry.getValue())
                                   .setConfigSource(entry.getSource().id()))
-                      .toList()));
+                      .toList());
     }
     return converted;
   }

@@ -1,5 +1,8 @@
 package io.quorumlog.broker.admin;
 
+import org.apache.kafka.common.requests.ApiError;
+import java.util.stream.Stream;
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.common.config.Settings;
@@ -12,7 +15,6 @@ import io.quorumlog.protocol.admin.TopicNames;
 import io.quorumlog.protocol.admin.TopicResult;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,24 +64,39 @@ final class DescribeConfigsHandler {
         current -> {
           ClusterImage image = view.getImage();
           Access access = context.getAccess();
-          // Resources with equal entries share their descriptions, which are most of a response.
-          Map<List<ConfigEntry>, List<DescribeConfigsResourceResult>> sharedConfigs =
-              new HashMap<>();
-          // A repeated resource is described once, so a small request cannot demand a huge
-          // response.
           worker.sendConfigResponse(
               context,
               request.resources().size(),
-              () ->
-                  new DescribeConfigsResponseData()
-                      .setResults(
-                          mergeResources(request.resources()).stream()
-                              .map(
-                                  resource ->
-                                      describeResource(
-                                          request, resource, access, image, current, sharedConfigs))
-                              .toList()));
+              () -> {
+                // A repeated resource is described once, so a small request cannot demand a huge
+                // response.
+                Collection<DescribeConfigsResource> resources = mergeResources(request.resources());
+                return createResponse(
+                        resources.stream()
+                            .map(resource -> describeResource(request, resource, access, image, current)))
+                    .withFallback(error -> createErrorResponse(resources, error));
+              });
         });
+  }
+
+  private static ListResponse<?> createResponse(Stream<DescribeConfigsResult> results) {
+    return new ListResponse<>(
+        results, entries -> new DescribeConfigsResponseData().setResults(entries));
+  }
+
+  private static ListResponse<?> createErrorResponse(
+      Collection<DescribeConfigsResource> resources, ApiError error) {
+    return createResponse(
+        resources.stream()
+            .map(DescribeConfigsHandler::createEmptyResult)
+            .map(result -> result.setErrorCode(error.error().code()).setErrorMessage(error.message())));
+  }
+
+  private static DescribeConfigsResult createEmptyResult(DescribeConfigsResource resource) {
+    return new DescribeConfigsResult()
+        .setResourceType(resource.resourceType())
+        .setResourceName(resource.resourceName())
+        .setErrorMessage(null);
   }
 
   /** Returns each resource once, with the union of its keys. An empty list selects all keys. */
@@ -108,13 +125,8 @@ final class DescribeConfigsHandler {
       DescribeConfigsResource resource,
       Access access,
       ClusterImage image,
-      boolean current,
-      Map<List<ConfigEntry>, List<DescribeConfigsResourceResult>> sharedConfigs) {
-    var result =
-        new DescribeConfigsResult()
-            .setResourceType(resource.resourceType())
-            .setResourceName(resource.resourceName())
-            .setErrorMessage(null);
+      boolean current) {
+    DescribeConfigsResult result = createEmptyResult(resource);
     List<String> requestedKeys = resource.configurationKeys();
     try {
       access.checkConfigResource(
@@ -128,9 +140,7 @@ final class DescribeConfigsHandler {
               .stream()
               .filter(entry -> requestedKeys.isEmpty() || requestedKeys.contains(entry.getName()))
               .toList();
-      result.setConfigs(
-          sharedConfigs.computeIfAbsent(
-              entries, _ -> entries.stream().map(entry -> describeEntry(request, entry)).toList()));
+      result.setConfigs(entries.stream().map(entry -> describeEntry(request, entry)).toList());
     } catch (ApiException e) {
       TopicResult failure = TopicResult.createFailure(e);
       result.setErrorCode(failure.errorCode()).setErrorMessage(failure.errorMessage());

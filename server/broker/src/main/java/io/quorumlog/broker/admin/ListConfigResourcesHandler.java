@@ -1,5 +1,6 @@
 package io.quorumlog.broker.admin;
 
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.protocol.RequestContext;
@@ -30,10 +31,9 @@ record ListConfigResourcesHandler(
         });
   }
 
-  private static ListConfigResourcesResponseData buildResponse(
+  private static ListResponse<?> buildResponse(
       Set<Byte> typeIds, ClusterImage image) {
-    return new ListConfigResourcesResponseData()
-        .setConfigResources(
+    return new ListResponse<>(
             Stream.concat(
                     image.getBrokers().stream()
                         .map(
@@ -43,8 +43,9 @@ record ListConfigResourcesHandler(
                                     Integer.toString(broker.brokerId()))),
                     image.getTopics().stream()
                         .map(topic -> createResource(ConfigResource.Type.TOPIC, topic.getName())))
-                .filter(resource -> typeIds.isEmpty() || typeIds.contains(resource.resourceType()))
-                .toList());
+                .filter(resource -> typeIds.isEmpty() || typeIds.contains(resource.resourceType())),
+        resources -> new ListConfigResourcesResponseData().setConfigResources(resources),
+        error -> ListResponse.of(new ListConfigResourcesResponseData().setErrorCode(error.error().code())));
   }
 
   private static ListConfigResourcesResponseData.ConfigResource createResource(

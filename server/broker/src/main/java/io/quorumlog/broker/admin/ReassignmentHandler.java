@@ -1,5 +1,7 @@
 package io.quorumlog.broker.admin;
 
+import java.util.stream.Stream;
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
@@ -82,7 +84,7 @@ final class ReassignmentHandler {
         context,
         _ -> {
           ClusterImage image = view.getImage();
-          worker.sendResponse(context, () -> listReassignments(request, image));
+          worker.sendList(context, () -> listReassignments(request, image));
         });
   }
 
@@ -131,12 +133,23 @@ final class ReassignmentHandler {
         .setResponses(List.copyOf(topics.values()));
   }
 
-  private static ListPartitionReassignmentsResponseData listReassignments(
+  private static ListResponse<?> listReassignments(
       ListPartitionReassignmentsRequestData request, ClusterImage image) {
-    var response = new ListPartitionReassignmentsResponseData().setErrorMessage(null);
+    return new ListResponse<>(
+        describeTopics(request, image).filter(topic -> !topic.partitions().isEmpty()),
+        topics ->
+            new ListPartitionReassignmentsResponseData().setErrorMessage(null).setTopics(topics),
+        error ->
+            ListResponse.of(
+                new ListPartitionReassignmentsResponseData()
+                    .setErrorCode(error.error().code())
+                    .setErrorMessage(error.message())));
+  }
+
+  private static Stream<OngoingTopicReassignment> describeTopics(
+      ListPartitionReassignmentsRequestData request, ClusterImage image) {
     if (request.topics() == null) {
-      image.getTopics().forEach(topic -> describeTopic(topic, _ -> true, response));
-      return response;
+      return image.getTopics().stream().map(topic -> describeTopic(topic, _ -> true));
     }
     Map<String, Set<Integer>> indexesByName = new TreeMap<>();
     for (var topic : request.topics()) {
@@ -144,30 +157,21 @@ final class ReassignmentHandler {
           .computeIfAbsent(topic.name(), _ -> new HashSet<>())
           .addAll(topic.partitionIndexes());
     }
-    indexesByName.forEach(
-        (name, indexes) -> {
-          TopicImage topic = image.getTopic(name);
-          if (topic != null) {
-            describeTopic(topic, indexes::contains, response);
-          }
-        });
-    return response;
+    return indexesByName.entrySet().stream()
+        .flatMap(
+            entry ->
+                Stream.ofNullable(image.getTopic(entry.getKey()))
+                    .map(topic -> describeTopic(topic, entry.getValue()::contains)));
   }
 
-  private static void describeTopic(
-      TopicImage topic,
-      Predicate<Integer> isRequested,
-      ListPartitionReassignmentsResponseData response) {
+  private static OngoingTopicReassignment describeTopic(
+      TopicImage topic, Predicate<Integer> isRequested) {
     List<OngoingPartitionReassignment> partitions =
         topic.listReassigningPartitions().stream()
             .filter(isRequested)
             .map(index -> describePartition(topic.getPartition(index)).setPartitionIndex(index))
             .toList();
-    if (!partitions.isEmpty()) {
-      response
-          .topics()
-          .add(new OngoingTopicReassignment().setName(topic.getName()).setPartitions(partitions));
-    }
+    return new OngoingTopicReassignment().setName(topic.getName()).setPartitions(partitions);
   }
 
   /** As in Kafka, the replicas without the removed ones are the target, in its order. */

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.admin;
 
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.metadata.ScramCredential;
 import io.quorumlog.metadata.ScramMechanism;
 import io.quorumlog.metadata.SecurityChange;
@@ -22,7 +23,6 @@ import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsResponseData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsResponseData.CredentialInfo;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsResponseData.DescribeUserScramCredentialsResult;
-import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -59,16 +59,21 @@ final class ScramCredentialHandler {
         ApiBinding.of(AlterUserScramCredentialsRequestData.class, 0, 0, this::alterUsers));
   }
 
-  private static ApiMessage describeUsers(
+  private static ListResponse<?> describeUsers(
       DescribeUserScramCredentialsRequestData request, SecurityImage image) {
     Stream<String> userNames =
         request.users() == null || request.users().isEmpty()
             ? image.getCredentials().stream().map(ScramCredential::userName)
             : request.users().stream().map(DescribeUserScramCredentialsRequestData.UserName::name);
-    return new DescribeUserScramCredentialsResponseData()
-        .setErrorMessage(null)
-        .setResults(
-            userNames.sorted().distinct().map(userName -> describeUser(userName, image)).toList());
+    return new ListResponse<>(
+        userNames.sorted().distinct().map(userName -> describeUser(userName, image)),
+        results ->
+            new DescribeUserScramCredentialsResponseData().setErrorMessage(null).setResults(results),
+        error ->
+            ListResponse.of(
+                new DescribeUserScramCredentialsResponseData()
+                    .setErrorCode(error.error().code())
+                    .setErrorMessage(error.message())));
   }
 
   private static DescribeUserScramCredentialsResult describeUser(

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.admin;
 
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.SecurityChange;
@@ -27,12 +28,12 @@ record SecurityChannel(MetadataView view, AdminForwarder controller, ResponseWor
 
   /** Answers with what {@code responseBuilder} makes of a current image, on the worker. */
   void sendDescription(
-      RequestContext context, Function<SecurityImage, ApiMessage> responseBuilder) {
+      RequestContext context, Function<SecurityImage, ListResponse<?>> responseBuilder) {
     controller.waitForCurrentMetadata(
         context,
         _ -> {
           SecurityImage image = view.getImage().getSecurity();
-          worker.sendResponse(context, () -> responseBuilder.apply(image));
+          worker.sendList(context, () -> responseBuilder.apply(image));
         });
   }
 

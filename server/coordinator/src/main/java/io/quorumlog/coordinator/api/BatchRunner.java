@@ -1,5 +1,7 @@
 package io.quorumlog.coordinator.api;
 
+import org.apache.kafka.common.protocol.Message;
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.runtime.SliceScheduler;
@@ -33,20 +35,34 @@ public record BatchRunner(SliceScheduler slices, ResponseWorker worker) {
       List<T> inputs,
       Operation<T, R> operation,
       Function<List<R>, ApiMessage> responseBuilder) {
+    runListBatch(
+        context, inputs, operation, results -> ListResponse.of(responseBuilder.apply(results)));
+  }
+
+  /** Like {@link #runBatch}, for a response that can be far larger than its request. */
+  <T, R> void runListBatch(
+      RequestContext context,
+      List<T> inputs,
+      Operation<T, R> operation,
+      Function<List<R>, ListResponse<?>> responseBuilder) {
     new Batch<>(context, operation, responseBuilder).start(inputs);
   }
 
-  /** Like {@link #runBatch}, but a repeated group is answered once. */
-  <R> void runForGroups(
+  /**
+   * Like {@link #runListBatch}, but a repeated group is answered once.
+   *
+   * @param envelopeBuilder as in {@link ListResponse}
+   */
+  <R extends Message> void runForGroups(
       RequestContext context,
       List<String> groupIds,
       Operation<String, R> operation,
-      Function<List<R>, ApiMessage> responseBuilder) {
+      Function<List<R>, ApiMessage> envelopeBuilder) {
     worker.runSizedTask(
         context,
         groupIds.size(),
         () -> groupIds.stream().distinct().toList(),
-        distinctIds -> runBatch(context, distinctIds, operation, responseBuilder));
+        distinctIds -> runListBatch(context, distinctIds, operation, results -> new ListResponse<>(results.stream(), envelopeBuilder)));
   }
 
   /** Like {@link SliceScheduler#runSlices}. A failure ends the task, and closes the connection. */
@@ -62,7 +78,7 @@ public record BatchRunner(SliceScheduler slices, ResponseWorker worker) {
   private final class Batch<T, R> {
     private final RequestContext context;
     private final Operation<T, R> operation;
-    private final Function<List<R>, ApiMessage> responseBuilder;
+    private final Function<List<R>, ListResponse<?>> responseBuilder;
     private final List<R> results = new ArrayList<>();
 
     /** The results that are missing, plus one until all operations have started. */
@@ -73,7 +89,7 @@ public record BatchRunner(SliceScheduler slices, ResponseWorker worker) {
     Batch(
         RequestContext context,
         Operation<T, R> operation,
-        Function<List<R>, ApiMessage> responseBuilder) {
+        Function<List<R>, ListResponse<?>> responseBuilder) {
       this.context = context;
       this.operation = operation;
       this.responseBuilder = responseBuilder;
@@ -111,7 +127,7 @@ public record BatchRunner(SliceScheduler slices, ResponseWorker worker) {
 
     private void completeOne() {
       if (--pendingCount == 0) {
-        worker.sendSizedResponse(context, unitCount, () -> responseBuilder.apply(results));
+        worker.sendSizedList(context, unitCount, () -> responseBuilder.apply(results));
       }
     }
   }

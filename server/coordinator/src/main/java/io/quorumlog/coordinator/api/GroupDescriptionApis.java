@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.api;
 
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.coordinator.classic.ClassicGroup;
 import io.quorumlog.coordinator.group.GroupSummary;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
@@ -81,7 +82,7 @@ public final class GroupDescriptionApis {
           }
           batches
               .worker()
-              .sendSizedResponse(
+              .sendSizedList(
                   context,
                   groups.size() + request.statesFilter().size() + request.typesFilter().size(),
                   () -> createListResponse(request, groups, access));
@@ -94,13 +95,12 @@ public final class GroupDescriptionApis {
     return new ListGroupsResponseData().setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
   }
 
-  private static ListGroupsResponseData createListResponse(
+  private static ListResponse<?> createListResponse(
       ListGroupsRequestData request, List<GroupSummary> groups, Access access) {
     boolean listsAllGroups = access.hasClusterRight(AclOperation.DESCRIBE);
     Predicate<String> stateFilter = createFilter(request.statesFilter());
     Predicate<String> typeFilter = createFilter(request.typesFilter());
-    return new ListGroupsResponseData()
-        .setGroups(
+    return new ListResponse<>(
             groups.stream()
                 .filter(
                     group ->
@@ -113,8 +113,9 @@ public final class GroupDescriptionApis {
                             .setGroupId(group.groupId())
                             .setProtocolType(group.protocolType())
                             .setGroupState(group.stateName())
-                            .setGroupType(group.groupType().getWireName()))
-                .toList());
+                            .setGroupType(group.groupType().getWireName())),
+        entries -> new ListGroupsResponseData().setGroups(entries),
+        error -> ListResponse.of(new ListGroupsResponseData().setErrorCode(error.error().code())));
   }
 
   private static int countEntries(DescribeGroupsResponseData.DescribedGroupMember member) {

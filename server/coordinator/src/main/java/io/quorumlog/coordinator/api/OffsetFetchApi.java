@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.api;
 
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.coordinator.partition.CommittedGroups;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.coordinator.state.StoredGroup;
@@ -73,16 +74,16 @@ public final class OffsetFetchApi {
                         : List.of(convertToBatchedRequest(request)),
                     OffsetFetchRequestGroup::groupId),
             groups ->
-                batches.<List<OffsetFetchRequestGroup>, OffsetQuery>runBatch(
+                batches.<List<OffsetFetchRequestGroup>, OffsetQuery>runListBatch(
                     context,
                     groups,
                     (entries, callback) -> startQuery(entries, context, callback),
                     queries ->
                         version >= FIRST_BATCHED_VERSION
-                            ? new OffsetFetchResponseData()
-                                .setGroups(
-                                    queries.stream().map(OffsetQuery::createResponse).toList())
-                            : convertFromBatchedResponse(queries.getFirst())));
+                            ? new ListResponse<>(
+                                queries.stream().map(OffsetQuery::createResponse),
+                                results -> new OffsetFetchResponseData().setGroups(results))
+                            : ListResponse.of(convertFromBatchedResponse(queries.getFirst()))));
   }
 
   /**
