@@ -222,6 +222,12 @@ final class ClientConnection implements ConnectionHandler {
         : 0;
   }
 
+  /** Takes effect at the next {@link #handleBufferChange}. */
+  void chargeRequest(ClientRequest request, long sizeBytes) {
+    request.heapBytes += sizeBytes;
+    inFlightRequestBytes += sizeBytes;
+  }
+
   int getMaxResponseBytes() {
     return memoryAccount.getMaxHeldBytes();
   }
@@ -381,8 +387,7 @@ final class ClientConnection implements ConnectionHandler {
         request,
         decoded -> {
           if (open) {
-            request.heapBytes += decoded.heapBytes();
-            inFlightRequestBytes += decoded.heapBytes();
+            chargeRequest(request, decoded.heapBytes());
             request.bodyCopied = true;
             request.resumeReading();
             runHandler(decoded, request);

@@ -182,6 +182,15 @@ final class ClientRequest implements RequestContext {
   }
 
   @Override
+  public boolean chargeMemory(long sizeBytes) {
+    if (!completed && isConnected()) {
+      connection.chargeRequest(this, sizeBytes);
+      connection.handleBufferChange();
+    }
+    return isConnected();
+  }
+
+  @Override
   public void completeWithoutResponse() {
     if (markCompleted()) {
       connection.sendCompletedResponses();

@@ -161,6 +161,15 @@ public interface RequestContext {
     return Integer.MAX_VALUE;
   }
 
+  /**
+   * Charges the connection for {@code sizeBytes} that the handler holds until this request is
+   * complete. That may close any connection. Returns false if this one is closed, in which case the
+   * handler must drop the request.
+   */
+  default boolean chargeMemory(long sizeBytes) {
+    return isConnected();
+  }
+
   /** Completes a request that has no response: a Produce with {@code acks=0}. */
   void completeWithoutResponse();
 

@@ -1,7 +1,5 @@
 package io.quorumlog.protocol;
 
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.ApiError;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Worker;
@@ -12,6 +10,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
 
 /**
  * Runs the slow part of requests off the event loop, one at a time. A connection is not read while

@@ -383,6 +383,22 @@ class KafkaServerTest {
   }
 
   @Test
+  void chargesHandlerMemoryUntilRequestIsComplete() {
+    List<Boolean> chargeResults = new ArrayList<>();
+    handler = handler.andThen(context -> chargeResults.add(context.chargeMemory(2_500_000)));
+    Client client = new Client();
+    client.sendHeartbeats(1);
+    completeRequest(0, 0);
+    client.sendHeartbeats(1);
+    assertThat(chargeResults).containsExactly(true, true);
+
+    Client otherClient = new Client();
+    otherClient.sendHeartbeats(1);
+    assertThat(client.closed).isTrue();
+    assertThat(otherClient.closed).isFalse();
+  }
+
+  @Test
   void resumesPausedClientOnceItReads() {
     Client slow = new Client();
     slow.connection.setReadEnabled(false);

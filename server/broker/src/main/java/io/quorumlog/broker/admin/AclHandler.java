@@ -1,22 +1,21 @@
 package io.quorumlog.broker.admin;
 
-import org.apache.kafka.common.message.DescribeAclsResponseData.DescribeAclsResource;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
-import java.util.Comparator;
-import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.metadata.Acl;
 import io.quorumlog.metadata.SecurityChange;
 import io.quorumlog.metadata.SecurityImage;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.ClientAddresses;
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.protocol.RequestContext;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AccessControlEntryFilter;
 import org.apache.kafka.common.acl.AclBinding;
@@ -34,6 +33,7 @@ import org.apache.kafka.common.message.DeleteAclsResponseData;
 import org.apache.kafka.common.message.DeleteAclsResponseData.DeleteAclsFilterResult;
 import org.apache.kafka.common.message.DescribeAclsRequestData;
 import org.apache.kafka.common.message.DescribeAclsResponseData;
+import org.apache.kafka.common.message.DescribeAclsResponseData.DescribeAclsResource;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.DeleteAclsResponse;
@@ -147,7 +147,7 @@ final class AclHandler {
     Set<Acl> matchedAcls = new HashSet<>();
     AtomicInteger repeatedMatchCount = new AtomicInteger();
     AtomicLong matchedBytes = new AtomicLong();
-    int maxBytes = context.getMaxResponseBytes();
+    int maxBytes = context.getMaxResponseBytes() / 2;
     channel.forwardChanges(
         context,
         IntStream.range(0, filterResults.size()).boxed().toList(),
@@ -176,6 +176,7 @@ final class AclHandler {
                       .toList());
           return matches.stream().<SecurityChange>map(SecurityChange.RemoveAcl::new).toList();
         },
+        matchedBytes::get,
         results -> {
           for (ItemResult<Integer> result : results) {
             DeleteAclsFilterResult filterResult = filterResults.get(result.item());

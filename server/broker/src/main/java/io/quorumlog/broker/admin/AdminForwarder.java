@@ -21,6 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
@@ -135,12 +136,14 @@ final class AdminForwarder {
    *
    * @param translationFactory runs on {@code worker} with a current image. Its result's converter
    *     only looks up what it has prepared.
+   * @param preparedBytes returns the heap that the factory has filled beyond the request's own
    */
   <T, F> void prepareAndForwardItems(
       RequestContext context,
       ResponseWorker worker,
       List<T> items,
       Function<ClusterImage, Translation<T, F>> translationFactory,
+      LongSupplier preparedBytes,
       Consumer<List<ItemResult<T>>> callback) {
     long deadlineNanos = computeDeadline(DEFAULT_TIMEOUT);
     synchronize(
@@ -153,7 +156,11 @@ final class AdminForwarder {
           worker.submitTask(
               context,
               () -> translationFactory.apply(image),
-              translation -> sendItems(context, translation, deadlineNanos, callback));
+              translation -> {
+                if (context.chargeMemory(preparedBytes.getAsLong())) {
+                  sendItems(context, translation, deadlineNanos, callback);
+                }
+              });
         });
   }
 

@@ -1,16 +1,15 @@
 package io.quorumlog.broker.admin;
 
-import org.apache.kafka.common.requests.ApiError;
-import java.util.Comparator;
-import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.metadata.ClientQuota;
 import io.quorumlog.metadata.ClientQuota.Kind;
 import io.quorumlog.metadata.ClientQuota.Match;
 import io.quorumlog.metadata.SecurityChange;
 import io.quorumlog.metadata.SecurityImage;
 import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.protocol.RequestContext;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +22,7 @@ import org.apache.kafka.common.message.DescribeClientQuotasRequestData.Component
 import org.apache.kafka.common.message.DescribeClientQuotasResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.DescribeClientQuotasRequest;
 
 /**

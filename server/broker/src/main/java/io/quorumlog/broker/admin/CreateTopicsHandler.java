@@ -1,13 +1,12 @@
 package io.quorumlog.broker.admin;
 
-import java.util.stream.Stream;
-import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.KafkaUuids;
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseTables;
 import io.quorumlog.protocol.ResponseWorker;
@@ -19,6 +18,7 @@ import io.quorumlog.protocol.admin.TopicResult.CreatedTopic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -126,10 +126,7 @@ final class CreateTopicsHandler {
   }
 
   private static CreatableTopicResult convertResult(
-      String name,
-      TopicResult result,
-      Access access,
-      BrokerConfigs configs) {
+      String name, TopicResult result, Access access, BrokerConfigs configs) {
     var converted =
         new CreatableTopicResult()
             .setName(name)
@@ -148,13 +145,13 @@ final class CreateTopicsHandler {
           .setReplicationFactor((short) topic.replicationFactor());
       converted.setConfigs(
           ConfigEntry.listTopicEntries(name, topic.configOverrides(), configs).stream()
-                      .map(
-                          entry ->
-                              new CreatableTopicConfigs()
-                                  .setName(entry.getName())
-                                  .setValue(entry.getValue())
-                                  .setConfigSource(entry.getSource().id()))
-                      .toList());
+              .map(
+                  entry ->
+                      new CreatableTopicConfigs()
+                          .setName(entry.getName())
+                          .setValue(entry.getValue())
+                          .setConfigSource(entry.getSource().id()))
+              .toList());
     }
     return converted;
   }

@@ -1,14 +1,12 @@
 package io.quorumlog.broker.admin;
 
-import org.apache.kafka.common.requests.ApiError;
-import java.util.stream.Stream;
-import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.protocol.Access;
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.protocol.admin.TopicNames;
@@ -18,6 +16,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
@@ -28,6 +27,7 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfi
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsSynonym;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
 
 /**
  * Answers DescribeConfigs for topics, for this broker and its loggers, and for the defaults of all
@@ -73,7 +73,9 @@ final class DescribeConfigsHandler {
                 Collection<DescribeConfigsResource> resources = mergeResources(request.resources());
                 return createResponse(
                         resources.stream()
-                            .map(resource -> describeResource(request, resource, access, image, current)))
+                            .map(
+                                resource ->
+                                    describeResource(request, resource, access, image, current)))
                     .withFallback(error -> createErrorResponse(resources, error));
               });
         });
@@ -89,7 +91,9 @@ final class DescribeConfigsHandler {
     return createResponse(
         resources.stream()
             .map(DescribeConfigsHandler::createEmptyResult)
-            .map(result -> result.setErrorCode(error.error().code()).setErrorMessage(error.message())));
+            .map(
+                result ->
+                    result.setErrorCode(error.error().code()).setErrorMessage(error.message())));
   }
 
   private static DescribeConfigsResult createEmptyResult(DescribeConfigsResource resource) {

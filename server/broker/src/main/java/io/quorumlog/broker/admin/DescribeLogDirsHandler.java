@@ -28,6 +28,8 @@ import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDi
 
 /** Answers DescribeLogDirs for the broker's one data directory. */
 final class DescribeLogDirsHandler {
+  /** The heap of a {@link LogSize} with its id and their list elements. */
+  private static final long LOG_SIZE_HEAP_BYTES = 48;
 
   private record LogSize(PartitionId partitionId, long sizeBytes) {}
 
@@ -63,12 +65,15 @@ final class DescribeLogDirsHandler {
             request.topics() == null
                 ? image.listPartitionsOfBroker(brokerId)
                 : listRequestedPartitions(request, image),
-        partitionIds ->
+        partitionIds -> {
+          if (context.chargeMemory(LOG_SIZE_HEAP_BYTES * partitionIds.size())) {
             slices.<PartitionId>processItemsUntilFailure(
-                context::runContained,
+                slice -> context.isConnected() && context.runContained(slice),
                 partitionIds,
                 partitionId -> readSize(partitionId, sizes),
-                () -> worker.sendResponse(context, () -> createResponse(image, sizes))));
+                () -> worker.sendResponse(context, () -> createResponse(image, sizes)));
+          }
+        });
   }
 
   /** Returns the units of work. */

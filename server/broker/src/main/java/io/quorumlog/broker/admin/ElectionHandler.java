@@ -25,6 +25,9 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Answers ElectLeaders and UnregisterBroker. */
 final class ElectionHandler {
+  /** The heap of one partition's name, id and result while its election is forwarded. */
+  private static final long ELECTION_HEAP_BYTES = 100;
+
   private final MetadataView view;
   private final AdminForwarder controller;
   private final ResponseWorker worker;
@@ -55,7 +58,13 @@ final class ElectionHandler {
                   request.topicPartitions() == null
                       ? listPartitions(isPreferred, image)
                       : listNamedPartitions(request),
-              partitions -> electLeaders(partitions, isPreferred, deadlineNanos, context));
+              partitions -> {
+                // Named partitions are charged with the request's fields.
+                int unnamedCount = request.topicPartitions() == null ? partitions.size() : 0;
+                if (context.chargeMemory(ELECTION_HEAP_BYTES * unnamedCount)) {
+                  electLeaders(partitions, isPreferred, deadlineNanos, context);
+                }
+              });
         });
   }
 

@@ -1,8 +1,8 @@
 package io.quorumlog.broker.admin;
 
-import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseWorker;
 import java.util.Set;
@@ -31,21 +31,21 @@ record ListConfigResourcesHandler(
         });
   }
 
-  private static ListResponse<?> buildResponse(
-      Set<Byte> typeIds, ClusterImage image) {
+  private static ListResponse<?> buildResponse(Set<Byte> typeIds, ClusterImage image) {
     return new ListResponse<>(
-            Stream.concat(
-                    image.getBrokers().stream()
-                        .map(
-                            broker ->
-                                createResource(
-                                    ConfigResource.Type.BROKER,
-                                    Integer.toString(broker.brokerId()))),
-                    image.getTopics().stream()
-                        .map(topic -> createResource(ConfigResource.Type.TOPIC, topic.getName())))
-                .filter(resource -> typeIds.isEmpty() || typeIds.contains(resource.resourceType())),
+        Stream.concat(
+                image.getBrokers().stream()
+                    .map(
+                        broker ->
+                            createResource(
+                                ConfigResource.Type.BROKER, Integer.toString(broker.brokerId()))),
+                image.getTopics().stream()
+                    .map(topic -> createResource(ConfigResource.Type.TOPIC, topic.getName())))
+            .filter(resource -> typeIds.isEmpty() || typeIds.contains(resource.resourceType())),
         resources -> new ListConfigResourcesResponseData().setConfigResources(resources),
-        error -> ListResponse.of(new ListConfigResourcesResponseData().setErrorCode(error.error().code())));
+        error ->
+            ListResponse.of(
+                new ListConfigResourcesResponseData().setErrorCode(error.error().code())));
   }
 
   private static ListConfigResourcesResponseData.ConfigResource createResource(

@@ -1,11 +1,11 @@
 package io.quorumlog.broker.admin;
 
-import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.metadata.ScramCredential;
 import io.quorumlog.metadata.ScramMechanism;
 import io.quorumlog.metadata.SecurityChange;
 import io.quorumlog.metadata.SecurityImage;
 import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.protocol.RequestContext;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -68,7 +68,9 @@ final class ScramCredentialHandler {
     return new ListResponse<>(
         userNames.sorted().distinct().map(userName -> describeUser(userName, image)),
         results ->
-            new DescribeUserScramCredentialsResponseData().setErrorMessage(null).setResults(results),
+            new DescribeUserScramCredentialsResponseData()
+                .setErrorMessage(null)
+                .setResults(results),
         error ->
             ListResponse.of(
                 new DescribeUserScramCredentialsResponseData()

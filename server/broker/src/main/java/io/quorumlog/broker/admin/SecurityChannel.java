@@ -1,10 +1,10 @@
 package io.quorumlog.broker.admin;
 
-import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.SecurityChange;
 import io.quorumlog.metadata.SecurityImage;
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.protocol.admin.AdminRequest;
@@ -12,6 +12,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -47,11 +48,24 @@ record SecurityChannel(MetadataView view, AdminForwarder controller, ResponseWor
       List<T> items,
       BiFunction<T, SecurityImage, List<SecurityChange>> converter,
       Function<List<ItemResult<T>>, ApiMessage> responseBuilder) {
+    forwardChanges(context, items, converter, () -> 0, responseBuilder);
+  }
+
+  /**
+   * Also charges the connection for the {@code preparedBytes} that {@code converter} has filled.
+   */
+  <T> void forwardChanges(
+      RequestContext context,
+      List<T> items,
+      BiFunction<T, SecurityImage, List<SecurityChange>> converter,
+      LongSupplier preparedBytes,
+      Function<List<ItemResult<T>>, ApiMessage> responseBuilder) {
     controller.prepareAndForwardItems(
         context,
         worker,
         items,
         image -> convertItems(items, item -> converter.apply(item, image.getSecurity())),
+        preparedBytes,
         results -> worker.sendResponse(context, () -> responseBuilder.apply(results)));
   }
 

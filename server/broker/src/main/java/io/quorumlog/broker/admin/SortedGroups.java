@@ -7,7 +7,9 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Groups items with one reference of memory for each, where a map would take an entry and a list. */
+/**
+ * Groups items with one reference of memory for each, where a map would take an entry and a list.
+ */
 final class SortedGroups {
   private SortedGroups() {}
 

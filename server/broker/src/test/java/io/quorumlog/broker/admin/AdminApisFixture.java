@@ -67,6 +67,7 @@ final class AdminApisFixture {
   Runnable duringMetadataWait = () -> {};
   boolean quorumReachable = true;
   boolean isolated;
+  int maxResponseBytes = Integer.MAX_VALUE;
 
   private final Simulator simulator = new Simulator(1);
   private final MetadataLoader loader;
@@ -166,6 +167,8 @@ final class AdminApisFixture {
                 _ -> true,
                 "getApiVersion",
                 _ -> apiVersion,
+                "getMaxResponseBytes",
+                _ -> maxResponseBytes,
                 "getClientId",
                 _ -> "test",
                 "getSession",

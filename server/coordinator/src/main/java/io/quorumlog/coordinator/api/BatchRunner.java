@@ -1,6 +1,5 @@
 package io.quorumlog.coordinator.api;
 
-import org.apache.kafka.common.protocol.Message;
 import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseWorker;
@@ -11,13 +10,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Message;
 
 /**
  * Serves requests that name many groups: in slices of the event loop, with the response on a
  * worker.
  */
 public record BatchRunner(SliceScheduler slices, ResponseWorker worker) {
+  /** An estimate of the heap that one unit of work adds to a group's description. */
+  private static final long UNIT_HEAP_BYTES = 48;
 
   /** Starts the work for one input, and returns its units of {@link SliceScheduler}. */
   @FunctionalInterface
@@ -62,7 +65,28 @@ public record BatchRunner(SliceScheduler slices, ResponseWorker worker) {
         context,
         groupIds.size(),
         () -> groupIds.stream().distinct().toList(),
-        distinctIds -> runListBatch(context, distinctIds, operation, results -> new ListResponse<>(results.stream(), envelopeBuilder)));
+        distinctIds ->
+            runListBatch(
+                context,
+                distinctIds,
+                operation,
+                results -> new ListResponse<>(results.stream(), envelopeBuilder)));
+  }
+
+  /** Returns an operation that charges each description, and ends when the connection closes. */
+  static <R> Operation<String, R> createDescriptionOperation(
+      RequestContext context, Function<String, R> describer, ToIntFunction<R> unitCounter) {
+    return (groupId, callback) -> {
+      if (!context.isConnected()) {
+        return 0;
+      }
+      R description = describer.apply(groupId);
+      int unitCount = unitCounter.applyAsInt(description);
+      if (context.chargeMemory(UNIT_HEAP_BYTES * unitCount)) {
+        callback.accept(description);
+      }
+      return unitCount;
+    };
   }
 
   /** Like {@link SliceScheduler#runSlices}. A failure ends the task, and closes the connection. */

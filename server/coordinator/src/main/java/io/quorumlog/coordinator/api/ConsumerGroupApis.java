@@ -145,11 +145,10 @@ public final class ConsumerGroupApis {
     batches.<DescribedGroup>runForGroups(
         context,
         request.groupIds(),
-        (groupId, callback) -> {
-          DescribedGroup group = describeGroupIfAllowed(groupId, request, context.getAccess());
-          callback.accept(group);
-          return group.members().stream().mapToInt(ConsumerGroupApis::countEntries).sum();
-        },
+        BatchRunner.createDescriptionOperation(
+            context,
+            groupId -> describeGroupIfAllowed(groupId, request, context.getAccess()),
+            group -> group.members().stream().mapToInt(ConsumerGroupApis::countEntries).sum()),
         groups -> new ConsumerGroupDescribeResponseData().setGroups(groups));
   }
 

@@ -1,11 +1,11 @@
 package io.quorumlog.coordinator.api;
 
-import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.coordinator.classic.ClassicGroup;
 import io.quorumlog.coordinator.group.GroupSummary;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.protocol.Access;
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.runtime.SliceScheduler;
 import java.util.ArrayList;
@@ -36,6 +36,9 @@ public final class GroupDescriptionApis {
   /** Copying this many bytes is one unit of {@link SliceScheduler}. */
   private static final int BYTES_PER_ENTRY = 500;
 
+  /** The heap of a {@link GroupSummary} and its list element. */
+  private static final long SUMMARY_HEAP_BYTES = 32;
+
   private final GroupRouter router;
   private final BatchRunner batches;
 
@@ -48,11 +51,10 @@ public final class GroupDescriptionApis {
     batches.<DescribedGroup>runForGroups(
         context,
         request.groups(),
-        (groupId, callback) -> {
-          DescribedGroup group = describeGroupIfAllowed(groupId, request, context);
-          callback.accept(group);
-          return group.members().stream().mapToInt(GroupDescriptionApis::countEntries).sum();
-        },
+        BatchRunner.createDescriptionOperation(
+            context,
+            groupId -> describeGroupIfAllowed(groupId, request, context),
+            group -> group.members().stream().mapToInt(GroupDescriptionApis::countEntries).sum()),
         groups -> new DescribeGroupsResponseData().setGroups(groups));
   }
 
@@ -74,7 +76,11 @@ public final class GroupDescriptionApis {
               context.sendResponse(createLoadingResponse());
               return true;
             }
+            int previousCount = groups.size();
             groups.addAll(shard.listGroups());
+            if (!context.chargeMemory(SUMMARY_HEAP_BYTES * (groups.size() - previousCount))) {
+              return true;
+            }
           }
           if (remainingShards.hasNext()) {
             context.suspendReading();
@@ -101,19 +107,19 @@ public final class GroupDescriptionApis {
     Predicate<String> stateFilter = createFilter(request.statesFilter());
     Predicate<String> typeFilter = createFilter(request.typesFilter());
     return new ListResponse<>(
-            groups.stream()
-                .filter(
-                    group ->
-                        (listsAllGroups || access.isVisible(ResourceType.GROUP, group.groupId()))
-                            && stateFilter.test(group.stateName())
-                            && typeFilter.test(group.groupType().getWireName()))
-                .map(
-                    group ->
-                        new ListedGroup()
-                            .setGroupId(group.groupId())
-                            .setProtocolType(group.protocolType())
-                            .setGroupState(group.stateName())
-                            .setGroupType(group.groupType().getWireName())),
+        groups.stream()
+            .filter(
+                group ->
+                    (listsAllGroups || access.isVisible(ResourceType.GROUP, group.groupId()))
+                        && stateFilter.test(group.stateName())
+                        && typeFilter.test(group.groupType().getWireName()))
+            .map(
+                group ->
+                    new ListedGroup()
+                        .setGroupId(group.groupId())
+                        .setProtocolType(group.protocolType())
+                        .setGroupState(group.stateName())
+                        .setGroupType(group.groupType().getWireName())),
         entries -> new ListGroupsResponseData().setGroups(entries),
         error -> ListResponse.of(new ListGroupsResponseData().setErrorCode(error.error().code())));
   }

@@ -1,12 +1,12 @@
 package io.quorumlog.coordinator.api;
 
-import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.coordinator.partition.CommittedGroups;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.coordinator.state.TopicOffsets;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.protocol.Access;
+import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.protocol.RequestContext;
 import java.util.List;
 import java.util.Map;
