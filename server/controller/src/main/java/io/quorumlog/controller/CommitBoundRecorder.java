@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Records the high watermark of each leader whose ISR has fallen below its minimum. Nothing commits
  * from then on, so an ELR member that reaches this bound is complete, even after a power loss and
- * without that leader. A leader is asked once: without its answer, an election waits for it.
+ * without that leader. Each active controller asks a leader once: without its answer, an election
+ * waits for it.
  */
 final class CommitBoundRecorder {
   private final ControllerContext context;
@@ -32,20 +33,30 @@ final class CommitBoundRecorder {
   CommitBoundRecorder(ControllerContext context, DecisionPipeline pipeline) {
     this.context = context;
     this.pipeline = pipeline;
+    probeLeaders(context.committed().getImage(), context.tracker().getLedPartitionsWithElr());
   }
 
   /** Follows the committed image. */
   void handleDelta(MetadataDelta delta) {
     ClusterImage image = delta.image();
+    Set<PartitionId> partitionIds = listAffectedPartitions(delta);
+    partitionIds.retainAll(context.tracker().getLedPartitionsWithElr());
+    // The high watermark of a new leader is not current, so it bounds nothing.
+    partitionIds.removeIf(
+        partitionId ->
+            !hadLeaderEpoch(
+                delta.previousImage().getPartition(partitionId),
+                Objects.requireNonNull(image.getPartition(partitionId)).leaderEpoch()));
+    probeLeaders(image, partitionIds);
+  }
+
+  /** Each of {@code candidateIds} must have a leader and an ELR in {@code image}. */
+  private void probeLeaders(ClusterImage image, Set<PartitionId> candidateIds) {
     Map<Integer, List<PartitionId>> partitionsByLeaderId = new TreeMap<>();
-    for (PartitionId partitionId : listAffectedPartitions(delta)) {
+    for (PartitionId partitionId : candidateIds) {
       TopicImage topic = Objects.requireNonNull(image.getTopic(partitionId.topicId()));
       PartitionState state = topic.getPartition(partitionId.partitionIndex());
-      // The high watermark of a new leader is not current, so it bounds nothing.
-      if (state.elrMask() != 0
-          && state.leaderId() != PartitionState.NO_LEADER
-          && Integer.bitCount(state.isrMask()) < topic.getConfig().getEffectiveMinIsr(state)
-          && hadLeaderEpoch(delta.previousImage().getPartition(partitionId), state.leaderEpoch())
+      if (Integer.bitCount(state.isrMask()) < topic.getConfig().getEffectiveMinIsr(state)
           && image.getRecoveryStates().getState(partitionId).commitBound() == null) {
         partitionsByLeaderId
             .computeIfAbsent(state.leaderId(), _ -> new ArrayList<>())

@@ -87,6 +87,21 @@ class RecoveryProgressTest {
   }
 
   @Test
+  void recordsCommitBoundAfterControllerFailover() {
+    SimulatedMachine controller = scenario.waitForActiveController().getMachine();
+    recovery.losePower(2, 3);
+    scenario.cluster.waitUntil("the ISR has shrunk", () -> scenario.getState().isrMask() == 0b001);
+    controller.crash();
+    assertThat(recovery.findCommitBound()).isNull();
+    scenario.runForMillis(5000);
+    recovery.losePower(1);
+
+    scenario.startBrokers(2);
+
+    assertThat(scenario.waitForLeaderOtherThan(1)).isEqualTo(2);
+  }
+
+  @Test
   void recordsCommitBoundAgainAfterMinIsrIsLowered() {
     recovery.configureTopic("min.insync.replicas", "3");
     recovery.losePower(2, 3);
