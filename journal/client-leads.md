@@ -17,4 +17,4 @@ Not settled:
 
 - Members got `onPartitionsLost` three times in 30 rounds of protocol changes. That test was not kept, and the case was not run again.
 - A Java 2.8.2 producer with `delivery.timeout.ms=1200` stored records twice in one fault run (22 violations, of which the 10 printed were duplicates), and 4.4.0 did not. No record of that
-  partition was refused at that time. The suspected cause is that this version raises its epoch when an error arrives for a batch that has already expired. It was not traced.
+  partition was refused at that time. The suspected cause is that this version raises its epoch when an error arrives for a batch that has already expired ([KAFKA-14397](https://github.com/apache/kafka/pull/12922)). It was not traced.

@@ -1,20 +1,21 @@
 package io.quorumlog.controller;
 
 import io.quorumlog.common.LogThrottle;
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.controller.liveness.BrokerContact;
 import io.quorumlog.controller.liveness.LivenessMonitor;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.runtime.EventLoop;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,11 +24,14 @@ import org.slf4j.LoggerFactory;
  * requests name their topics, so a broker that lags would take a record or an offset commit for the
  * new topic as one for the old topic, acknowledge it, and delete it.
  *
- * <p>Those brokers must also have applied all fencings, so that none still follows a fenced leader.
- * Standbys keep the same reservations.
+ * <p>Those brokers must also have applied all fencings and coordinator changes, so that none still
+ * follows a deposed leader. Standbys keep the same reservations, but a snapshot has none.
  */
 final class DeletedTopicNames {
   private static final Logger LOG = LoggerFactory.getLogger(DeletedTopicNames.class);
+
+  /** A healthy broker reports a deletion long before this many checks. */
+  private static final int WARNING_CHECK_COUNT = 10;
 
   private final EventLoop loop;
   private final MetadataView committed;
@@ -37,17 +41,13 @@ final class DeletedTopicNames {
   /** The end offset of the entry that deleted each reserved name. */
   private final Map<String, Long> endOffsetsByName = new HashMap<>();
 
-  private long brokerChangeEndOffset;
+  /** The end offset of the last entry that changed a broker or a coordinator. */
+  private long roleChangeEndOffset;
 
-  /**
-   * A snapshot does not list deleted names, so all names are reserved until the live brokers have
-   * reached its end offset. It is 0 from then on.
-   */
-  private long snapshotEndOffset;
+  /** The broker with the oldest metadata at the last check. */
+  private int laggingBrokerId;
 
-  /** The unfenced brokers that were not alive at the last check. */
-  private List<Integer> silentBrokerIds = List.of();
-
+  private int checksWithoutReleaseCount;
   private boolean checkScheduled;
 
   DeletedTopicNames(EventLoop loop, MetadataView committed, LivenessMonitor liveness) {
@@ -63,11 +63,8 @@ final class DeletedTopicNames {
     for (UUID topicId : delta.deletedTopicIds()) {
       endOffsetsByName.put(Objects.requireNonNull(previous.getTopic(topicId)).getName(), endOffset);
     }
-    if (!delta.changedBrokerIds().isEmpty()) {
-      brokerChangeEndOffset = endOffset;
-    }
-    if (endOffset > previous.getEndOffset() + 1) {
-      snapshotEndOffset = endOffset;
+    if (!delta.changedBrokerIds().isEmpty() || changesCoordinator(delta)) {
+      roleChangeEndOffset = endOffset;
     }
     scheduleCheck();
   }
@@ -79,13 +76,12 @@ final class DeletedTopicNames {
     }
     for (AdminRequest.TopicCreation topic : creation.topics()) {
       if (pendingImage.getTopic(topic.name()) == null && isReserved(topic.name())) {
-        if (endOffsetsByName.containsKey(topic.name())
-            && !silentBrokerIds.isEmpty()
+        if (checksWithoutReleaseCount >= WARNING_CHECK_COUNT
             && logThrottle.tryAcquire(loop.getNanos())) {
           LOG.warn(
-              "The creation of topic {} waits until the silent brokers {} return or are fenced, because they may still serve a deleted topic of that name",
+              "The creation of topic {} waits until broker {} reports current metadata or is fenced, because it may still serve a deleted topic of that name",
               topic.name(),
-              silentBrokerIds);
+              laggingBrokerId);
         }
         return true;
       }
@@ -94,13 +90,22 @@ final class DeletedTopicNames {
   }
 
   private boolean isReserved(String name) {
-    return snapshotEndOffset > 0
-        || endOffsetsByName.containsKey(name)
-        || committed.getImage().getTopic(name) != null;
+    return endOffsetsByName.containsKey(name) || committed.getImage().getTopic(name) != null;
+  }
+
+  private static boolean changesCoordinator(MetadataDelta delta) {
+    TopicImage previous = delta.previousImage().getTopic(TopicImage.OFFSETS_TOPIC_NAME);
+    TopicImage current = delta.image().getTopic(TopicImage.OFFSETS_TOPIC_NAME);
+    return previous != null
+        && current != null
+        && delta.changedPartitions().stream()
+            .filter(partitionId -> partitionId.topicId().equals(previous.getId()))
+            .mapToInt(PartitionId::partitionIndex)
+            .anyMatch(index -> previous.getLeaderId(index) != current.getLeaderId(index));
   }
 
   private void scheduleCheck() {
-    if (!checkScheduled && (snapshotEndOffset > 0 || !endOffsetsByName.isEmpty())) {
+    if (!checkScheduled && !endOffsetsByName.isEmpty()) {
       checkScheduled = true;
       loop.schedule(
           MaintenanceTasks.INTERVAL_NANOS, () -> liveness.collectContacts(this::releaseNames));
@@ -109,27 +114,30 @@ final class DeletedTopicNames {
 
   private void releaseNames(Map<Integer, BrokerContact> contacts) {
     long minAppliedOffset = Long.MAX_VALUE;
-    long minLiveAppliedOffset = Long.MAX_VALUE;
-    List<Integer> silentIds = new ArrayList<>();
     for (BrokerRegistration broker : committed.getImage().getBrokers()) {
-      if (broker.state() != BrokerRegistration.State.FENCED) {
-        BrokerContact contact = contacts.get(broker.brokerId());
-        long appliedOffset = contact == null ? 0 : contact.heartbeat().appliedOffset();
-        minAppliedOffset = Math.min(minAppliedOffset, appliedOffset);
-        if (contact != null && contact.isAlive()) {
-          minLiveAppliedOffset = Math.min(minLiveAppliedOffset, appliedOffset);
-        } else {
-          silentIds.add(broker.brokerId());
-        }
+      BrokerContact contact = contacts.get(broker.brokerId());
+      long appliedOffset = contact == null ? 0 : contact.heartbeat().appliedOffset();
+      if (appliedOffset < minAppliedOffset && mayAcknowledgeWrites(broker)) {
+        minAppliedOffset = appliedOffset;
+        laggingBrokerId = broker.brokerId();
       }
     }
-    if (minLiveAppliedOffset >= snapshotEndOffset) {
-      snapshotEndOffset = 0;
-    }
-    long releasedEndOffset = minAppliedOffset >= brokerChangeEndOffset ? minAppliedOffset : 0;
-    endOffsetsByName.values().removeIf(endOffset -> endOffset <= releasedEndOffset);
-    silentBrokerIds = endOffsetsByName.isEmpty() ? List.of() : silentIds;
+    long releasedEndOffset = minAppliedOffset >= roleChangeEndOffset ? minAppliedOffset : 0;
+    boolean hasReleased =
+        endOffsetsByName.values().removeIf(endOffset -> endOffset <= releasedEndOffset);
+    checksWithoutReleaseCount = hasReleased ? 0 : checksWithoutReleaseCount + 1;
     checkScheduled = false;
     scheduleCheck();
+  }
+
+  /** A full broker may stop applying metadata for long, but it refuses producers meanwhile. */
+  private boolean mayAcknowledgeWrites(BrokerRegistration broker) {
+    ClusterImage image = committed.getImage();
+    TopicImage offsetsTopic = image.getTopic(TopicImage.OFFSETS_TOPIC_NAME);
+    return broker.state() != BrokerRegistration.State.FENCED
+        && (!image.getFullBrokerIds().contains(broker.brokerId())
+            || (offsetsTopic != null
+                && IntStream.range(0, offsetsTopic.getPartitionCount())
+                    .anyMatch(index -> offsetsTopic.getLeaderId(index) == broker.brokerId())));
   }
 }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.runtime.Service;
 import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.OffsetRequests;
 import io.quorumlog.simulation.client.Outcome;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -21,6 +23,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A topic is deleted and created again while a broker receives no metadata. */
 class TopicRecreationTest {
   private static final String GROUP_ID = "group";
+  private static final long RESERVE_BYTES = 64 << 20;
+  private static final int SNAPSHOT_ENTRY_COUNT = 20;
   private static final int MAX_CREATION_ATTEMPT_COUNT = 10;
 
   private Scenario scenario;
@@ -82,6 +86,39 @@ class TopicRecreationTest {
   }
 
   @Test
+  void createsTopicWhileAFullBrokerAppliesNoMetadata() {
+    var disk = scenario.getDisk(coordinatorId);
+    disk.setCapacityBytes(
+        disk.listPaths().stream().mapToLong(disk::getSizeBytes).sum() + RESERVE_BYTES * 9 / 10);
+    scenario.runForMillis(1500);
+    // A write makes the broker check its free space.
+    commitOffset(43);
+    scenario.runForMillis(10_000);
+    stopMetadata(coordinatorId);
+    deleteTopic();
+
+    assertThat(createTopic("orders")).isEqualTo(Errors.NONE);
+    assertLagsUnfenced(coordinatorId);
+    assertThat(commitOffset(50).isSuccess()).isFalse();
+  }
+
+  @Test
+  void createsUnusedNameAfterControllerRestartsWhileABrokerAppliesNoMetadata() {
+    stopMetadata(coordinatorId);
+    for (int index = 0; index < 2 * SNAPSHOT_ENTRY_COUNT; index++) {
+      assertThat(createTopic("filler-" + index)).isEqualTo(Errors.NONE);
+    }
+    for (var controller : scenario.cluster.getControllers()) {
+      controller.getMachine().crash();
+      scenario.startNode(controller);
+      scenario.runForMillis(2000);
+    }
+
+    assertThat(createTopic("unused")).isEqualTo(Errors.NONE);
+    assertLagsUnfenced(coordinatorId);
+  }
+
+  @Test
   @ExpectedToFail("the coordinator observes the same as in an outage of all other nodes")
   void keepsAcknowledgedCommitWhenNoReachableNodeKnowsTheFencing() {
     startCluster(1);
@@ -99,6 +136,8 @@ class TopicRecreationTest {
     scenario =
         new Scenario(
             Scenario.createBuilder()
+                .setting("log.disk.min.free.bytes", RESERVE_BYTES)
+                .setting("metadata.log.max.entries.between.snapshots", SNAPSHOT_ENTRY_COUNT)
                 .setting("offsets.topic.replication.factor", offsetsReplicaCount));
     // The checkers identify a topic by its name.
     scenario.cluster.stopCheckingHistory();
@@ -132,6 +171,25 @@ class TopicRecreationTest {
     var requests = new OffsetRequests(scenario.client, brokerId);
     return scenario.callClient(
         callback -> requests.readCommittedOffset(GROUP_ID, scenario.partition, callback));
+  }
+
+  private void stopMetadata(int brokerId) {
+    for (var controller : scenario.getControllerMachines()) {
+      controller.addCheck(
+          () ->
+              scenario.network.delayService(
+                  controller,
+                  scenario.getMachine(brokerId),
+                  Service.METADATA_FETCH,
+                  Duration.ofHours(1)));
+    }
+    scenario.runForMillis(500);
+  }
+
+  private void assertLagsUnfenced(int brokerId) {
+    assertThat(scenario.cluster.isFenced(brokerId)).isFalse();
+    assertThat(scenario.cluster.getBroker(brokerId).getImage().getEndOffset())
+        .isLessThan(scenario.cluster.getImage().getEndOffset() - 1);
   }
 
   private void cutFromControllers(int brokerId) {
