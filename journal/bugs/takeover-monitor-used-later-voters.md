@@ -8,6 +8,7 @@
 After the split the entry reached every log, and `TakeoverMonitor` judged the past second by that set of seven.
 
 **Fix.** The monitor judges a second by every set that a log has named in it. The product is unchanged: three of six voters must not elect.
+It also counts the witnesses that an uncommitted entry replaces: seed 370 had lost two of those three, and a bare majority needs both sets.
 
 **Cost.** None.
 

@@ -42,6 +42,12 @@ final class TakeoverMonitor {
   /** When each set was last the newest of a log while no controller was active. */
   private final Map<Members, Long> lastSeenNanos = new HashMap<>();
 
+  /** The set before the last change of the witnesses, which a quorum needs until that commits. */
+  private Members replacedMembers = new Members(List.of(), List.of());
+
+  /** At most the offset of that change, or -1. */
+  private long replacementOffset = -1;
+
   private long lastServedNanos;
   private boolean isStopped;
 
@@ -66,6 +72,12 @@ final class TakeoverMonitor {
   private void handleEvent(String eventName) {
     if (eventName.equals("raft.log_damaged")) {
       damagedNodes.add(getCurrentNode());
+    } else if (eventName.equals("raft.witness_set_appended")) {
+      ClusterNode leader = getCurrentNode();
+      DurableMetadataLog log =
+          leader.readMetadataLog().withSnapshotVoters(leader.getMachine().getDisk());
+      replacedMembers = new Members(log.voterIds(), log.witnessIds());
+      replacementOffset = log.voterIds().isEmpty() ? -1 : log.getEndOffset();
     } else if (eventName.equals("raft.voter_verified")
         || eventName.equals("raft.observer_caught_up")) {
       ClusterNode node = getCurrentNode();
@@ -90,6 +102,9 @@ final class TakeoverMonitor {
         .anyMatch(node -> node.isActiveController() && !node.getMachine().isPaused())) {
       lastServedNanos = simulator.getNanos();
     } else {
+      if (cluster.getImage().getEndOffset() <= replacementOffset) {
+        lastSeenNanos.put(replacedMembers, simulator.getNanos());
+      }
       for (DurableMetadataLog log : cluster.listVoterLogs()) {
         lastSeenNanos.put(new Members(log.voterIds(), log.witnessIds()), simulator.getNanos());
       }

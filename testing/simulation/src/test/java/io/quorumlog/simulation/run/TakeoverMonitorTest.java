@@ -56,6 +56,30 @@ class TakeoverMonitorTest {
     assertThat(cluster.getVoters()).hasSize(5);
   }
 
+  /** Two of the four committed witnesses run, but two of the three that replace them. */
+  @Test
+  void requiresNoElectionFromBareMajorityWithoutMostCommittedWitnesses() {
+    SimulatedCluster cluster = SimulatedCluster.builder().voterCount(3).brokerCount(4).build();
+    Simulator simulator = cluster.getSimulator();
+    simulator.runFor(Duration.ofSeconds(5));
+    List<SimulatedMachine> voters = listVotersActiveFirst(cluster);
+    new TakeoverMonitor(cluster, _ -> false).start();
+    long changeCount = simulator.getEventCount("raft.witness_set_appended");
+    voters.getLast().crash();
+    voters.getLast().getDisk().wipe();
+    cluster.getBroker(4).getMachine().crash();
+    cluster.waitUntil(
+        "the change is appended",
+        () -> simulator.getEventCount("raft.witness_set_appended") > changeCount);
+    cluster.getBrokers().subList(0, 3).forEach(node -> node.getMachine().crash());
+    simulator.runFor(Duration.ofSeconds(2));
+
+    cluster.getBrokers().subList(0, 2).forEach(ClusterNode::start);
+    simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.getControllers()).noneMatch(ClusterNode::isActiveController);
+  }
+
   private static List<SimulatedMachine> listVotersActiveFirst(SimulatedCluster cluster) {
     return cluster.getVoters().stream()
         .sorted(Comparator.comparing(node -> !node.isActiveController()))
