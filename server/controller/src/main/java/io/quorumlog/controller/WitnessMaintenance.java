@@ -31,7 +31,9 @@ final class WitnessMaintenance {
    * A fencing waits for the next round, which keeps this work out of the failover.
    */
   void handleDelta(MetadataDelta delta) {
-    isUpdateDue |= !delta.changedBrokerIds().isEmpty();
+    isUpdateDue |=
+        !delta.changedBrokerIds().isEmpty()
+            || !delta.image().getFullBrokerIds().equals(delta.previousImage().getFullBrokerIds());
     if (delta.changedBrokerIds().stream()
         .map(delta.image()::getBroker)
         .anyMatch(broker -> broker != null && broker.state() == BrokerRegistration.State.ACTIVE)) {
@@ -70,13 +72,25 @@ final class WitnessMaintenance {
         }
       }
     }
-    List<Integer> witnessIds =
-        WitnessSelector.selectWitnesses(
-            image.getBrokers(), quorum.witnessIds(), liveIds, quorum.findMajorityRack());
+    // A vote needs disk space, but a broker that is only nearly full is better than a stopped one.
+    Set<Integer> writableIds = new HashSet<>(liveIds);
+    writableIds.removeAll(image.getFullBrokerIds());
+    List<Integer> witnessIds = selectWitnesses(quorum, writableIds);
+    if (!WitnessSelector.hasLiveMajority(witnessIds, writableIds)) {
+      witnessIds = selectWitnesses(quorum, liveIds);
+    }
     if (!witnessIds.equals(quorum.witnessIds())) {
       // The voter ignores the change while another one is pending, so the next round checks it.
       isUpdateDue = true;
       context.voter().changeWitnesses(pipeline.getLeaderEpoch(), witnessIds);
     }
+  }
+
+  private List<Integer> selectWitnesses(QuorumDescription quorum, Set<Integer> liveIds) {
+    return WitnessSelector.selectWitnesses(
+        context.committed().getImage().getBrokers(),
+        quorum.witnessIds(),
+        liveIds,
+        quorum.findMajorityRack());
   }
 }

@@ -76,9 +76,11 @@ public final class WitnessSelector {
     List<Integer> witnessIds =
         new WitnessSelector(brokers, currentIds, liveIds, voterMajorityRack)
             .selectLargestSet().stream().map(BrokerRegistration::brokerId).sorted().toList();
-    return 2 * witnessIds.stream().filter(liveIds::contains).count() > witnessIds.size()
-        ? witnessIds
-        : currentIds;
+    return hasLiveMajority(witnessIds, liveIds) ? witnessIds : currentIds;
+  }
+
+  public static boolean hasLiveMajority(List<Integer> witnessIds, Set<Integer> liveIds) {
+    return 2 * witnessIds.stream().filter(liveIds::contains).count() > witnessIds.size();
   }
 
   /**
@@ -96,11 +98,15 @@ public final class WitnessSelector {
           && selected.stream().allMatch(broker -> liveIds.contains(broker.brokerId()))) {
         return selected;
       }
-      if (largest.isEmpty()) {
+      if (largest.isEmpty() || (!isMostlyLive(largest) && isMostlyLive(selected))) {
         largest = selected;
       }
     }
     return largest.isEmpty() ? candidates : largest;
+  }
+
+  private boolean isMostlyLive(List<BrokerRegistration> brokers) {
+    return hasLiveMajority(brokers.stream().map(BrokerRegistration::brokerId).toList(), liveIds);
   }
 
   private List<BrokerRegistration> selectUpTo(int size) {

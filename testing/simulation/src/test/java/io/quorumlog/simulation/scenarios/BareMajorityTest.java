@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bare majority of controllers, of which some have restarted, serves while one rack is down. */
 class BareMajorityTest {
@@ -80,6 +81,42 @@ class BareMajorityTest {
     scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
 
     scenario.cluster.getTopology().racks().getFirst().forEach(scenario::startNode);
+
+    waitForElection(scenario);
+  }
+
+  @Test
+  void electsControllerWhileDisksOfHalfOfBrokersAreFull() {
+    failActiveControllerBesideFullDisks(3, 4);
+  }
+
+  @Test
+  @ExpectedToFail("a vote needs disk space, and too few brokers have any to replace the witnesses")
+  void electsControllerWhileDisksOfMostBrokersAreFull() {
+    failActiveControllerBesideFullDisks(2, 3, 4);
+  }
+
+  private static void failActiveControllerBesideFullDisks(int... brokerIds) {
+    var scenario =
+        new Scenario(
+            Scenario.createBuilder()
+                .voterCount(3)
+                .brokerCount(4)
+                .setting("log.disk.min.free.bytes", 64 << 20));
+    for (int brokerId : brokerIds) {
+      scenario.getDisk(brokerId).setCapacityBytes(48 << 20);
+    }
+    // A broker measures its disk after a write.
+    scenario.runForMillis(1500);
+    scenario.cluster.createPartition("payments", List.of(1, 2, 3, 4));
+    scenario.runForMillis(3000);
+    for (int brokerId : brokerIds) {
+      scenario.getDisk(brokerId).setFull(true);
+    }
+    scenario.runForMillis(3000);
+    assertThat(scenario.cluster.getImage().getFullBrokerIds()).hasSize(brokerIds.length);
+
+    scenario.waitForActiveController().getMachine().crash();
 
     waitForElection(scenario);
   }
