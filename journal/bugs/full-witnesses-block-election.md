@@ -13,4 +13,4 @@ which was not attempted.
 
 **Cost.** One metadata entry when a witness's disk fills or is freed.
 
-**Test.** `BareMajorityTest.electsControllerWhileDisksOfHalfOfBrokersAreFull`. The open case is marked as expected to fail beside it.
+**Test.** `BareMajorityTest.electsControllerWhileDisksOfHalfOfBrokersAreFull`. The open cases are marked as expected to fail beside it.

@@ -96,13 +96,28 @@ class BareMajorityTest {
     failActiveControllerBesideFullDisks(2, 3, 4);
   }
 
+  @Test
+  @ExpectedToFail("a broker measures its disk only after it has stored records")
+  void electsControllerWhileDisksOfIdleBrokersAreFull() {
+    Scenario scenario = createScenarioWithDiskReserve();
+    List.of(3, 4).forEach(brokerId -> scenario.getDisk(brokerId).setFull(true));
+    scenario.runForMillis(12_000);
+
+    scenario.waitForActiveController().getMachine().crash();
+
+    waitForElection(scenario);
+  }
+
+  private static Scenario createScenarioWithDiskReserve() {
+    return new Scenario(
+        Scenario.createBuilder()
+            .voterCount(3)
+            .brokerCount(4)
+            .setting("log.disk.min.free.bytes", 64 << 20));
+  }
+
   private static void failActiveControllerBesideFullDisks(int... brokerIds) {
-    var scenario =
-        new Scenario(
-            Scenario.createBuilder()
-                .voterCount(3)
-                .brokerCount(4)
-                .setting("log.disk.min.free.bytes", 64 << 20));
+    Scenario scenario = createScenarioWithDiskReserve();
     for (int brokerId : brokerIds) {
       scenario.getDisk(brokerId).setCapacityBytes(48 << 20);
     }
