@@ -20,9 +20,12 @@ public interface AdminOperations {
    */
   Decision<byte[]> decideRequest(ClusterImage image, ReplicaAnswers answers, byte[] request);
 
+  /** Returns the records that create the initial user if it is due, or none. */
+  List<MetadataRecord> planInitialUser(ClusterImage image);
+
   /**
-   * Returns the records that create the initial user and the offsets topic if they are due, or
-   * none. Called periodically.
+   * Returns the records that store the topic defaults and create the offsets topic if they are due,
+   * or none. Called periodically.
    */
   List<MetadataRecord> planInternalTopics(ClusterImage image);
 

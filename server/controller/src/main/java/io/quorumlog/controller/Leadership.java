@@ -69,6 +69,8 @@ final class Leadership {
             context.config().adminQueueSize());
     pipeline.appendRecords(
         FeatureUpgrades.planInitialLevel(pipeline.getImage(), context.config().supportedLevels()));
+    // No broker may become active, and refuse that user, before it exists.
+    pipeline.appendRecords(context.adminOperations().planInitialUser(pipeline.getImage()));
     pipeline.appendRecords(
         EpochSkips.planTakeoverSkip(pipeline.getImage(), context.loop().getWallClockMillis()));
     new RelocationCheck(context, pipeline).startChecks();

@@ -33,6 +33,10 @@ final class ControlPlane {
   final Simulator simulator;
   final List<SimulatedMachine> controllerMachines = new ArrayList<>();
   final List<ScriptedBroker> brokers = new ArrayList<>();
+
+  /** The image in which the last broker became active. */
+  final ClusterImage startupImage;
+
   private final Map<Integer, ControllerNode> controllersByIndex = new TreeMap<>();
   private final Settings settings;
   private ClusterImage latestImage = ClusterImages.createEmpty();
@@ -64,6 +68,7 @@ final class ControlPlane {
     simulator.waitUntil(
         "all brokers are active",
         () -> brokers.stream().allMatch(broker -> hasState(broker.id, State.ACTIVE)));
+    startupImage = getImage();
     runForMillis(3500);
   }
 

@@ -11,6 +11,7 @@ import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +34,13 @@ class RegistrationTest {
 
     assertThat(cluster.getPartition(partitionId).leaderId()).isIn(2, 3);
     assertThat(cluster.getRegistration(1).rolledBack()).isFalse();
+  }
+
+  @Test
+  void activatesNoBrokerBeforeTheInitialUserExists() {
+    var cluster = new ControlPlane(1, 3, 1, Map.of("sasl.initial.user.password", "password"));
+
+    assertThat(cluster.startupImage.getSecurity().hasHadCredentials()).isTrue();
   }
 
   @Test

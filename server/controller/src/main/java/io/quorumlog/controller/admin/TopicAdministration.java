@@ -150,10 +150,13 @@ public final class TopicAdministration implements AdminOperations {
   }
 
   @Override
+  public List<MetadataRecord> planInitialUser(ClusterImage image) {
+    return security.planInitialUser(image.getSecurity(), random);
+  }
+
+  @Override
   public List<MetadataRecord> planInternalTopics(ClusterImage image) {
-    List<MetadataRecord> records =
-        new ArrayList<>(security.planInitialUser(image.getSecurity(), random));
-    records.addAll(configuredDefaults.planUpdate(image));
+    List<MetadataRecord> records = new ArrayList<>(configuredDefaults.planUpdate(image));
     records.addAll(offsetsTopic.planCreation(image, placer, random));
     return records;
   }
