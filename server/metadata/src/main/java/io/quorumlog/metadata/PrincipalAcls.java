@@ -28,11 +28,16 @@ public final class PrincipalAcls {
 
   private final String principal;
   private final List<Acl> acls;
+  private final long nameCharacterCount;
   private final List<NameGroup> groups = new ArrayList<>();
 
   PrincipalAcls(String principal, java.util.SortedSet<Acl> sortedAcls) {
     this.principal = principal;
     acls = List.copyOf(sortedAcls);
+    nameCharacterCount =
+        acls.stream()
+            .mapToLong(acl -> acl.principal().length() + acl.resourceName().length())
+            .sum();
     for (int startIndex = 0, endIndex = 0; startIndex < acls.size(); startIndex = endIndex) {
       Acl first = acls.get(startIndex);
       while (endIndex < acls.size()
@@ -57,6 +62,10 @@ public final class PrincipalAcls {
   /** Returns the ACLs in their natural order. */
   public List<Acl> getAcls() {
     return acls;
+  }
+
+  long getNameCharacterCount() {
+    return nameCharacterCount;
   }
 
   public boolean containsAcl(Acl acl) {

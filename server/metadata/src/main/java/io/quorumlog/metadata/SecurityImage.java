@@ -89,6 +89,15 @@ public final class SecurityImage {
     return credentials.size() + aclCount + quotas.size();
   }
 
+  /** Returns the total length of each entry's user name, client id and resource name. */
+  public long countNameCharacters() {
+    return credentials.stream().mapToLong(credential -> credential.userName().length()).sum()
+        + acls.stream().mapToLong(PrincipalAcls::getNameCharacterCount).sum()
+        + quotas.stream()
+            .mapToLong(quota -> quota.key().userName().length() + quota.key().clientId().length())
+            .sum();
+  }
+
   /** Costs O(changes), plus the sorting of the ACLs of each principal whose ACLs change. */
   public SecurityImage applyChanges(List<SecurityChange> changes) {
     return applyChanges(changes, hasHadCredentials);

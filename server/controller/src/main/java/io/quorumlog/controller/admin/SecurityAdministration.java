@@ -32,6 +32,9 @@ public final class SecurityAdministration {
   /** Every node sorts a principal's ACLs in one task when one of them changes. */
   private static final int MAX_PRINCIPAL_ACL_COUNT = 10_000;
 
+  /** Every node holds all names in its heap, and one entry may have over 1,000 characters. */
+  private static final long NAME_CHARACTERS_PER_ENTRY = 128;
+
   public static final Setting<String> INITIAL_USER =
       Setting.ofString(
           "sasl.initial.user.name",
@@ -47,7 +50,7 @@ public final class SecurityAdministration {
           200_000,
           1,
           1_000_000,
-          "The most SCRAM credentials, ACLs and client quotas together. One principal has at most 10,000 ACLs.");
+          "The most SCRAM credentials, ACLs and client quotas together. Their names may have 128 times as many characters. One principal has at most 10,000 ACLs.");
   public static final List<Setting<?>> SETTINGS =
       List.of(INITIAL_USER, INITIAL_PASSWORD, MAX_ENTRY_COUNT);
 
@@ -111,6 +114,12 @@ public final class SecurityAdministration {
     if (changed.getEntryCount() > Math.max(maxEntryCount, image.getEntryCount())) {
       return "The cluster would have %d credentials, ACLs and quotas, above security.max.entries=%d."
           .formatted(changed.getEntryCount(), maxEntryCount);
+    }
+    long characterCount = changed.countNameCharacters();
+    if (characterCount > NAME_CHARACTERS_PER_ENTRY * maxEntryCount
+        && characterCount > image.countNameCharacters()) {
+      return "The names of all credentials, ACLs and quotas would have %d characters, above %d times security.max.entries=%d."
+          .formatted(characterCount, NAME_CHARACTERS_PER_ENTRY, maxEntryCount);
     }
     for (SecurityChange change : changes) {
       if (change instanceof SecurityChange.AddAcl(Acl acl)
