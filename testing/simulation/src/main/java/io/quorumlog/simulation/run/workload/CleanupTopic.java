@@ -82,7 +82,7 @@ public final class CleanupTopic {
     cluster.getHistory().recordObservation(config);
     this.partitions = cluster.createTopic(topic);
     CleanupSettingMonitor.install(cluster, NAME);
-    ClockLeadMonitor.install(cluster, plan.replicationFactor());
+    ClockLeadMonitor.install(cluster);
     this.recreator =
         random.nextInt(3) == 0
             ? new RecreatedTopicWorkload(cluster, plan.replicationFactor())

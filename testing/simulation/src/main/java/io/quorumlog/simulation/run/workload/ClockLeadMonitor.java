@@ -4,42 +4,37 @@ import io.quorumlog.simulated.SimulatedClock;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.Observation;
-import java.util.Arrays;
 import java.util.List;
 
 /**
  * Reports how far the time by which records expire may be ahead of true time. A wall clock that has
- * jumped counts only as far as that of a second broker or a controller has, unless a broker may
- * have no peer.
+ * jumped counts only as far as those of both a broker and a controller have.
  */
 final class ClockLeadMonitor {
   private final SimulatedCluster cluster;
   private final List<SimulatedClock> clocks;
   private final SimulatedClock trueClock;
-  private final int requiredClockCount;
-  private final long[] maxLeadMillis;
   private final long[] monotonicOffsetNanos;
 
   /** What fast monotonic clocks have gained in all. They extrapolate the peers' wall clocks. */
   private long gainedNanos;
 
+  private long maxBrokerLeadMillis;
   private long maxControllerLeadMillis;
   private long reportedLeadMillis;
 
-  private ClockLeadMonitor(SimulatedCluster cluster, int replicationFactor) {
+  private ClockLeadMonitor(SimulatedCluster cluster) {
     this.cluster = cluster;
     this.clocks = cluster.getBrokers().stream().map(node -> node.getMachine().getClock()).toList();
     this.trueClock = cluster.getClientMachine().getClock();
-    this.requiredClockCount = Math.min(2, replicationFactor);
-    this.maxLeadMillis = new long[clocks.size()];
     this.monotonicOffsetNanos =
         clocks.stream().mapToLong(clock -> clock.getNanos() - trueClock.getNanos()).toArray();
   }
 
-  static void install(SimulatedCluster cluster, int replicationFactor) {
+  static void install(SimulatedCluster cluster) {
     cluster
         .getSimulator()
-        .addInvariantCheck(new ClockLeadMonitor(cluster, replicationFactor)::sampleClocks);
+        .addInvariantCheck(new ClockLeadMonitor(cluster)::sampleClocks);
   }
 
   private void sampleClocks() {
@@ -48,9 +43,9 @@ final class ClockLeadMonitor {
     }
     for (int index = 0; index < clocks.size(); index++) {
       SimulatedClock clock = clocks.get(index);
-      maxLeadMillis[index] =
+      maxBrokerLeadMillis =
           Math.max(
-              maxLeadMillis[index], clock.getWallClockMillis() - trueClock.getWallClockMillis());
+              maxBrokerLeadMillis, clock.getWallClockMillis() - trueClock.getWallClockMillis());
       long offsetNanos = clock.getNanos() - trueClock.getNanos();
       gainedNanos += Math.max(0, offsetNanos - monotonicOffsetNanos[index]);
       monotonicOffsetNanos[index] = offsetNanos;
@@ -62,13 +57,7 @@ final class ClockLeadMonitor {
               controller.getMachine().getClock().getWallClockMillis()
                   - trueClock.getWallClockMillis());
     }
-    long[] sortedLeadMillis = maxLeadMillis.clone();
-    Arrays.sort(sortedLeadMillis);
-    long leadMillis =
-        Math.min(
-            sortedLeadMillis[clocks.size() - 1],
-            Math.max(maxControllerLeadMillis, sortedLeadMillis[clocks.size() - requiredClockCount])
-                + Math.ceilDiv(gainedNanos, 1_000_000));
+    long leadMillis = Math.min(maxBrokerLeadMillis, maxControllerLeadMillis + Math.ceilDiv(gainedNanos, 1_000_000));
     if (leadMillis > reportedLeadMillis) {
       reportedLeadMillis = leadMillis;
       cluster.getHistory().recordObservation(new Observation.ClocksAhead(leadMillis));
