@@ -6,8 +6,9 @@
 
 **Cause.** [One peer and one controller](peers-confirmed-shared-clock.md) sufficed to confirm the time.
 
-**Fix.** Most of the controllers that answer must have reached the time, and so must most of all known clocks.
+**Fix.** Most of the controllers that answer must have reached the time, and so must most of all known clocks. A second test then cut the broker off from all controllers but the one
+on its machine, with the same loss. So only the answers of a majority replace the earlier readings, which the monotonic clock carries forward.
 
-**Cost.** Retention waits while half of either group is behind. A majority of both that is ahead still deletes early.
+**Cost.** Retention waits while half of either group is behind, and on a broker that has not reached a majority since its start. A majority of both that is ahead still deletes early.
 
-**Test.** `RetentionClockScenarioTest.keepsRecordsWhenClocksOfLeaderPeerAndOneControllerJumpTogether`.
+**Test.** `RetentionClockScenarioTest.keepsRecordsWhenClocksOfLeaderPeerAndOneControllerJumpTogether` and `keepsRecordsWhenBrokersReachOnlyControllerThatSharesTheirClock`.

@@ -24,7 +24,10 @@ public interface ControllerSession {
   /** Returns whether a controller that knows a quorum leader has answered a heartbeat recently. */
   boolean isQuorumReachable();
 
-  /** Returns the wall clocks, in milliseconds, of the controllers that last answered heartbeats. */
+  /**
+   * Returns the wall clocks, in milliseconds, of the last majority of controllers that answered
+   * heartbeats.
+   */
   default LongStream estimateControllerClocks() {
     return LongStream.empty();
   }

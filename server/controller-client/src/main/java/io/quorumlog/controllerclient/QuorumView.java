@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param route null while no active controller is known
  * @param isQuorumReachable whether a controller that knows a leader has answered recently
  * @param commitOffsets by controller id
- * @param clockOriginsMillis each {@link HeartbeatLink#getClockOriginMillis}
+ * @param clockOriginsMillis each {@link HeartbeatLink#getClockOriginMillis}; empty unless most
+ *     controllers answer, because a minority may share the broker's clock
  */
 record QuorumView(
     @Nullable ControllerRoute route,
@@ -46,6 +47,9 @@ record QuorumView(
         ControllerRoute candidate = findRoute(links, status, sinceNanos);
         route = candidate == null ? route : candidate;
       }
+    }
+    if (2 * clockOriginsMillis.size() <= links.size()) {
+      clockOriginsMillis.clear();
     }
     return new QuorumView(
         route, connectedHops, isQuorumReachable, commitOffsets, clockOriginsMillis);

@@ -147,6 +147,26 @@ class RetentionClockScenarioTest {
   }
 
   @Test
+  void keepsRecordsWhenBrokersReachOnlyControllerThatSharesTheirClock() {
+    cleanup.produceUpdates(1, 10);
+    var localController = scenario.waitForActiveController().getMachine();
+    scenario.network.partition(
+        List.of(scenario.getMachine(1), scenario.getMachine(2)),
+        scenario.getControllerMachines().stream()
+            .filter(machine -> !machine.equals(localController))
+            .toList());
+    scenario.runForMillis(5_000);
+
+    jumpClock(1, Duration.ofDays(8));
+    jumpClock(2, Duration.ofDays(8));
+    localController.getClock().jumpWallClock(Duration.ofDays(8));
+    scenario.runForMillis(5_000);
+
+    assertThat(scenario.getState().leaderId()).isOne();
+    assertThat(cleanup.listRecordCounts()).containsOnly(10);
+  }
+
+  @Test
   void keepsRecordsWhenClockJumpsAfterThatOfAStoppedPeer() {
     jumpClock(3, Duration.ofDays(30));
     scenario.runForMillis(2_000);

@@ -32,9 +32,7 @@ final class ClockLeadMonitor {
   }
 
   static void install(SimulatedCluster cluster) {
-    cluster
-        .getSimulator()
-        .addInvariantCheck(new ClockLeadMonitor(cluster)::sampleClocks);
+    cluster.getSimulator().addInvariantCheck(new ClockLeadMonitor(cluster)::sampleClocks);
   }
 
   private void sampleClocks() {
@@ -57,7 +55,9 @@ final class ClockLeadMonitor {
               controller.getMachine().getClock().getWallClockMillis()
                   - trueClock.getWallClockMillis());
     }
-    long leadMillis = Math.min(maxBrokerLeadMillis, maxControllerLeadMillis + Math.ceilDiv(gainedNanos, 1_000_000));
+    long leadMillis =
+        Math.min(
+            maxBrokerLeadMillis, maxControllerLeadMillis + Math.ceilDiv(gainedNanos, 1_000_000));
     if (leadMillis > reportedLeadMillis) {
       reportedLeadMillis = leadMillis;
       cluster.getHistory().recordObservation(new Observation.ClocksAhead(leadMillis));
