@@ -132,7 +132,7 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
 
   /**
    * Returns the targets of all partitions, in the order of {@link #partitions}. Those brokers are
-   * active in it that run, have disk space, are not cordoned and are not in {@code excludedIds}.
+   * active in it that run, are not cordoned and are not in {@code excludedIds}.
    */
   ClusterModel readModel(Admin admin, Set<Integer> excludedIds) throws InterruptedException {
     List<TopicModel> topics = new ArrayList<>();
@@ -155,7 +155,9 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
                       PartitionRates.createIdle(targets.length),
                       /* isPinned= */ false));
             });
-    return new ClusterModel(PlacementConfig.DEFAULT, readLocations(admin, excludedIds), topics);
+    var model = new ClusterModel(PlacementConfig.DEFAULT, readLocations(admin, excludedIds), topics);
+    readFullBrokerIds(admin, brokersById.keySet()).forEach(model::refuseCopies);
+    return model;
   }
 
   /**
@@ -165,7 +167,6 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
   private List<BrokerLocation> readLocations(Admin admin, Set<Integer> excludedIds)
       throws InterruptedException {
     Map<ConfigResource, Config> configs = readBrokerConfigs(admin, brokersById.keySet());
-    Set<Integer> fullIds = readFullBrokerIds(admin, brokersById.keySet());
     List<BrokerLocation> locations = new ArrayList<>();
     for (Node broker : brokersById.values()) {
       Config config = configs.get(getBrokerResource(broker.id()));
@@ -180,7 +181,6 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
                   : Integer.parseInt(config.get(BrokerConfigs.CELL.key()).value()),
               config != null
                   && !isExcluded
-                  && !fullIds.contains(broker.id())
                   && config.get(BrokerConfigs.CORDONED.key()).value().isEmpty()));
     }
     return locations;

@@ -60,6 +60,31 @@ public final class ClusterModel {
             - (long) (MIN_FREE_DISK_SHARE * ((double) freeBytes + broker.storedBytes));
   }
 
+  /** Gives {@code brokerId} no new replica. Unlike an inactive broker, it keeps its share. */
+  public void refuseCopies(int brokerId) {
+    getBroker(brokerId).availableBytes = -1;
+  }
+
+  /** Makes the next move derive the copysets from the current assignments. */
+  void resetCopysets() {
+    copysets = null;
+  }
+
+  /** Returns the space of a plan that knows no partition sizes. */
+  CopySpace createCopySpace() {
+    return new CopySpace() {
+      @Override
+      public long getSizeBytes(int partitionIndex) {
+        return 0;
+      }
+
+      @Override
+      public long getAvailableBytes(int brokerId) {
+        return getBroker(brokerId).availableBytes;
+      }
+    };
+  }
+
   /** Sets the CPU time that a load takes on each machine, as a multiple of the usual time. */
   public void setCostFactors(Map<String, Double> factorsByHost) {
     activeBrokers.forEach(

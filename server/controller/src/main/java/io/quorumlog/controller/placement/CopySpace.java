@@ -8,20 +8,6 @@ public interface CopySpace {
   /** The available bytes of a broker that has yet to report them. */
   long UNKNOWN_BYTES = Long.MIN_VALUE;
 
-  /** The space of a plan that knows no sizes. */
-  CopySpace UNLIMITED =
-      new CopySpace() {
-        @Override
-        public long getSizeBytes(int partitionIndex) {
-          return 0;
-        }
-
-        @Override
-        public long getAvailableBytes(int brokerId) {
-          return Long.MAX_VALUE;
-        }
-      };
-
   long getSizeBytes(int partitionIndex);
 
   /**

@@ -51,12 +51,12 @@ final class CopysetTransfers {
    * @param tolerance the fraction by which a broker may differ from its share without being
    *     corrected
    */
-  CopysetTransfers(List<BrokerLocation> brokers, List<int[]> assignments, double tolerance) {
+  CopysetTransfers(List<BrokerLocation> brokers, List<int[]> assignments, CopySpace space, double tolerance) {
     this(
         brokers,
         assignments,
         PlacementLoad.countPartitions(assignments),
-        CopySpace.UNLIMITED,
+        space,
         tolerance);
   }
 
@@ -250,6 +250,8 @@ final class CopysetTransfers {
     if (Math.abs(excess) < Math.max(1, quotas.getShare(brokerId) * slack)) {
       return null;
     }
+    // Each transfer must reduce the excess, or a copyset could move back and forth without end.
+    double maxOvershoot = Math.min(quotas.getShare(brokerId) * slack, Math.abs(excess) - 0.5);
     boolean isGiving = excess > 0;
     List<Integer> partnerIds =
         receivers.stream()
@@ -266,7 +268,7 @@ final class CopysetTransfers {
               getCapacity(partnerId, !isGiving, isUnbalanced ? 0 : quotas.getTolerance()));
       int wholeCount =
           Math.min(
-              (int) (Math.abs(excess) + quotas.getShare(brokerId) * slack),
+              (int) (Math.abs(excess) + maxOvershoot),
               getCapacity(partnerId, !isGiving, isUnbalanced ? slack : quotas.getTolerance()));
       Transfer transfer =
           isGiving
@@ -296,6 +298,7 @@ final class CopysetTransfers {
       double score =
           partitionCount / ((isWhole ? 1.0 : 3.0) + countNewPeers(receiverId, copyset, sourceId));
       if (score > bestScore
+          && getAvailableBytes(receiverId) >= 0
           && !copyset.brokerIds.contains(receiverId)
           && computePenalty(receiver, copyset, sourceId)
               <= computePenalty(source, copyset, sourceId)) {

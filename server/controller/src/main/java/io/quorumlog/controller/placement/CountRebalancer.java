@@ -24,6 +24,8 @@ import java.util.stream.IntStream;
  * are treated as one cell, because separating them would copy most of their data.
  */
 final class CountRebalancer {
+  private static final int MAX_PASS_COUNT = 8;
+
   private final ClusterModel model;
   private final double tolerance;
 
@@ -47,10 +49,49 @@ final class CountRebalancer {
     this.tolerance = tolerance;
   }
 
+  /**
+   * Ends at a layout that a further call keeps. One pass may not suffice. Where racks, hosts and
+   * replication factors allow no layout within the tolerance, passes undo each other, and the most
+   * even of their results stays.
+   */
   void rebalanceBrokers() {
-    var transfers = new CopysetTransfers(model.locations, model.listAssignments(), tolerance);
+    separateReplicas();
+    List<int[]> bestAssignments = model.listAssignments();
+    long minImbalance = computeImbalance();
+    for (boolean hasImproved = true; hasImproved; ) {
+      hasImproved = false;
+      for (int pass = 0; pass < MAX_PASS_COUNT; pass++) {
+        List<int[]> previous = model.listAssignments();
+        model.resetCopysets();
+        balanceCounts();
+        separateReplicas();
+        if (Arrays.deepEquals(previous.toArray(), model.listAssignments().toArray())) {
+          return;
+        }
+        if (computeImbalance() < minImbalance) {
+          bestAssignments = model.listAssignments();
+          minImbalance = computeImbalance();
+          hasImproved = true;
+        }
+      }
+      model.setAssignments(bestAssignments);
+    }
+  }
+
+  /** Sums the squares of the brokers' replica and leader counts. */
+  private long computeImbalance() {
+    return model.activeBrokers.stream()
+        .mapToLong(broker -> (long) broker.replicaCount * broker.replicaCount + (long) broker.leaderCount * broker.leaderCount)
+        .sum();
+  }
+
+  private void separateReplicas() {
+    var transfers = new CopysetTransfers(model.locations, model.listAssignments(), model.createCopySpace(), tolerance);
     transfers.separateReplicas();
     model.setAssignments(transfers.getAssignments());
+  }
+
+  private void balanceCounts() {
     Map<Integer, Integer> regionsByCell = findRegions();
     // Group coordinators must span all cells, so the offsets topic is spread by itself.
     balanceRegions(regionsByCell, TopicModel::isOffsetsTopic);
@@ -185,7 +226,7 @@ final class CountRebalancer {
         var change = new TopicChange(model, moved.topic());
         BrokerModel leader =
             Collections.min(
-                receiver.brokers, Comparator.comparingInt(broker -> broker.leaderCount));
+                receiver.brokers, Comparator.comparing((BrokerModel broker) -> broker.availableBytes < 0).thenComparingInt(broker -> broker.leaderCount));
         if (change.movePartitions(moved.indexes(), leader)) {
           source.partitionCount -= moved.indexes().size();
           receiver.partitionCount += moved.indexes().size();
@@ -236,7 +277,7 @@ final class CountRebalancer {
   private boolean balancePartitions(
       List<BrokerLocation> brokers, List<Integer> indexes, List<int[]> assignments) {
     var transfers =
-        new CopysetTransfers(brokers, indexes.stream().map(assignments::get).toList(), tolerance);
+        new CopysetTransfers(brokers, indexes.stream().map(assignments::get).toList(), model.createCopySpace(), tolerance);
     boolean areLeadersBalanced = transfers.balanceBrokers();
     for (int rank = 0; rank < indexes.size(); rank++) {
       assignments.set(indexes.get(rank), transfers.getAssignments().get(rank));

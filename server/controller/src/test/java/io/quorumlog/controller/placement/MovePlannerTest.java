@@ -1,5 +1,7 @@
 package io.quorumlog.controller.placement;
 
+import org.junit.jupiter.api.Timeout;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.Endpoint;
@@ -217,6 +219,49 @@ class MovePlannerTest {
     }
     assertThat(placePartitions(brokers, 60))
         .allMatch(replicas -> Arrays.stream(replicas).map(id -> id / 2).distinct().count() == 3);
+  }
+
+  @Test
+  void movesReplicasOffFullBrokersAndNoneOntoThem() {
+    List<BrokerLocation> brokers = createBrokers(7, 3);
+    ClusterModel model = createModel(brokers, Collections.nCopies(60, new int[] {0, 1, 2}));
+    List.of(0, 1, 2, 6).forEach(model::refuseCopies);
+
+    new MovePlanner(model).rebalanceBrokers(TOLERANCE);
+
+    PlacementLoad load = PlacementLoad.countPartitions(model.listAssignments());
+    assertThat(load.getReplicaCount(6)).isZero();
+    assertNear(load.getReplicaCount(3), 20, brokers.get(3));
+    assertNear(load.getReplicaCount(4), 30, brokers.get(4));
+    assertNear(load.getReplicaCount(5), 30, brokers.get(5));
+  }
+
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void plansNoMoveOnItsOwnResultForRandomLayouts() {
+    for (int seed = 0; seed < 600; seed++) {
+      var random = new Random(seed);
+      int rackCount = random.nextInt(1, 5);
+      int cellSize = random.nextInt(3, 7);
+      int cellCount = random.nextInt(1, 5);
+      int brokersPerHost = random.nextInt(1, 3);
+      List<BrokerLocation> brokers =
+          IntStream.range(0, cellSize * cellCount)
+              .mapToObj(id -> new BrokerLocation(id, "rack-" + id % rackCount, "host-" + id / brokersPerHost, id / cellSize, true))
+              .toList();
+      List<int[]> before = new ArrayList<>();
+      for (int topicCount = random.nextInt(1, 7); topicCount > 0; topicCount--) {
+        int factor = random.nextInt(1, 4);
+        int firstId = cellSize * random.nextInt(cellCount);
+        for (int index = 0; index < TOPIC_SIZE; index++) {
+          before.add(random.ints(firstId, firstId + cellSize).distinct().limit(factor).toArray());
+        }
+      }
+
+      List<int[]> after = rebalance(brokers, before);
+
+      assertThat(rebalance(brokers, after)).as("seed %d", seed).containsExactlyElementsOf(after);
+    }
   }
 
   private static List<BrokerLocation> createTwoCells() {
