@@ -13,9 +13,7 @@ import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Tracks whether the disk is nearly full. It polls only while the WAL is written or space is short.
- */
+/** Tracks whether the disk is nearly full, also while idle, because other writers may fill it. */
 final class DiskSpaceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSpaceMonitor.class);
 
@@ -119,7 +117,7 @@ final class DiskSpaceMonitor {
     isFull = freeBytes < minFreeBytes / 4 * 3;
     isPolling = false;
     lastPollNanos = loop.getNanos();
-    if (getCopyHeadroomBytes() == 0 && !isTimerPending) {
+    if (!isTimerPending) {
       isTimerPending = true;
       loop.schedule(
           Timing.POLL_INTERVAL_NANOS,

@@ -1,0 +1,70 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.simulation.ClusterNode;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.junit.jupiter.api.Test;
+
+/** Another writer takes the free space of idle brokers. */
+class SharedDiskTest {
+  private static final long RESERVE_BYTES = 64 << 20;
+
+  private final Scenario scenario =
+      new Scenario(Scenario.createBuilder().setting("log.disk.min.free.bytes", RESERVE_BYTES));
+
+  @Test
+  void movesLeadershipOffIdleBrokerWhoseDiskAnotherWriterFills() {
+    scenario.runForMillis(120_000);
+    limitDiskCapacity(1, RESERVE_BYTES / 2);
+    scenario.runForMillis(5000);
+    assertThat(scenario.getState().leaderId()).isNotEqualTo(1);
+  }
+
+  @Test
+  void deletesTopicWithBareMajorityAndNearlyFullWitnesses() {
+    startDeletionWithBareMajority(RESERVE_BYTES / 64);
+    assertThat(isProbeTopicDeleted()).isTrue();
+  }
+
+  /** A witness that cannot store a position must not confirm it, so it counts as down. */
+  @Test
+  void delaysDeletionWithBareMajorityUntilWitnessesCanWrite() {
+    startDeletionWithBareMajority(0);
+    assertThat(isProbeTopicDeleted()).isFalse();
+    IntStream.rangeClosed(1, 5).forEach(brokerId -> limitDiskCapacity(brokerId, RESERVE_BYTES / 64));
+    scenario.cluster.waitUntil("the deletion commits", this::isProbeTopicDeleted);
+  }
+
+  private void startDeletionWithBareMajority(long freeBytes) {
+    ClusterNode active = scenario.waitForActiveController();
+    List<ClusterNode> controllers = scenario.cluster.getControllers();
+    controllers.stream()
+        .filter(controller -> !controller.equals(active))
+        .limit(controllers.size() / 2)
+        .forEach(controller -> controller.getMachine().crash());
+    scenario.runForMillis(5000);
+    IntStream.rangeClosed(1, 5).forEach(brokerId -> limitDiskCapacity(brokerId, freeBytes));
+    scenario.client.sendRequest(
+        1,
+        new DeleteTopicsRequestData().setTopicNames(List.of(scenario.partition.topic())).setTimeoutMs(60_000),
+        5,
+        DeleteTopicsResponseData.class,
+        _ -> {});
+    scenario.runForMillis(10_000);
+  }
+
+  private boolean isProbeTopicDeleted() {
+    return scenario.cluster.getBroker(1).getImage().getTopic(scenario.partition.topic()) == null;
+  }
+
+  private void limitDiskCapacity(int brokerId, long freeBytes) {
+    var disk = scenario.getDisk(brokerId);
+    disk.setCapacityBytes(
+        disk.listPaths().stream().mapToLong(disk::getSizeBytes).sum() + freeBytes);
+  }
+
+}
