@@ -78,10 +78,12 @@ final class BrokerReadiness {
     int leaderlessCount = 0;
     for (PartitionId partitionId : image.listPartitionsOfBroker(brokerId)) {
       PartitionState partition = Objects.requireNonNull(image.getPartition(partitionId));
+      if (Arrays.stream(partition.getOriginalReplicas()).noneMatch(id -> id == brokerId)) {
+        continue;
+      }
       if (partition.leaderId() == PartitionState.NO_LEADER) {
         leaderlessCount++;
-      } else if (!partition.isInSync(brokerId)
-          && Arrays.stream(partition.getOriginalReplicas()).anyMatch(id -> id == brokerId)) {
+      } else if (!partition.isInSync(brokerId)) {
         laggingCount++;
       }
     }

@@ -1,5 +1,8 @@
 package io.quorumlog.systemtests;
 
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.common.TopicPartition;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.launcher.TemporaryCluster;
@@ -31,6 +34,29 @@ class ReadinessTest {
           () -> ClusterState.readState(admin).partitions().getFirst().isrIds().contains(2));
 
       assertThat(NodeHttp.fetchReadinessStatus(cluster, 2)).isEqualTo(503);
+    }
+  }
+
+  @Test
+  void ignoresLeaderlessPartitionToWhichBrokerIsBeingAdded() throws Exception {
+    try (var cluster =
+            TemporaryCluster.start(
+                1, 3, Map.of("offsets.topic.num.partitions", "1", "min.insync.replicas", "1"));
+        Admin admin = Clients.createAdmin(cluster)) {
+      admin.createTopics(List.of(new NewTopic("orders", Map.of(0, List.of(1))))).all().get();
+      cluster.getProcesses().stopNodes(List.of(cluster.getNode(2)));
+      admin
+          .alterPartitionReassignments(
+              Map.of(new TopicPartition("orders", 0), Optional.of(new NewPartitionReassignment(List.of(2)))))
+          .all()
+          .get();
+      cluster.getProcesses().stopNodes(List.of(cluster.getNode(1)));
+
+      cluster.getProcesses().spawnNodes(List.of(cluster.getNode(2)));
+      Clients.waitUntil("broker 2 runs", () -> ClusterState.readState(admin).isRunning(2));
+
+      Clients.waitUntil("broker 2 is ready", () -> NodeHttp.fetchReadinessStatus(cluster, 2) == 200);
+      assertThat(ClusterState.readState(admin).partitions().getLast().leaderId()).isEqualTo(-1);
     }
   }
 }
