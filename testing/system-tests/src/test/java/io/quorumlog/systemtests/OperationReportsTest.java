@@ -118,6 +118,31 @@ class OperationReportsTest {
     }
   }
 
+  @Test
+  void doesNotResumeRefusedRestart() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 3, SETTINGS)) {
+      var directory = cluster.getDirectory();
+      var manifest = directory.readManifest();
+      var node = manifest.getNode(1);
+      // The launcher refuses to restart a process that its manifest does not list.
+      directory.writeManifest(manifest.withNode(node.withProcess(0, directory.getDataDirectory(1))));
+      try {
+        assertThatThrownBy(
+                () ->
+                    RollingRestartCommand.createLocalRestarter(directory, cluster.getProcesses())
+                        .restartNodes(Set.of(1)))
+            .hasMessageContaining("is not stopped");
+      } finally {
+        directory.writeManifest(manifest);
+      }
+
+      Commands.runQuorumlog("rolling-restart", "--dir", directory.path(), "--timeout=60", 2)
+          .getSuccessfulOutput();
+
+      assertThat(cluster.getProcesses().isRunning(node)).isTrue();
+    }
+  }
+
   /** Ctrl-C signals the whole process group, as {@code kill 0} does. */
   @Test
   void completesRunningRestartCommandAfterInterrupt(@TempDir Path directory) throws Exception {

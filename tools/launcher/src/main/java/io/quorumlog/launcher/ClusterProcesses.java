@@ -155,18 +155,41 @@ public final class ClusterProcesses {
   }
 
   /**
-   * Stops and starts {@code nodes}. Until each has started, {@link #listInterruptedRestarts} lists
-   * it.
+   * Stops and starts {@code nodes}. After an interruption, call {@link #completeInterruptedRestarts}.
    */
   public void restartNodes(List<NodeEntry> nodes) throws IOException, InterruptedException {
     for (NodeEntry node : nodes) {
       Files.writeString(getRestartMarker(node), "");
     }
-    stopNodes(nodes);
+    try {
+      stopNodes(nodes);
+    } catch (StartupException e) {
+      unmarkRunningNodes();
+      throw e;
+    }
     spawnNodes(nodes);
   }
 
-  public List<NodeEntry> listInterruptedRestarts() {
+  /**
+   * Starts the nodes that an interrupted {@link #restartNodes} has stopped, once they have exited.
+   * It signals none, because a stop may no longer be safe.
+   */
+  public void completeInterruptedRestarts() throws IOException, InterruptedException {
+    waitForExit(findProcesses(listInterruptedRestarts()));
+    unmarkRunningNodes();
+    spawnNodes(listInterruptedRestarts());
+  }
+
+  private void unmarkRunningNodes() throws IOException {
+    for (NodeEntry node : listInterruptedRestarts()) {
+      if (isRunning(node)
+          || DataDirectoryLock.isLocked(directory.getDataDirectory(node.id()))) {
+        Files.deleteIfExists(getRestartMarker(node));
+      }
+    }
+  }
+
+  private List<NodeEntry> listInterruptedRestarts() {
     return directory.readManifest().nodes().stream()
         .filter(node -> Files.exists(getRestartMarker(node)))
         .toList();
@@ -280,8 +303,7 @@ public final class ClusterProcesses {
 
   private void signalAndWait(List<NodeEntry> nodes, Predicate<ProcessHandle> signal)
       throws InterruptedException {
-    List<ProcessHandle> processes =
-        nodes.stream().flatMap(node -> findProcess(node).stream()).toList();
+    List<ProcessHandle> processes = findProcesses(nodes);
     for (ProcessHandle process : processes) {
       if (!signal.test(process) && !hasExited(process)) {
         throw new StartupException(
@@ -289,6 +311,15 @@ public final class ClusterProcesses {
                 .formatted(process.pid()));
       }
     }
+    waitForExit(processes);
+  }
+
+  private List<ProcessHandle> findProcesses(List<NodeEntry> nodes) {
+    return nodes.stream().flatMap(node -> findProcess(node).stream()).toList();
+  }
+
+  /** Waits for at most {@link #STOP_TIMEOUT}. */
+  private static void waitForExit(List<ProcessHandle> processes) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
     while (!processes.stream().allMatch(ClusterProcesses::hasExited)
         && System.nanoTime() - deadlineNanos < 0) {

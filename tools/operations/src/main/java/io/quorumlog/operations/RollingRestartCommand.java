@@ -76,8 +76,7 @@ public final class RollingRestartCommand implements Callable<Integer> {
             : restartedIds -> runCommands(command, restartedIds);
     if (command == null) {
       // Before any request, because the cluster may not answer without these nodes.
-      var processes = new ClusterProcesses(connection.getDirectory());
-      processes.restartNodes(processes.listInterruptedRestarts());
+      new ClusterProcesses(connection.getDirectory()).completeInterruptedRestarts();
     }
     try (Admin admin =
         command == null ? connection.createAdminOfDirectory() : connection.createAdmin()) {
