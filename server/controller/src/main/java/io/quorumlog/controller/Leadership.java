@@ -47,6 +47,7 @@ final class Leadership {
   private final PartitionRecovery recovery;
   private final CommitBoundRecorder commitBounds;
   private final OriginFilter originFilter;
+  private final RelocationCheck relocations;
   private final WitnessMaintenance witnesses;
   private final LossSpreadMeter spreadMeter = new LossSpreadMeter();
   private int openRequestCount;
@@ -73,7 +74,8 @@ final class Leadership {
     pipeline.appendRecords(context.adminOperations().planInitialUser(pipeline.getImage()));
     pipeline.appendRecords(
         EpochSkips.planTakeoverSkip(pipeline.getImage(), context.loop().getWallClockMillis()));
-    new RelocationCheck(context, pipeline).startChecks();
+    this.relocations = new RelocationCheck(context, pipeline);
+    relocations.startChecks();
     new LeaderlessReport(context, pipeline, recovery).scheduleReport();
     this.witnesses = new WitnessMaintenance(context, pipeline);
     new MaintenanceTasks(context, pipeline, witnesses, spreadMeter).scheduleRound();
@@ -99,6 +101,7 @@ final class Leadership {
   void handleDelta(MetadataDelta delta) {
     recovery.handleDelta(delta);
     commitBounds.handleDelta(delta);
+    relocations.handleDelta(delta);
     witnesses.handleDelta(delta);
     spreadMeter.handleDelta(delta, context.loop().getNanos());
   }

@@ -1,5 +1,7 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.metadata.MetadataDelta;
+import java.util.Set;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.controller.leadership.BrokerTransitions;
@@ -35,6 +37,33 @@ record RelocationCheck(ControllerContext context, DecisionPipeline pipeline) {
             });
   }
 
+  /**
+   * A copy's controllers can have their originals' addresses, such as loopback ones. The copy then
+   * shows when a broker registers another client address while no unfenced broker has ever sent a
+   * heartbeat to this process.
+   */
+  void handleDelta(MetadataDelta delta) {
+    for (int brokerId : delta.changedBrokerIds()) {
+      BrokerRegistration previous = delta.previousImage().getBroker(brokerId);
+      BrokerRegistration current = delta.image().getBroker(brokerId);
+      if (previous != null && current != null && !previous.clientEndpoints().equals(current.clientEndpoints())) {
+        context.liveness().collectContacts(contacts -> fenceUnlessContacted(contacts.keySet()));
+        return;
+      }
+    }
+  }
+
+  private void fenceUnlessContacted(Set<Integer> contactedIds) {
+    if (pipeline.isClosed()) {
+      return;
+    }
+    ClusterImage image = pipeline.getImage();
+    if (image.getBrokers().stream()
+        .noneMatch(broker -> broker.state() != State.FENCED && contactedIds.contains(broker.brokerId()))) {
+      pipeline.appendRecords(ChangeCause.FENCING, planFencing(image));
+    }
+  }
+
   private void recordEndpoints(List<Endpoint> endpoints) {
     ClusterImage image = pipeline.getImage();
     if (endpoints.equals(image.getControllerEndpoints())) {
@@ -53,7 +82,7 @@ record RelocationCheck(ControllerContext context, DecisionPipeline pipeline) {
     for (BrokerRegistration broker : image.getBrokers()) {
       if (broker.state() != State.FENCED) {
         LOG.info(
-            "Fencing broker {}, which did not register at the controllers' present addresses",
+            "Fencing broker {}, which registered before the cluster's addresses changed",
             broker.brokerId());
         transitions.changeState(broker, State.FENCED, broker.walPosition());
       }

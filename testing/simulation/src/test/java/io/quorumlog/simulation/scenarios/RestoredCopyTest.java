@@ -27,6 +27,34 @@ class RestoredCopyTest {
         .getNodes()
         .forEach(node -> node.setSetting("controller.quorum.voters", voters));
 
+    assertFirstBrokerListsOnlyItself();
+  }
+
+  /** The controllers' addresses may be loopback ones, or names that each site resolves itself. */
+  @Test
+  void listsNoBrokerOfTheOriginalIfControllersKeepTheirAddresses() {
+    scenario.produceValues("before");
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().crash());
+    scenario.cluster.getBroker(1).setSetting("advertised.listeners", "PLAINTEXT://copy-1:9092");
+
+    assertFirstBrokerListsOnlyItself();
+  }
+
+  @Test
+  void fencesNoOtherBrokerWhenOneChangesItsAddress() {
+    scenario.getMachine(1).crash();
+    controllers.forEach(node -> node.getMachine().crash());
+    scenario.cluster.getBroker(1).setSetting("advertised.listeners", "PLAINTEXT://moved-1:9092");
+    long unfencedCount = scenario.getEventCount("controller.broker_unfenced");
+
+    controllers.forEach(scenario::startNode);
+    scenario.startBrokers(1);
+    scenario.runForMillis(10_000);
+
+    assertThat(scenario.getEventCount("controller.broker_unfenced")).isEqualTo(unfencedCount + 1);
+  }
+
+  private void assertFirstBrokerListsOnlyItself() {
     controllers.forEach(scenario::startNode);
     scenario.startBrokers(1);
     ClusterNode first = scenario.cluster.getBroker(1);
