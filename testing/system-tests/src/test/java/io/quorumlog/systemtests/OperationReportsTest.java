@@ -192,6 +192,22 @@ class OperationReportsTest {
     }
   }
 
+  @Test
+  void rebalancesAwayFromFullBroker() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
+        Admin admin = Clients.createAdmin(cluster)) {
+      Map<Integer, List<Integer>> assignments =
+          IntStream.range(0, 12).boxed().collect(Collectors.toMap(index -> index, _ -> List.of(1)));
+      admin.createTopics(List.of(new NewTopic("orders", assignments))).all().get();
+      configureFullDisk(cluster, 1);
+      cluster.getProcesses().stopNodes(List.of(cluster.getNode(1)));
+      cluster.startStoppedNodes();
+      Clients.waitUntil("broker 1 runs", () -> ClusterState.readState(admin).isRunning(1));
+
+      assertThat(RebalanceCommand.planMoves(admin, 0.1).partitions()).hasSizeGreaterThanOrEqualTo(7);
+    }
+  }
+
   /** Brokers 1 and 2 are on one machine, and 3 and 4 on another. Clients reach all at one host. */
   @Test
   void keepsReplicasOnSeparateMachinesBehindOneClientHost() throws Exception {
