@@ -107,6 +107,20 @@ class BrokerDiskFaultTest {
     assertAllReplicasAreRepaired();
   }
 
+  @Test
+  void waitsForIntactReplicaWhenRollbackPrecedesRemovalOfFormerIsrMember() {
+    scenario.crashAndFence(2);
+    produceValue();
+    losePowerOnAllNodes();
+    injectFault(1, DiskFault.RECENT_ROLLBACK);
+
+    startAllNodesExcept(3);
+    scenario.assertStaysLeaderless();
+
+    scenario.startBrokers(3);
+    assertAllReplicasAreRepaired();
+  }
+
   /** Both answering replicas lack the last record, and nothing in their answers shows it. */
   @Test
   void waitsForIntactReplicaWhenRecentRollbackMeetsFormerIsrMember() {
