@@ -122,10 +122,11 @@ class OperationReportsTest {
   void doesNotResumeRefusedRestart() throws Exception {
     try (var cluster = TemporaryCluster.start(1, 3, SETTINGS)) {
       var directory = cluster.getDirectory();
-      var manifest = directory.readManifest();
-      var node = manifest.getNode(1);
+      var node = cluster.getNode(1);
+      Path manifestFile = directory.path().resolve("cluster.json");
+      String manifestJson = Files.readString(manifestFile);
       // The launcher refuses to restart a process that its manifest does not list.
-      directory.writeManifest(manifest.withNode(node.withProcess(0, directory.getDataDirectory(1))));
+      Files.writeString(manifestFile, manifestJson.replaceFirst("\"pid\" *: *" + node.pid() + "\\b", "\"pid\": 0"));
       try {
         assertThatThrownBy(
                 () ->
@@ -133,7 +134,7 @@ class OperationReportsTest {
                         .restartNodes(Set.of(1)))
             .hasMessageContaining("is not stopped");
       } finally {
-        directory.writeManifest(manifest);
+        Files.writeString(manifestFile, manifestJson);
       }
 
       Commands.runQuorumlog("rolling-restart", "--dir", directory.path(), "--timeout=60", 2)
