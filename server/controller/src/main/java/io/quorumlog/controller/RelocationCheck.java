@@ -1,17 +1,17 @@
 package io.quorumlog.controller;
 
-import io.quorumlog.metadata.MetadataDelta;
-import java.util.Set;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.controller.leadership.BrokerTransitions;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataRecord;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +46,9 @@ record RelocationCheck(ControllerContext context, DecisionPipeline pipeline) {
     for (int brokerId : delta.changedBrokerIds()) {
       BrokerRegistration previous = delta.previousImage().getBroker(brokerId);
       BrokerRegistration current = delta.image().getBroker(brokerId);
-      if (previous != null && current != null && !previous.clientEndpoints().equals(current.clientEndpoints())) {
+      if (previous != null
+          && current != null
+          && !previous.clientEndpoints().equals(current.clientEndpoints())) {
         context.liveness().collectContacts(contacts -> fenceUnlessContacted(contacts.keySet()));
         return;
       }
@@ -59,7 +61,8 @@ record RelocationCheck(ControllerContext context, DecisionPipeline pipeline) {
     }
     ClusterImage image = pipeline.getImage();
     if (image.getBrokers().stream()
-        .noneMatch(broker -> broker.state() != State.FENCED && contactedIds.contains(broker.brokerId()))) {
+        .noneMatch(
+            broker -> broker.state() != State.FENCED && contactedIds.contains(broker.brokerId()))) {
       pipeline.appendRecords(ChangeCause.FENCING, planFencing(image));
     }
   }

@@ -126,7 +126,9 @@ class OperationReportsTest {
       Path manifestFile = directory.path().resolve("cluster.json");
       String manifestJson = Files.readString(manifestFile);
       // The launcher refuses to restart a process that its manifest does not list.
-      Files.writeString(manifestFile, manifestJson.replaceFirst("\"pid\" *: *" + node.pid() + "\\b", "\"pid\": 0"));
+      Files.writeString(
+          manifestFile,
+          manifestJson.replaceFirst("\"pid\" *: *" + node.pid() + "\\b", "\"pid\": 0"));
       try {
         assertThatThrownBy(
                 () ->
@@ -205,7 +207,8 @@ class OperationReportsTest {
       cluster.startStoppedNodes();
       Clients.waitUntil("broker 1 runs", () -> ClusterState.readState(admin).isRunning(1));
 
-      assertThat(RebalanceCommand.planMoves(admin, 0.1).partitions()).hasSizeGreaterThanOrEqualTo(7);
+      assertThat(RebalanceCommand.planMoves(admin, 0.1).partitions())
+          .hasSizeGreaterThanOrEqualTo(7);
     }
   }
 

@@ -1,17 +1,17 @@
 package io.quorumlog.systemtests;
 
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
-import org.apache.kafka.common.TopicPartition;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.operations.ClusterState;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 class ReadinessTest {
@@ -47,7 +47,9 @@ class ReadinessTest {
       cluster.getProcesses().stopNodes(List.of(cluster.getNode(2)));
       admin
           .alterPartitionReassignments(
-              Map.of(new TopicPartition("orders", 0), Optional.of(new NewPartitionReassignment(List.of(2)))))
+              Map.of(
+                  new TopicPartition("orders", 0),
+                  Optional.of(new NewPartitionReassignment(List.of(2)))))
           .all()
           .get();
       cluster.getProcesses().stopNodes(List.of(cluster.getNode(1)));
@@ -55,7 +57,8 @@ class ReadinessTest {
       cluster.getProcesses().spawnNodes(List.of(cluster.getNode(2)));
       Clients.waitUntil("broker 2 runs", () -> ClusterState.readState(admin).isRunning(2));
 
-      Clients.waitUntil("broker 2 is ready", () -> NodeHttp.fetchReadinessStatus(cluster, 2) == 200);
+      Clients.waitUntil(
+          "broker 2 is ready", () -> NodeHttp.fetchReadinessStatus(cluster, 2) == 200);
       assertThat(ClusterState.readState(admin).partitions().getLast().leaderId()).isEqualTo(-1);
     }
   }

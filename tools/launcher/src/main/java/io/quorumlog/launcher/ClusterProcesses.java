@@ -155,7 +155,8 @@ public final class ClusterProcesses {
   }
 
   /**
-   * Stops and starts {@code nodes}. After an interruption, call {@link #completeInterruptedRestarts}.
+   * Stops and starts {@code nodes}. After an interruption, call {@link
+   * #completeInterruptedRestarts}.
    */
   public void restartNodes(List<NodeEntry> nodes) throws IOException, InterruptedException {
     for (NodeEntry node : nodes) {
@@ -182,8 +183,7 @@ public final class ClusterProcesses {
 
   private void unmarkRunningNodes() throws IOException {
     for (NodeEntry node : listInterruptedRestarts()) {
-      if (isRunning(node)
-          || DataDirectoryLock.isLocked(directory.getDataDirectory(node.id()))) {
+      if (isRunning(node) || DataDirectoryLock.isLocked(directory.getDataDirectory(node.id()))) {
         Files.deleteIfExists(getRestartMarker(node));
       }
     }

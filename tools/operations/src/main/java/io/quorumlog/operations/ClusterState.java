@@ -155,7 +155,8 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
                       PartitionRates.createIdle(targets.length),
                       /* isPinned= */ false));
             });
-    var model = new ClusterModel(PlacementConfig.DEFAULT, readLocations(admin, excludedIds), topics);
+    var model =
+        new ClusterModel(PlacementConfig.DEFAULT, readLocations(admin, excludedIds), topics);
     readFullBrokerIds(admin, brokersById.keySet()).forEach(model::refuseCopies);
     return model;
   }

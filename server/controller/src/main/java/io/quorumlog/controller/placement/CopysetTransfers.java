@@ -51,13 +51,9 @@ final class CopysetTransfers {
    * @param tolerance the fraction by which a broker may differ from its share without being
    *     corrected
    */
-  CopysetTransfers(List<BrokerLocation> brokers, List<int[]> assignments, CopySpace space, double tolerance) {
-    this(
-        brokers,
-        assignments,
-        PlacementLoad.countPartitions(assignments),
-        space,
-        tolerance);
+  CopysetTransfers(
+      List<BrokerLocation> brokers, List<int[]> assignments, CopySpace space, double tolerance) {
+    this(brokers, assignments, PlacementLoad.countPartitions(assignments), space, tolerance);
   }
 
   /**

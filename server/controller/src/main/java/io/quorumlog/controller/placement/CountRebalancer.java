@@ -81,12 +81,17 @@ final class CountRebalancer {
   /** Sums the squares of the brokers' replica and leader counts. */
   private long computeImbalance() {
     return model.activeBrokers.stream()
-        .mapToLong(broker -> (long) broker.replicaCount * broker.replicaCount + (long) broker.leaderCount * broker.leaderCount)
+        .mapToLong(
+            broker ->
+                (long) broker.replicaCount * broker.replicaCount
+                    + (long) broker.leaderCount * broker.leaderCount)
         .sum();
   }
 
   private void separateReplicas() {
-    var transfers = new CopysetTransfers(model.locations, model.listAssignments(), model.createCopySpace(), tolerance);
+    var transfers =
+        new CopysetTransfers(
+            model.locations, model.listAssignments(), model.createCopySpace(), tolerance);
     transfers.separateReplicas();
     model.setAssignments(transfers.getAssignments());
   }
@@ -226,7 +231,9 @@ final class CountRebalancer {
         var change = new TopicChange(model, moved.topic());
         BrokerModel leader =
             Collections.min(
-                receiver.brokers, Comparator.comparing((BrokerModel broker) -> broker.availableBytes < 0).thenComparingInt(broker -> broker.leaderCount));
+                receiver.brokers,
+                Comparator.comparing((BrokerModel broker) -> broker.availableBytes < 0)
+                    .thenComparingInt(broker -> broker.leaderCount));
         if (change.movePartitions(moved.indexes(), leader)) {
           source.partitionCount -= moved.indexes().size();
           receiver.partitionCount += moved.indexes().size();
@@ -277,7 +284,11 @@ final class CountRebalancer {
   private boolean balancePartitions(
       List<BrokerLocation> brokers, List<Integer> indexes, List<int[]> assignments) {
     var transfers =
-        new CopysetTransfers(brokers, indexes.stream().map(assignments::get).toList(), model.createCopySpace(), tolerance);
+        new CopysetTransfers(
+            brokers,
+            indexes.stream().map(assignments::get).toList(),
+            model.createCopySpace(),
+            tolerance);
     boolean areLeadersBalanced = transfers.balanceBrokers();
     for (int rank = 0; rank < indexes.size(); rank++) {
       assignments.set(indexes.get(rank), transfers.getAssignments().get(rank));

@@ -19,7 +19,9 @@ public final class MovePlanner {
    * @param tolerance the fraction above its share up to which one receiver is filled at a time
    */
   public void drainBrokers(Collection<Integer> brokerIds, double tolerance) {
-    var transfers = new CopysetTransfers(model.locations, model.listAssignments(), model.createCopySpace(), tolerance);
+    var transfers =
+        new CopysetTransfers(
+            model.locations, model.listAssignments(), model.createCopySpace(), tolerance);
     brokerIds.forEach(transfers::drainBroker);
     model.setAssignments(transfers.getAssignments());
   }

@@ -1,7 +1,5 @@
 package io.quorumlog.controller.placement;
 
-import org.junit.jupiter.api.Timeout;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.Endpoint;
@@ -16,11 +14,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class MovePlannerTest {
   private static final double TOLERANCE = 0.1;
@@ -247,7 +247,14 @@ class MovePlannerTest {
       int brokersPerHost = random.nextInt(1, 3);
       List<BrokerLocation> brokers =
           IntStream.range(0, cellSize * cellCount)
-              .mapToObj(id -> new BrokerLocation(id, "rack-" + id % rackCount, "host-" + id / brokersPerHost, id / cellSize, true))
+              .mapToObj(
+                  id ->
+                      new BrokerLocation(
+                          id,
+                          "rack-" + id % rackCount,
+                          "host-" + id / brokersPerHost,
+                          id / cellSize,
+                          true))
               .toList();
       List<int[]> before = new ArrayList<>();
       for (int topicCount = random.nextInt(1, 7); topicCount > 0; topicCount--) {

@@ -97,7 +97,6 @@ class BareMajorityTest {
   }
 
   @Test
-  @ExpectedToFail("a broker measures its disk only after it has stored records")
   void electsControllerWhileDisksOfIdleBrokersAreFull() {
     Scenario scenario = createScenarioWithDiskReserve();
     List.of(3, 4).forEach(brokerId -> scenario.getDisk(brokerId).setFull(true));

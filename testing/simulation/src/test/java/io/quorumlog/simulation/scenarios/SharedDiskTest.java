@@ -35,7 +35,8 @@ class SharedDiskTest {
   void delaysDeletionWithBareMajorityUntilWitnessesCanWrite() {
     startDeletionWithBareMajority(0);
     assertThat(isProbeTopicDeleted()).isFalse();
-    IntStream.rangeClosed(1, 5).forEach(brokerId -> limitDiskCapacity(brokerId, RESERVE_BYTES / 64));
+    IntStream.rangeClosed(1, 5)
+        .forEach(brokerId -> limitDiskCapacity(brokerId, RESERVE_BYTES / 64));
     scenario.cluster.waitUntil("the deletion commits", this::isProbeTopicDeleted);
   }
 
@@ -50,7 +51,9 @@ class SharedDiskTest {
     IntStream.rangeClosed(1, 5).forEach(brokerId -> limitDiskCapacity(brokerId, freeBytes));
     scenario.client.sendRequest(
         1,
-        new DeleteTopicsRequestData().setTopicNames(List.of(scenario.partition.topic())).setTimeoutMs(60_000),
+        new DeleteTopicsRequestData()
+            .setTopicNames(List.of(scenario.partition.topic()))
+            .setTimeoutMs(60_000),
         5,
         DeleteTopicsResponseData.class,
         _ -> {});
@@ -66,5 +69,4 @@ class SharedDiskTest {
     disk.setCapacityBytes(
         disk.listPaths().stream().mapToLong(disk::getSizeBytes).sum() + freeBytes);
   }
-
 }
