@@ -9,9 +9,11 @@ import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Service;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A broker's heartbeat connection to one controller. Confined to the heartbeat loop. */
@@ -19,6 +21,7 @@ final class HeartbeatLink implements ConnectionHandler {
   private final EventLoop loop;
   private final ControllerRoute.Hop hop;
   private final long responseTimeoutNanos;
+  private final Supplier<List<Integer>> voterIds;
   private final BiConsumer<HeartbeatLink, @Nullable ControllerStatus> statusListener;
   private @Nullable Connection connection;
   private @Nullable ControllerStatus status;
@@ -36,11 +39,13 @@ final class HeartbeatLink implements ConnectionHandler {
       EventLoop loop,
       ControllerRoute.Hop hop,
       long responseTimeoutNanos,
+      Supplier<List<Integer>> voterIds,
       BiConsumer<HeartbeatLink, @Nullable ControllerStatus> statusListener) {
     this.loop = loop;
     this.hop = hop;
     this.lastResponseNanos = loop.getNanos();
     this.responseTimeoutNanos = responseTimeoutNanos;
+    this.voterIds = voterIds;
     this.statusListener = statusListener;
   }
 
@@ -129,6 +134,10 @@ final class HeartbeatLink implements ConnectionHandler {
   public void handleFrame(ByteBuf frame) {
     boolean isFirstStatus = status == null;
     status = ControllerStatus.CODEC.decodeFully(frame);
+    if (status.isSoleVoter() && !voterIds.get().equals(List.of(hop.controllerId()))) {
+      // It may lead on an old image, and would then acknowledge changes that the quorum lacks.
+      status = status.withoutLeader();
+    }
     lastResponseNanos = loop.getNanos();
     unansweredSinceNanos = 0;
     if (status.heartbeatSendNanos() != 0) {

@@ -11,6 +11,7 @@ import java.util.UUID;
  *
  * @param syncStallNanos for how long the unfinished WAL sync has been running, or 0
  * @param delays those of the latest heartbeat interval
+ * @param voterIds the committed voters that the broker knows
  */
 record HeartbeatSample(
     long sampleNanos,
@@ -24,7 +25,8 @@ record HeartbeatSample(
     long syncStallNanos,
     boolean isDiskNearlyFull,
     Delays delays,
-    List<PeerObservation> peers) {
+    List<PeerObservation> peers,
+    List<Integer> voterIds) {
   /**
    * What the main loop has measured in one heartbeat interval.
    *

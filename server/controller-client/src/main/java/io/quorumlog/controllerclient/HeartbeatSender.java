@@ -74,7 +74,13 @@ final class HeartbeatSender {
     for (Map.Entry<Integer, Endpoint> controller : controllers.entrySet()) {
       var hop = new ControllerRoute.Hop(controller.getKey(), controller.getValue());
       if (links.stream().noneMatch(link -> link.getHop().equals(hop))) {
-        links.add(new HeartbeatLink(loop, hop, responseTimeoutNanos, this::handleStatus));
+        links.add(
+            new HeartbeatLink(
+                loop,
+                hop,
+                responseTimeoutNanos,
+                () -> latestSample.voterIds(),
+                this::handleStatus));
       }
     }
     updateView();

@@ -319,7 +319,8 @@ public final class QuorumSession implements ControllerSession {
         localReplicas.getSyncStallNanos(),
         localReplicas.isDiskNearlyFull(),
         delays,
-        localReplicas.listPeerObservations());
+        localReplicas.listPeerObservations(),
+        observer.getVoterIds());
   }
 
   private void applyView(QuorumView view) {

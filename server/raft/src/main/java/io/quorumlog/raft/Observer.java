@@ -1,6 +1,7 @@
 package io.quorumlog.raft;
 
 import io.quorumlog.common.Endpoint;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 
@@ -14,6 +15,9 @@ public interface Observer {
    * frozen or lagging source is replaced.
    */
   void handleCommitHint(int voterId, long commitOffset);
+
+  /** Returns the voters in this log, or the configured ones while it is empty. */
+  List<Integer> getVoterIds();
 
   /** Asks for the next entries before the other observers, because writes wait for them. */
   void prioritizeFetch();

@@ -1,6 +1,7 @@
 package io.quorumlog.controllerclient.message;
 
 import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.raft.Voter;
 
 /**
  * A controller's answer to a heartbeat, or its request for one. It requests one from every broker
@@ -11,6 +12,7 @@ import io.quorumlog.common.wire.WireCodec;
  * @param commitOffset the end offset of the sender's committed image
  * @param heartbeatSendNanos copied from the heartbeat that this answers, or 0
  * @param wallClockMillis the sender's clock, against which a broker without peers checks its own
+ * @param isSoleVoter whether the sender's log names no other voter
  */
 public record ControllerStatus(
     int leaderEpoch,
@@ -18,6 +20,18 @@ public record ControllerStatus(
     long commitOffset,
     boolean requestsHeartbeat,
     long heartbeatSendNanos,
-    long wallClockMillis) {
+    long wallClockMillis,
+    boolean isSoleVoter) {
   public static final WireCodec<ControllerStatus> CODEC = WireCodec.forType(ControllerStatus.class);
+
+  public ControllerStatus withoutLeader() {
+    return new ControllerStatus(
+        leaderEpoch,
+        Voter.NO_LEADER,
+        commitOffset,
+        requestsHeartbeat,
+        heartbeatSendNanos,
+        wallClockMillis,
+        isSoleVoter);
+  }
 }

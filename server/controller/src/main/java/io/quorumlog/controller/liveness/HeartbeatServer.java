@@ -55,6 +55,7 @@ final class HeartbeatServer {
   private int leaderId = Voter.NO_LEADER;
   private boolean isActive;
   private long commitOffset;
+  private boolean isSoleVoter;
 
   HeartbeatServer(
       EventLoop loop, LivenessTimeouts timeouts, HeartbeatTable table, Listener listener) {
@@ -62,6 +63,10 @@ final class HeartbeatServer {
     this.timeouts = timeouts;
     this.table = table;
     this.listener = listener;
+  }
+
+  void setSoleVoter(boolean isSoleVoter) {
+    this.isSoleVoter = isSoleVoter;
   }
 
   ConnectionHandler acceptConnection(Connection connection) {
@@ -209,7 +214,8 @@ final class HeartbeatServer {
                 commitOffset,
                 requestsHeartbeat,
                 heartbeatSendNanos,
-                loop.getWallClockMillis()));
+                loop.getWallClockMillis(),
+                isSoleVoter));
         sentCommitOffset = commitOffset;
         hasSkippedAnswer = false;
       }

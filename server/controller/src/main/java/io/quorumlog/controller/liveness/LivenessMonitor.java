@@ -108,6 +108,7 @@ public final class LivenessMonitor {
     loop.execute(
         () -> {
           otherVoters = others;
+          server.setSoleVoter(others.isEmpty());
           standbys.setEndpoints(others);
         });
   }

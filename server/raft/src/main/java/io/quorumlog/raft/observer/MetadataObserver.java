@@ -20,6 +20,7 @@ import io.quorumlog.raft.message.FetchMessage.SourceStatus;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import java.util.Collection;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -120,6 +121,11 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
   public void watchControllers(Consumer<SortedMap<Integer, Endpoint>> listener) {
     controllerListener = listener;
     listener.accept(directory.collectEndpoints());
+  }
+
+  @Override
+  public List<Integer> getVoterIds() {
+    return directory.getVoters().getIds();
   }
 
   @Override

@@ -7,12 +7,11 @@ import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
+import io.quorumlog.simulation.client.AdminRequests;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.apache.kafka.common.message.AddRaftVoterRequestData;
-import org.apache.kafka.common.message.AddRaftVoterResponseData;
 import org.junit.jupiter.api.Test;
 
 class TakeoverMonitorTest {
@@ -42,7 +41,8 @@ class TakeoverMonitorTest {
     List<SimulatedMachine> otherMachines = new ArrayList<>(simulator.getMachines());
     otherMachines.removeAll(faultyHalf);
     new TakeoverMonitor(cluster, node -> faultyHalf.contains(node.getMachine())).start();
-    requestAddition(cluster, cluster.getControllers().getLast());
+    new AdminRequests(cluster.createClient(Duration.ofSeconds(3)), 1)
+        .addVoter(cluster.getControllers().getLast().getId(), _ -> {});
     cluster.waitUntil(
         "the addition is appended", () -> simulator.getEventCount("raft.voter_set_appended") == 1);
 
@@ -85,29 +85,5 @@ class TakeoverMonitorTest {
         .sorted(Comparator.comparing(node -> !node.isActiveController()))
         .map(ClusterNode::getMachine)
         .toList();
-  }
-
-  private static void requestAddition(SimulatedCluster cluster, ClusterNode controller) {
-    var request =
-        new AddRaftVoterRequestData()
-            .setClusterId(null)
-            .setVoterId(controller.getId())
-            .setTimeoutMs(1000);
-    request
-        .listeners()
-        .add(
-            new AddRaftVoterRequestData.Listener()
-                .setName("CONTROLLER")
-                .setHost(controller.getMachine().getHost())
-                .setPort(9093));
-    cluster
-        .createClient(Duration.ofSeconds(3))
-        .sendCheckedRequest(
-            1,
-            request,
-            0,
-            AddRaftVoterResponseData.class,
-            AddRaftVoterResponseData::errorCode,
-            _ -> {});
   }
 }

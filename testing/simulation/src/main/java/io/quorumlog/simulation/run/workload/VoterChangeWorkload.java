@@ -2,12 +2,11 @@ package io.quorumlog.simulation.run.workload;
 
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
+import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.SimulatedClient.Leader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.apache.kafka.common.message.AddRaftVoterRequestData;
-import org.apache.kafka.common.message.AddRaftVoterResponseData;
 import org.apache.kafka.common.message.RemoveRaftVoterRequestData;
 import org.apache.kafka.common.message.RemoveRaftVoterResponseData;
 
@@ -49,22 +48,7 @@ final class VoterChangeWorkload extends Workload {
           RemoveRaftVoterResponseData::errorCode,
           this::finishOperation);
     } else {
-      var request =
-          new AddRaftVoterRequestData().setClusterId(null).setVoterId(nodeId).setTimeoutMs(1000);
-      request
-          .listeners()
-          .add(
-              new AddRaftVoterRequestData.Listener()
-                  .setName("CONTROLLER")
-                  .setHost("controller-" + nodeId)
-                  .setPort(9093));
-      client.sendCheckedRequest(
-          drawBrokerId(),
-          request,
-          0,
-          AddRaftVoterResponseData.class,
-          AddRaftVoterResponseData::errorCode,
-          this::finishOperation);
+      new AdminRequests(client, drawBrokerId()).addVoter(nodeId, this::finishOperation);
     }
   }
 }
