@@ -73,11 +73,12 @@ final class SocketTarget implements Target {
     ByteBuf stream = Unpooled.buffer();
     for (int frameCount = input.readIndex(6); frameCount > 0; frameCount--) {
       int sizeBytes = input.readIndex(input.readOneIn(8) ? 40_000 : 20);
-      int startIndex = stream.writeInt(sizeBytes + FrameChecksum.SIZE_BYTES).writerIndex();
-      stream
-          .writeBytes(input.readBytes(Math.min(sizeBytes, 20)))
-          .writeZero(Math.max(0, sizeBytes - 20));
-      FrameChecksum.appendChecksum(stream, startIndex);
+      FrameChecksum.writeFrame(
+          stream,
+          payload ->
+              payload
+                  .writeBytes(input.readBytes(Math.min(sizeBytes, 20)))
+                  .writeZero(Math.max(0, sizeBytes - 20)));
     }
     byte[] frames = ByteBufUtil.getBytes(stream);
     try (Socket socket = new Socket(LOOPBACK_HOST, port)) {

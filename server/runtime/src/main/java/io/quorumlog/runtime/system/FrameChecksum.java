@@ -5,20 +5,48 @@ import io.quorumlog.common.wire.MalformedMessageException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
- * The CRC-32C that ends each frame between nodes, and that the frame's length includes. TCP's 16
- * bits miss some damage, and a changed offset, epoch or metadata entry would still decode.
+ * The two CRC-32Cs of a frame between nodes, which its length includes: one of the length itself,
+ * right behind it, and one of the payload at the end. TCP's 16 bits miss some damage. A changed
+ * offset or epoch would still decode, and a changed length would swallow the later frames.
  */
 public final class FrameChecksum {
-  public static final int SIZE_BYTES = Integer.BYTES;
+  private static final int SIZE_BYTES = Integer.BYTES;
+
+  /** The size of the length and its checksum. */
+  static final int HEADER_BYTES = Integer.BYTES + SIZE_BYTES;
 
   private FrameChecksum() {}
 
-  /** Appends the checksum of the bytes from {@code startIndex} to the writer index. */
-  public static void appendChecksum(ByteBuf buffer, int startIndex) {
+  /** Writes a whole frame with the payload that {@code encoder} appends. */
+  public static void writeFrame(ByteBuf buffer, Consumer<ByteBuf> encoder) {
+    int startIndex = buffer.writeZero(HEADER_BYTES).writerIndex();
+    encoder.accept(buffer);
+    setHeader(buffer, startIndex - HEADER_BYTES, buffer.writerIndex() - startIndex);
     buffer.writeInt(computeChecksum(buffer, startIndex, buffer.writerIndex()));
+  }
+
+  /** Writes what precedes the result of {@link #copyWithChecksum}. */
+  static void writeHeader(ByteBuf buffer, int payloadBytes) {
+    int headerIndex = buffer.writerIndex();
+    setHeader(buffer.writeZero(HEADER_BYTES), headerIndex, payloadBytes);
+  }
+
+  /**
+   * Checks the header at the reader index.
+   *
+   * @throws MalformedMessageException if the length does not match its checksum
+   */
+  static void checkHeader(ByteBuf buffer) {
+    int checksumIndex = buffer.readerIndex() + Integer.BYTES;
+    if (buffer.getInt(checksumIndex)
+        != computeChecksum(buffer, buffer.readerIndex(), checksumIndex)) {
+      throw new MalformedMessageException(
+          "frame length %d has a wrong checksum".formatted(buffer.getInt(buffer.readerIndex())));
+    }
   }
 
   /** Returns {@code parts}, followed by the checksum of their concatenation. */
@@ -31,18 +59,25 @@ public final class FrameChecksum {
   }
 
   /**
-   * Removes the checksum from the end of {@code frame}.
+   * Reduces {@code frame}, whose length has been read, to its payload.
    *
-   * @throws MalformedMessageException if it is missing or does not match
+   * @throws MalformedMessageException if the payload's checksum is missing or does not match
    */
   static void removeChecksum(ByteBuf frame) {
     int endIndex = frame.writerIndex() - SIZE_BYTES;
-    if (endIndex < frame.readerIndex()
-        || frame.getInt(endIndex) != computeChecksum(frame, frame.readerIndex(), endIndex)) {
+    int startIndex = frame.readerIndex() + SIZE_BYTES;
+    if (endIndex < startIndex
+        || frame.getInt(endIndex) != computeChecksum(frame, startIndex, endIndex)) {
       throw new MalformedMessageException(
           "a frame of %d bytes has a wrong checksum".formatted(frame.readableBytes()));
     }
-    frame.writerIndex(endIndex);
+    frame.setIndex(startIndex, endIndex);
+  }
+
+  private static void setHeader(ByteBuf buffer, int headerIndex, int payloadBytes) {
+    int checksumIndex = headerIndex + Integer.BYTES;
+    buffer.setInt(headerIndex, payloadBytes + 2 * SIZE_BYTES);
+    buffer.setInt(checksumIndex, computeChecksum(buffer, headerIndex, checksumIndex));
   }
 
   private static int computeChecksum(ByteBuf buffer, int startIndex, int endIndex) {

@@ -93,6 +93,9 @@ final class FrameReader {
       throw new MalformedMessageException(
           "frame length %d is outside the range from 0 to %d".formatted(frameBytes, maxFrameBytes));
     }
+    if (hasChecksums && buffer.readableBytes() >= FrameChecksum.HEADER_BYTES) {
+      FrameChecksum.checkHeader(buffer);
+    }
     return buffer.readableBytes() - Integer.BYTES >= frameBytes;
   }
 

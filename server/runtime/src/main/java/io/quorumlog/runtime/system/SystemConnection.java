@@ -189,15 +189,16 @@ final class SystemConnection implements Connection {
     int lengthIndex = buffer.writerIndex();
     scheduleFlush();
     try {
-      encoder.accept(buffer.writeInt(0));
+      if (isClient) {
+        encoder.accept(buffer.writeInt(0));
+        buffer.setInt(lengthIndex, buffer.writerIndex() - lengthIndex - Integer.BYTES);
+      } else {
+        FrameChecksum.writeFrame(buffer, encoder);
+      }
     } catch (RuntimeException e) {
       buffer.writerIndex(lengthIndex);
       throw e;
     }
-    if (!isClient) {
-      FrameChecksum.appendChecksum(buffer, lengthIndex + Integer.BYTES);
-    }
-    buffer.setInt(lengthIndex, buffer.writerIndex() - lengthIndex - Integer.BYTES);
     if (buffer.readableBytes() > MAX_OUTPUT_BYTES) {
       if (channel != null && !channel.isMoving() && sharedFrame == null) {
         queueOutput(channel);
@@ -220,7 +221,11 @@ final class SystemConnection implements Connection {
     }
     ByteBuf start = output != null ? output : loop.getAllocator().directBuffer(Integer.BYTES);
     output = null;
-    start.writeInt(isClient ? frameBytes : frameBytes + FrameChecksum.SIZE_BYTES);
+    if (isClient) {
+      start.writeInt(frameBytes);
+    } else {
+      FrameChecksum.writeHeader(start, frameBytes);
+    }
     sharedFrame =
         new SharedFrame(
             ByteBufUtil.getBytes(start), isClient ? parts : FrameChecksum.copyWithChecksum(parts));

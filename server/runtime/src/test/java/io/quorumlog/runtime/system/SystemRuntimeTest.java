@@ -200,8 +200,7 @@ class SystemRuntimeTest {
     Endpoint endpoint = findFreeEndpoint();
     byte[] frame = encodeNodeFrame(new byte[] {1, 2, 3});
     try (SystemRuntime runtime = startEchoServer(endpoint, Transport.selectFastest())) {
-      // From the last byte of the length, which becomes too short for a checksum.
-      for (int index = Integer.BYTES - 1; index < frame.length; index++) {
+      for (int index = 0; index < frame.length; index++) {
         try (Socket socket = connect(endpoint)) {
           sendHandshakeInPieces(runtime, endpoint, socket);
           socket.getOutputStream().write(frame);
@@ -253,13 +252,15 @@ class SystemRuntimeTest {
   }
 
   static byte[] encodeNodeFrame(byte[] payload) {
-    var checksum = new CRC32C();
-    checksum.update(payload);
-    return ByteBuffer.allocate(payload.length + 2 * Integer.BYTES)
-        .putInt(payload.length + Integer.BYTES)
-        .put(payload)
-        .putInt((int) checksum.getValue())
-        .array();
+    byte[] length =
+        ByteBuffer.allocate(Integer.BYTES).putInt(payload.length + 2 * Integer.BYTES).array();
+    ByteBuffer frame = ByteBuffer.allocate(payload.length + 3 * Integer.BYTES);
+    for (byte[] part : List.of(length, payload)) {
+      var checksum = new CRC32C();
+      checksum.update(part);
+      frame.put(part).putInt((int) checksum.getValue());
+    }
+    return frame.array();
   }
 
   private static void sendHandshakeInPieces(SystemRuntime runtime, Endpoint endpoint, Socket socket)
