@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 /** Starts nodes on data directories that earlier builds wrote, and checks their contents. */
 class StoredFormatTest {
   private static final Path FIRST_ARCHIVE_FILE = Path.of("src/test/resources/format-0.1.zip");
+  private static final Path SECOND_ARCHIVE_FILE = Path.of("src/test/resources/format-0.2.zip");
   private static final List<String> FIRST_FILE_KINDS =
       List.of(
           ".lock",
@@ -45,10 +46,13 @@ class StoredFormatTest {
   @Test
   void samplesHaveEveryKindOfFile() throws Exception {
     assertThat(listFileKinds(FIRST_ARCHIVE_FILE)).hasSameElementsAs(FIRST_FILE_KINDS);
-    assertThat(listFileKinds(FormatSample.ARCHIVE_FILE))
+    assertThat(listFileKinds(SECOND_ARCHIVE_FILE))
         .containsAll(FIRST_FILE_KINDS)
         .filteredOn(kind -> !FIRST_FILE_KINDS.contains(kind))
         .containsOnly("incarnations", "producers", "diverged");
+    assertThat(listFileKinds(FormatSample.ARCHIVE_FILE))
+        .containsAll(listFileKinds(SECOND_ARCHIVE_FILE))
+        .contains("witness-addresses");
   }
 
   @Test
@@ -64,9 +68,18 @@ class StoredFormatTest {
 
   @Test
   void readsDataOfSecondRelease() throws Exception {
+    checkArchive(SECOND_ARCHIVE_FILE);
+  }
+
+  @Test
+  void readsDataOfThirdRelease() throws Exception {
+    checkArchive(FormatSample.ARCHIVE_FILE);
+  }
+
+  private static void checkArchive(Path archiveFile) throws Exception {
     try (var cluster =
         TemporaryCluster.start(1, FormatSample.BROKER_COUNT, FormatSample.SETTINGS)) {
-      restoreData(cluster, FormatSample.ARCHIVE_FILE);
+      restoreData(cluster, archiveFile);
       assertThat(runDump(cluster, 2, "diverged"))
           .contains("topic=\"recovered\"", "value=\"diverged\"");
       assertThat(runDump(cluster, 9001, "metadata-log"))
