@@ -10,4 +10,4 @@
 
 **Cost** None. The copy is still kept if its broker restarts and the metadata does not describe the elected log, as after an unregistration or a second unclean election.
 
-**Test** `CancelledMoveTest`
+**Test** `CancelledMoveTest`. Both open cases are expected to fail there.

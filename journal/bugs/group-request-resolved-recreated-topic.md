@@ -18,4 +18,5 @@ then blocked every creation. A full broker is now awaited only while it coordina
 
 **Cost.** A creation just after the deletion of its name waits for a heartbeat and a check, 100 ms each, or until a silent broker is fenced. While most brokers are unreachable, it times out.
 
-**Test.** `TopicRecreationTest`, whose last case is expected to fail, and `OffsetLifecycleTest`.
+**Test.** `TopicRecreationTest` and `OffsetLifecycleTest`. The open cases are expected to fail: `keepsAcknowledgedCommitWhenNoReachableNodeKnowsTheFencing` and
+`keepsAcknowledgedCommitIfControllersLoadTheDeletionFromASnapshot`.

@@ -14,3 +14,4 @@ election. A log from an earlier epoch is then saved to `diverged/` and replaced.
 **Cost.** The records of the lost partition remain only in that copy. Each partition that is added while a broker is fenced keeps one more entry in the image.
 
 **Test.** `LostMetadataTest.startsPartitionThatIsAddedAgainWithEmptyLogs` and `admitsBrokerThatWasDownWhilePartitionWasAddedAgain`.
+The open case, `admitsBrokerThatWasDownButUnfencedWhilePartitionWasAddedAgain`, is expected to fail.

@@ -14,4 +14,4 @@ as in Kafka, and so does a second full heartbeat in a row. The member has been g
 
 **Cost.** One more heartbeat, after 200 ms.
 
-**Test.** `PartitionOwnershipTest.passesOnNoPartitionThatItsOwnerIsStillAdopting`.
+**Test.** `PartitionOwnershipTest.passesOnNoPartitionThatItsOwnerIsStillAdopting`. The open case, `releasesNoPartitionOnFullHeartbeatDuringAssignmentCallbackAndRevocation`, is expected to fail.

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorumlog.coordinator.state.PartitionSet;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every partition of a live group gets an owner. */
 class PartitionOwnershipTest {
@@ -51,6 +54,35 @@ class PartitionOwnershipTest {
     first.owned = adopted;
     ConsumerClient.convergeGroup(List.of(first, second));
     assertThat(List.of(first.countPartitions(), second.countPartitions())).containsOnly(3L);
+  }
+
+  @Test
+  @ExpectedToFail("the full heartbeat is identical to a repeated acknowledgement of the revocation")
+  void releasesNoPartitionOnFullHeartbeatDuringAssignmentCallbackAndRevocation() {
+    ConsumerClient first = new ConsumerClient(fixture, "first");
+    ConsumerClient second = new ConsumerClient(fixture, "second");
+    first.sendHeartbeat();
+    second.sendHeartbeat();
+    var incrementalHeartbeat =
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(first.groupId)
+            .setMemberId(first.memberId)
+            .setMemberEpoch(first.memberEpoch);
+    var revocation =
+        fixture
+            .sendRequest(
+                incrementalHeartbeat, first.version, new ConsumerGroupHeartbeatResponseData())
+            .waitForResponse();
+    assertThat(revocation.assignment().topicPartitions().getFirst().partitions()).hasSize(3);
+    fixture.failOver();
+    second.sendHeartbeat();
+    assertThat(second.countPartitions()).as("partitions before the full heartbeat").isZero();
+
+    first.owned = PartitionSet.EMPTY;
+    first.startHeartbeat().waitForResponse();
+    second.sendHeartbeat();
+
+    assertThat(second.countPartitions()).isZero();
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MovePlannerTest {
   private static final double TOLERANCE = 0.1;
@@ -213,10 +214,7 @@ class MovePlannerTest {
 
   @Test
   void separatesBothRacksAndHostsWhereEachHostHasTwoRacks() {
-    List<BrokerLocation> brokers = new ArrayList<>();
-    for (int id = 0; id < 6; id++) {
-      brokers.add(new BrokerLocation(id, "rack-" + id % 3, "host-" + id / 2, 0, true));
-    }
+    List<BrokerLocation> brokers = createTwoBrokersPerHost(6, 3);
     assertThat(placePartitions(brokers, 60))
         .allMatch(replicas -> Arrays.stream(replicas).map(id -> id / 2).distinct().count() == 3);
   }
@@ -269,6 +267,65 @@ class MovePlannerTest {
 
       assertThat(rebalance(brokers, after)).as("seed %d", seed).containsExactlyElementsOf(after);
     }
+  }
+
+  @Test
+  @ExpectedToFail("the planner replaces one replica at a time, which would repeat a rack or host")
+  void fillsEmptyBrokersThatOnlyAWholeCopysetCanMoveTo() {
+    List<BrokerLocation> brokers = createTwoBrokersPerHost(6, 3);
+
+    List<int[]> after = rebalance(brokers, Collections.nCopies(TOPIC_SIZE, new int[] {0, 2, 4}));
+
+    assertSeparatedAndWithinTolerance(brokers, after);
+  }
+
+  @Test
+  @ExpectedToFail("the planner replaces one replica at a time, which would repeat a rack or host")
+  void balancesLeadersOfMixedReplicationFactorsWhereEachHostHasTwoRacks() {
+    List<BrokerLocation> brokers = createTwoBrokersPerHost(4, 2);
+    List<int[]> before = new ArrayList<>(Collections.nCopies(2 * TOPIC_SIZE, new int[] {0}));
+    before.addAll(Collections.nCopies(TOPIC_SIZE, new int[] {1, 2}));
+
+    assertSeparatedAndWithinTolerance(brokers, rebalance(brokers, before));
+  }
+
+  /** Shows that the two preceding tests have a solution. */
+  @Test
+  void keepsBalancedLayoutsWhereEachHostHasTwoRacks() {
+    List<int[]> uniformLayout = new ArrayList<>();
+    List<int[]> mixedLayout = new ArrayList<>();
+    for (int index = 0; index < 2 * TOPIC_SIZE; index++) {
+      mixedLayout.add(new int[] {index % 4});
+    }
+    for (int index = 0; index < TOPIC_SIZE; index++) {
+      uniformLayout.add(new int[] {index % 6, (index + 2) % 6, (index + 4) % 6});
+      mixedLayout.add(new int[] {index % 4, 3 - index % 4});
+    }
+
+    assertBalancedLayoutIsKept(createTwoBrokersPerHost(6, 3), uniformLayout);
+    assertBalancedLayoutIsKept(createTwoBrokersPerHost(4, 2), mixedLayout);
+  }
+
+  private static void assertBalancedLayoutIsKept(
+      List<BrokerLocation> brokers, List<int[]> assignments) {
+    assertSeparatedAndWithinTolerance(brokers, assignments);
+    assertThat(rebalance(brokers, assignments)).containsExactlyElementsOf(assignments);
+  }
+
+  private static void assertSeparatedAndWithinTolerance(
+      List<BrokerLocation> brokers, List<int[]> assignments) {
+    for (int[] replicas : assignments) {
+      List<BrokerLocation> locations = Arrays.stream(replicas).mapToObj(brokers::get).toList();
+      assertThat(locations).extracting(BrokerLocation::rack).doesNotHaveDuplicates();
+      assertThat(locations).extracting(BrokerLocation::host).doesNotHaveDuplicates();
+    }
+    assertSharesWithin(brokers, assignments, TOLERANCE);
+  }
+
+  private static List<BrokerLocation> createTwoBrokersPerHost(int brokerCount, int rackCount) {
+    return IntStream.range(0, brokerCount)
+        .mapToObj(id -> new BrokerLocation(id, "rack-" + id % rackCount, "host-" + id / 2, 0, true))
+        .toList();
   }
 
   private static List<BrokerLocation> createTwoCells() {

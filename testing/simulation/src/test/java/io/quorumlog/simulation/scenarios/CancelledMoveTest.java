@@ -6,8 +6,11 @@ import io.quorumlog.simulation.client.AdminRequests;
 import java.util.List;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unfinished copy that is made after an unclean election ends in an epoch from before it. */
 class CancelledMoveTest {
@@ -16,11 +19,40 @@ class CancelledMoveTest {
   private final Scenario scenario = new Scenario(RecoveryScenario.createBuilder());
   private final RecoveryScenario recovery = new RecoveryScenario(scenario);
 
+  @BeforeEach
+  void produceValues() {
+    scenario.produceValues(VALUES);
+  }
+
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true"})
   void deletesUnfinishedCopyAfterUncleanElection(
       boolean unregistersBroker, boolean restartsReceiver) {
     electWithoutBroker3(unregistersBroker);
+
+    assertCancelledCopyIsDeleted(restartsReceiver);
+  }
+
+  @Test
+  @ExpectedToFail("an election by unregistration does not record the elected log")
+  void deletesUnfinishedCopyOfRestartedReceiverAfterUnregistration() {
+    electWithoutBroker3(/* unregistersBroker= */ true);
+
+    assertCancelledCopyIsDeleted(/* restartsReceiver= */ true);
+  }
+
+  @Test
+  @ExpectedToFail("the metadata describes only the log of the last unclean election")
+  void deletesUnfinishedCopyOfRestartedReceiverAfterSecondUncleanElection() {
+    electWithoutBroker3(/* unregistersBroker= */ false);
+    scenario.startBrokers(3);
+    scenario.waitUntilConverged();
+    electWithoutBroker3(/* unregistersBroker= */ false);
+
+    assertCancelledCopyIsDeleted(/* restartsReceiver= */ true);
+  }
+
+  private void assertCancelledCopyIsDeleted(boolean restartsReceiver) {
     var requests = new AdminRequests(scenario.client, 1);
     scenario.<IncrementalAlterConfigsResponseData>callClient(
         callback ->
@@ -47,7 +79,6 @@ class CancelledMoveTest {
   }
 
   private void electWithoutBroker3(boolean unregistersBroker) {
-    scenario.produceValues(VALUES);
     recovery.losePower(1, 2, 3);
     scenario.waitForIsr();
     scenario.startBrokers(1, 2);

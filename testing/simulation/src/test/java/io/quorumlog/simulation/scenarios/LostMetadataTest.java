@@ -90,14 +90,7 @@ class LostMetadataTest {
     restoreControllers(/* areClocksSetBack= */ false);
     controllers.forEach(scenario::startNode);
     scenario.startBrokers(1, 3);
-    scenario.cluster.waitUntil(
-        "broker 1 or 3 leads",
-        () ->
-            IntStream.of(1, 3)
-                    .mapToObj(brokerId -> scenario.cluster.getBroker(brokerId).findBrokerNode())
-                    .filter(broker -> broker != null && broker.isServingClients())
-                    .count()
-                == 2);
+    waitUntilServingClients(1, 3);
     scenario.assertStaysLeaderless();
     scenario.electUncleanLeaders(1);
     scenario.produceValues("kept");
@@ -208,6 +201,38 @@ class LostMetadataTest {
     scenario.runForMillis(10_000);
     addPartitionAndProduce("new");
 
+    assertBroker3ReplacesLostLogAfterRestart();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "the first leader epoch of an added partition is recorded only if a broker is fenced")
+  void admitsBrokerThatWasDownButUnfencedWhilePartitionWasAddedAgain() throws IOException {
+    loseAddedPartition();
+    // A refused connection would fence broker 3 before its session timeout.
+    scenario.network.partition(List.of(scenario.getMachine(3)), scenario.getControllerMachines());
+    controllers.forEach(scenario::startNode);
+    scenario.startBrokers(1, 2);
+    waitUntilServingClients(1, 2);
+    addPartition();
+    assertThat(scenario.cluster.isFenced(3)).isFalse();
+    scenario.cluster.waitUntil("broker 3 is fenced", () -> scenario.cluster.isFenced(3));
+    scenario.network.heal();
+    produceToAddedPartition("new");
+
+    assertBroker3ReplacesLostLogAfterRestart();
+  }
+
+  private void waitUntilServingClients(int... brokerIds) {
+    scenario.cluster.waitUntil(
+        "the started brokers serve clients",
+        () ->
+            IntStream.of(brokerIds)
+                .mapToObj(brokerId -> scenario.cluster.getBroker(brokerId).findBrokerNode())
+                .allMatch(broker -> broker != null && broker.isServingClients()));
+  }
+
+  private void assertBroker3ReplacesLostLogAfterRestart() {
     scenario.startBrokers(3);
     scenario.runForMillis(10_000);
 
@@ -250,6 +275,12 @@ class LostMetadataTest {
 
   /** Adds partition 1 with the leader 1, and returns the offset of {@code value} in it. */
   private long addPartitionAndProduce(String value) {
+    scenario.runForMillis(1000);
+    addPartition();
+    return produceToAddedPartition(value);
+  }
+
+  private void addPartition() {
     var request = new CreatePartitionsRequestData().setTimeoutMs(2000);
     request
         .topics()
@@ -259,13 +290,15 @@ class LostMetadataTest {
                 .setCount(2)
                 .setAssignments(
                     List.of(new CreatePartitionsAssignment().setBrokerIds(List.of(1, 2, 3)))));
-    scenario.runForMillis(1000);
     Outcome<CreatePartitionsResponseData> outcome =
         scenario.callClient(
             callback ->
                 scenario.client.sendRequest(
                     1, request, 3, CreatePartitionsResponseData.class, callback));
     assertThat(outcome.getResult().results().getFirst().errorCode()).isZero();
+  }
+
+  private long produceToAddedPartition(String value) {
     scenario.runForMillis(1000);
     var batch =
         new ProducerBatch(

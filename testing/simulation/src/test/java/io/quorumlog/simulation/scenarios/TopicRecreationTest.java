@@ -30,6 +30,7 @@ class TopicRecreationTest {
   private Scenario scenario;
   private int coordinatorId;
   private AdminRequests admin;
+  private boolean isMetadataStopped;
 
   @BeforeEach
   void startReplicatedCluster() {
@@ -105,17 +106,29 @@ class TopicRecreationTest {
   @Test
   void createsUnusedNameAfterControllerRestartsWhileABrokerAppliesNoMetadata() {
     stopMetadata(coordinatorId);
-    for (int index = 0; index < 2 * SNAPSHOT_ENTRY_COUNT; index++) {
-      assertThat(createTopic("filler-" + index)).isEqualTo(Errors.NONE);
-    }
-    for (var controller : scenario.cluster.getControllers()) {
-      controller.getMachine().crash();
-      scenario.startNode(controller);
-      scenario.runForMillis(2000);
-    }
+    restartControllersFromNewSnapshot();
 
     assertThat(createTopic("unused")).isEqualTo(Errors.NONE);
     assertLagsUnfenced(coordinatorId);
+  }
+
+  @Test
+  @ExpectedToFail("a snapshot does not contain the reserved names of deleted topics")
+  void keepsAcknowledgedCommitIfControllersLoadTheDeletionFromASnapshot() {
+    stopMetadata(coordinatorId);
+    deleteTopic();
+    restartControllersFromNewSnapshot();
+    assertLagsUnfenced(coordinatorId);
+
+    assertCommitToRecreatedTopicIsKeptOrRefused();
+  }
+
+  @Test
+  void keepsAcknowledgedCommitIfUnfencedCoordinatorAppliesNoMetadata() {
+    stopMetadata(coordinatorId);
+    deleteTopic();
+
+    assertCommitToRecreatedTopicIsKeptOrRefused();
   }
 
   @Test
@@ -146,12 +159,42 @@ class TopicRecreationTest {
     assertThat(commitOffset(42).error()).isEqualTo(Errors.NONE);
   }
 
+  private void restartControllersFromNewSnapshot() {
+    for (int index = 0; index < 2 * SNAPSHOT_ENTRY_COUNT; index++) {
+      assertThat(createTopic("filler-" + index)).isEqualTo(Errors.NONE);
+    }
+    for (var controller : scenario.cluster.getControllers()) {
+      controller.getMachine().crash();
+      scenario.startNode(controller);
+      scenario.runForMillis(2000);
+    }
+  }
+
+  /** Resumes the coordinator's metadata before the commit only if the creation waits for it. */
+  private void assertCommitToRecreatedTopicIsKeptOrRefused() {
+    if (createTopic("orders") != Errors.NONE) {
+      healNetwork();
+      createTopicWithRetries();
+    }
+    assertCommitIsKeptOrRefused(50);
+  }
+
   private void assertCommitIsKeptOrRefused(long offset) {
     boolean isAcknowledged = commitOffset(offset).isSuccess();
-    scenario.network.heal();
-    scenario.waitUntilConverged();
+    healNetwork();
 
     assertThat(readOffset(getCoordinatorId()).getResult()).isEqualTo(isAcknowledged ? offset : -1);
+  }
+
+  private void healNetwork() {
+    scenario.network.heal();
+    if (isMetadataStopped) {
+      isMetadataStopped = false;
+      for (var controller : scenario.getControllerMachines()) {
+        scenario.network.resetConnections(controller, scenario.getMachine(coordinatorId));
+      }
+    }
+    scenario.waitUntilConverged();
   }
 
   private int getCoordinatorId() {
@@ -174,6 +217,7 @@ class TopicRecreationTest {
   }
 
   private void stopMetadata(int brokerId) {
+    isMetadataStopped = true;
     for (var controller : scenario.getControllerMachines()) {
       controller.addCheck(
           () ->
@@ -181,7 +225,7 @@ class TopicRecreationTest {
                   controller,
                   scenario.getMachine(brokerId),
                   Service.METADATA_FETCH,
-                  Duration.ofHours(1)));
+                  isMetadataStopped ? Duration.ofHours(1) : Duration.ZERO));
     }
     scenario.runForMillis(500);
   }
