@@ -159,6 +159,10 @@ final class StubReplica implements Replica, ReadableLog {
     if (failsAppend) {
       throw new IllegalStateException("injected");
     }
+    if (callback.getNewBatchError() != Errors.NONE) {
+      callback.completeAppend(callback.getNewBatchError(), -1, -1);
+      return;
+    }
     long baseOffset = getEndOffset();
     bytes
         .setLong(BatchHeader.BASE_OFFSET, baseOffset)

@@ -92,6 +92,14 @@ public interface Replica {
     void completeAppend(Errors error, long baseOffset, long maxTimestampMillis);
 
     /**
+     * Returns the error that the batch gets unless it is a duplicate, or {@link Errors#NONE} if it
+     * may be stored. With an error, only the batch's header is read.
+     */
+    default Errors getNewBatchError() {
+      return Errors.NONE;
+    }
+
+    /**
      * Returns whether the producer is known to have no earlier batch to retry. Only then may a
      * producer that the log does not know start at a sequence other than 0.
      */

@@ -158,11 +158,11 @@ final class DeferredBatches {
     }
   }
 
-  /** Refuses a batch for its topic's {@code rules}, once a worker has found the invalid records. */
-  void refuseRecords(
-      PartitionAppend append, ByteBuffer batch, Validation.Invalid refusal, RecordRules rules) {
+  /** Lists the records of {@code batch} that break {@code rules}, or none if memory is short. */
+  void listRecordErrors(
+      ByteBuffer batch, RecordRules rules, Consumer<List<RecordRules.RecordError>> callback) {
     if (queuedBytes >= maxQueuedBytes / 4) {
-      append.refuseBatch(refusal.error(), refusal.message());
+      callback.accept(List.of());
       return;
     }
     int chargedBytes = batch.limit() + OVERHEAD_BYTES;
@@ -172,8 +172,7 @@ final class DeferredBatches {
         rules,
         errors -> {
           queuedBytes -= chargedBytes;
-          append.recordErrors = errors;
-          append.refuseBatch(refusal.error(), refusal.message());
+          callback.accept(errors);
         });
   }
 

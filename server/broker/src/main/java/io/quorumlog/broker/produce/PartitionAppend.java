@@ -43,6 +43,11 @@ final class PartitionAppend implements Replica.AppendCallback {
 
   private boolean usesLogAppendTime;
 
+  /** The result unless the leader finds that the batch is a duplicate. */
+  private @Nullable Refusal pendingRefusal;
+
+  private record Refusal(Validation.Invalid cause, List<RecordRules.RecordError> recordErrors) {}
+
   PartitionAppend(PendingProduce request, String topicName, int partitionIndex) {
     this.request = request;
     this.topicName = topicName;
@@ -59,7 +64,7 @@ final class PartitionAppend implements Replica.AppendCallback {
     baseSequence = batch.getInt(BatchHeader.BASE_SEQUENCE);
   }
 
-  /** Passes a fully validated batch to {@code leader}. */
+  /** Passes {@code batch} to {@code leader}. It is fully validated, or has a pending refusal. */
   void appendTo(Replica leader, ByteBuffer batch, boolean usesLogAppendTime) {
     this.usesLogAppendTime = usesLogAppendTime;
     leaderEpoch = leader.getLeaderEpoch();
@@ -79,6 +84,31 @@ final class PartitionAppend implements Replica.AppendCallback {
     completeAppend(error, -1, -1);
   }
 
+  /**
+   * Refuses the batch with the valid {@code header}, unless an earlier attempt has stored it. The
+   * clock, the topic's configuration and the broker's limits may all have changed since then.
+   */
+  void refuseUnlessDuplicate(
+      Replica leader,
+      ByteBuffer header,
+      boolean usesLogAppendTime,
+      Validation.Invalid cause,
+      List<RecordRules.RecordError> recordErrors) {
+    pendingRefusal = new Refusal(cause, recordErrors);
+    if (producerId < 0) {
+      completeAppend(cause.error(), -1, -1);
+    } else if (leader.isLeader()) {
+      appendTo(leader, header, usesLogAppendTime);
+    } else {
+      refuseBatch(Errors.NOT_LEADER_OR_FOLLOWER, null);
+    }
+  }
+
+  @Override
+  public Errors getNewBatchError() {
+    return pendingRefusal == null ? Errors.NONE : pendingRefusal.cause().error();
+  }
+
   @Override
   public boolean isOldestPendingBatch() {
     return request.sequenceGaps.isOldestPendingBatch(this);
@@ -95,6 +125,10 @@ final class PartitionAppend implements Replica.AppendCallback {
 
   @Override
   public void completeAppend(Errors error, long baseOffset, long maxTimestampMillis) {
+    if (pendingRefusal != null && error == pendingRefusal.cause().error()) {
+      errorMessage = pendingRefusal.cause().message();
+      recordErrors = pendingRefusal.recordErrors();
+    }
     this.error = request.sequenceGaps.translateError(this, error);
     if (error == Errors.NONE) {
       this.baseOffset = baseOffset;

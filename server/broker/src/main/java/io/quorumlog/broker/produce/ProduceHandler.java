@@ -56,6 +56,11 @@ public final class ProduceHandler {
   /** What appending a batch costs in units of {@link SliceScheduler}. */
   private static final int BATCH_UNITS = 4;
 
+  private static final Invalid PRODUCER_ID_LIMIT_REFUSAL =
+      new Invalid(
+          Errors.POLICY_VIOLATION,
+          "this user or address has reached max.producer.ids.per.client: reuse producers");
+
   private final SliceScheduler slices;
   private final Replicas replicas;
   private final EventLoop loop;
@@ -224,16 +229,25 @@ public final class ProduceHandler {
     append.readProducerFields(batch);
     finalRefusals.addBatch(append);
     Validation validation = topic == null ? null : TopicRules.checkSize(topic, batch);
-    if (validation == null) {
-      validation = validator.checkHeader(batch, version);
+    boolean mayBeDuplicate = append.producerId >= 0;
+    if (validation == null || mayBeDuplicate) {
+      Invalid headerDefect = validator.checkHeader(batch, version);
+      if (headerDefect != null) {
+        append.refuseBatch(headerDefect.error(), headerDefect.message());
+        return;
+      }
     }
     if (validation == null
         && (topic == null || !Recompressor.isNeeded(batch, topic.getConfig().compression()))) {
       validation = checkRecordsInline(batch);
     }
     if (validation instanceof Invalid(Errors error, String message)) {
-      append.refuseBatch(error, message);
-      return;
+      if (!mayBeDuplicate) {
+        append.refuseBatch(error, message);
+        return;
+      }
+      // Only the leader can detect a duplicate, for which it needs no records.
+      batch = batch.slice(0, BatchHeader.SIZE_BYTES);
     }
     Replica leader = leaders.findLeader(topic, append.partitionIndex, LeaderLookup.NO_EPOCH);
     if (topic != null
@@ -285,7 +299,9 @@ public final class ProduceHandler {
           topic,
           leader,
           batch,
-          Objects.requireNonNullElse(TopicRules.checkSize(topic, batch), validation));
+          validation instanceof Valid
+              ? Objects.requireNonNullElse(TopicRules.checkSize(topic, batch), validation)
+              : validation);
     }
   }
 
@@ -296,26 +312,31 @@ public final class ProduceHandler {
       ByteBuffer batch,
       Validation validation) {
     TopicConfig config = topic.getConfig();
+    // Retention by time would never delete a batch that has no timestamp.
+    boolean usesLogAppendTime =
+        config.usesLogAppendTime() || batch.getLong(BatchHeader.MAX_TIMESTAMP) < 0;
     Invalid refusal =
         validation instanceof Valid records
             ? topicRules.checkRecords(topic, records)
             : (Invalid) validation;
     if (refusal != null && validation instanceof Valid) {
-      deferredBatches.refuseRecords(append, batch, refusal, topicRules.createRecordRules(config));
+      ByteBuffer header = copyHeader(batch);
+      deferredBatches.listRecordErrors(
+          batch,
+          topicRules.createRecordRules(config),
+          errors ->
+              append.refuseUnlessDuplicate(leader, header, usesLogAppendTime, refusal, errors));
     } else if (refusal != null) {
-      append.refuseBatch(refusal.error(), refusal.message());
+      append.refuseUnlessDuplicate(
+          leader, copyHeader(batch), usesLogAppendTime, refusal, List.of());
     } else if (store.isDiskNearlyFull()) {
       append.refuseBatch(
           Errors.KAFKA_STORAGE_ERROR,
           "the free disk space of broker %d is below log.disk.min.free.bytes".formatted(brokerId));
     } else if (!producerIdLimit.admitBatch(append)) {
-      append.refuseBatch(
-          Errors.POLICY_VIOLATION,
-          "this user or address has reached max.producer.ids.per.client: reuse producers");
+      append.refuseUnlessDuplicate(
+          leader, copyHeader(batch), usesLogAppendTime, PRODUCER_ID_LIMIT_REFUSAL, List.of());
     } else {
-      // Retention by time would never delete a batch that has no timestamp.
-      boolean usesLogAppendTime =
-          config.usesLogAppendTime() || batch.getLong(BatchHeader.MAX_TIMESTAMP) < 0;
       if (usesLogAppendTime) {
         validator.setLogAppendTime(batch, topicRules.getAppendTimeMillis());
       }
@@ -326,5 +347,9 @@ public final class ProduceHandler {
           batch.limit());
       append.appendTo(leader, batch, usesLogAppendTime);
     }
+  }
+
+  private static ByteBuffer copyHeader(ByteBuffer batch) {
+    return ByteBuffer.allocate(BatchHeader.SIZE_BYTES).put(0, batch, 0, BatchHeader.SIZE_BYTES);
   }
 }

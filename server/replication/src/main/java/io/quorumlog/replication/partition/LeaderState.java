@@ -274,6 +274,10 @@ public final class LeaderState implements PartitionLeader {
   private void applySequenceCheck(
       PartitionLog.SequenceCheck check, ByteBuf batch, Replica.AppendCallback callback) {
     switch (check) {
+      case PartitionLog.SequenceCheck _
+          when callback.getNewBatchError() != Errors.NONE && !mayBeDuplicate(check) ->
+          confirmError(
+              callback.getNewBatchError(), error -> WaitingRequests.failAppend(callback, error));
       case PartitionLog.SequenceCheck.NotInMemory _ ->
           services.diskSequenceChecks().checkBatch(this, batch, callback);
       case PartitionLog.SequenceCheck.Accepted _ -> appendNewBatch(batch, callback);
@@ -308,6 +312,12 @@ public final class LeaderState implements PartitionLeader {
       case PartitionLog.SequenceCheck.StaleEpoch _ ->
           WaitingRequests.failAppend(callback, Errors.INVALID_PRODUCER_EPOCH);
     }
+  }
+
+  private static boolean mayBeDuplicate(PartitionLog.SequenceCheck check) {
+    return check instanceof PartitionLog.SequenceCheck.Duplicate
+        || check instanceof PartitionLog.SequenceCheck.OldDuplicate
+        || check instanceof PartitionLog.SequenceCheck.NotInMemory;
   }
 
   public void deleteRecordsBefore(long startOffset, Consumer<Errors> callback) {
