@@ -36,7 +36,7 @@ final class ClientConnection implements ConnectionHandler {
   private final RequestDecoder decoder;
   private final Limits limits;
   private final long openNanos;
-  private final ClientProfile profile = new ClientProfile();
+  private final ClientProfile profile;
   private final ClientMemory.Account memoryAccount;
   private final RequestOrder order = new RequestOrder();
 
@@ -79,6 +79,7 @@ final class ClientConnection implements ConnectionHandler {
     this.server = server;
     this.transport = transport;
     this.limits = limits;
+    profile = new ClientProfile(new ProducerProfile(sizeBytes -> server.tryChargeWrittenTopic(this, sizeBytes)));
     openNanos = server.allocateOpenNanos();
     memoryAccount = memory.openAccount(this);
     session =

@@ -10,11 +10,15 @@ final class ClientProfile {
   /** The identity in the last request that asked for it. */
   @Nullable ClientIdentity identity;
 
-  private final ProducerProfile producerProfile = new ProducerProfile();
+  private final ProducerProfile producerProfile;
   private String clientSoftwareName = "";
   private boolean lastRequestWasEpochQuery;
 
   private long requestCount;
+
+  ClientProfile(ProducerProfile producerProfile) {
+    this.producerProfile = producerProfile;
+  }
 
   void recordRequest(ApiKeys apiKey) {
     lastRequestWasEpochQuery = apiKey == ApiKeys.OFFSET_FOR_LEADER_EPOCH;

@@ -57,6 +57,10 @@ public final class KafkaServer {
   private final Map<String, Integer> connectionCountsByHost = new HashMap<>();
   private final Map<ClientConnection, Long> stateBytesByConnection = new HashMap<>();
   private long totalStateBytes;
+
+  /** The part of {@link #totalStateBytes} that instances of {@link ProducerProfile} hold. */
+  private long writtenTopicBytes;
+
   private boolean sweepScheduled;
   private long lastOpenNanos = Long.MIN_VALUE;
 
@@ -175,7 +179,11 @@ public final class KafkaServer {
   void removeConnection(ClientConnection connection) {
     connectionCountsByHost.computeIfPresent(
         connection.getRemoteHost(), (_, count) -> count == 1 ? null : count - 1);
-    connections.remove(connection);
+    if (connections.remove(connection)) {
+      long topicBytes = connection.getProfile().getProducerProfile().getChargedBytes();
+      writtenTopicBytes -= topicBytes;
+      totalStateBytes -= topicBytes;
+    }
     Long stateBytes = stateBytesByConnection.remove(connection);
     totalStateBytes -= stateBytes == null ? 0 : stateBytes;
   }
@@ -245,6 +253,22 @@ public final class KafkaServer {
               .formatted(connections.size(), limitBytes),
           null);
     }
+  }
+
+  /**
+   * Returns whether {@code sizeBytes} are charged until {@code connection} closes. Written topics
+   * only speed up a failover, so they may take at most a quarter of the pool.
+   */
+  boolean tryChargeWrittenTopic(ClientConnection connection, int sizeBytes) {
+    long limitBytes = runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.CONNECTION_STATE);
+    if (!connections.contains(connection)
+        || writtenTopicBytes + sizeBytes > limitBytes / 4
+        || totalStateBytes + sizeBytes > limitBytes) {
+      return false;
+    }
+    writtenTopicBytes += sizeBytes;
+    totalStateBytes += sizeBytes;
+    return true;
   }
 
   private void scheduleSweep() {

@@ -3,6 +3,7 @@ package io.quorumlog.protocol;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +16,31 @@ public final class ProducerProfile {
   /** A rebuild then takes about 3 ms. */
   private static final int MAX_HINTED_PARTITION_COUNT = 1_000;
 
+  /** The number of topics that count as part of the fixed state of a connection. */
+  private static final int UNCHARGED_TOPIC_COUNT = 4;
+
+  /** A hash set entry and its id, which outlives a deleted topic. */
+  private static final int TOPIC_ENTRY_BYTES = 80;
+
+  /** Charges a number of bytes to the memory budget, or returns false if they do not fit. */
+  private final IntPredicate memoryCharger;
+
   /** Null unless the client is the Java one. The partition limit bounds its size. */
   private @Nullable Set<UUID> writtenTopicIds;
 
   private long partitionCount;
+  private long chargedBytes;
+
+  /** If set, {@link #partitionCount} is only a lower bound, and no further topic is recorded. */
+  private boolean chargeRefused;
+
+  ProducerProfile(IntPredicate memoryCharger) {
+    this.memoryCharger = memoryCharger;
+  }
+
+  long getChargedBytes() {
+    return chargedBytes;
+  }
 
   void setClientSoftwareName(String name) {
     if (writtenTopicIds == null && name.equals(JAVA_CLIENT_NAME)) {
@@ -32,9 +54,18 @@ public final class ProducerProfile {
 
   /** Notes that the client writes to a topic, and so holds the metadata of all its partitions. */
   public void recordWrittenTopic(UUID topicId, int topicPartitionCount) {
-    if (writtenTopicIds != null && allowsHints() && writtenTopicIds.add(topicId)) {
-      partitionCount += topicPartitionCount;
+    if (writtenTopicIds == null || !allowsHints() || writtenTopicIds.contains(topicId)) {
+      return;
     }
+    if (writtenTopicIds.size() >= UNCHARGED_TOPIC_COUNT) {
+      if (!memoryCharger.test(TOPIC_ENTRY_BYTES)) {
+        chargeRefused = true;
+        return;
+      }
+      chargedBytes += TOPIC_ENTRY_BYTES;
+    }
+    writtenTopicIds.add(topicId);
+    partitionCount += topicPartitionCount;
   }
 
   /** Returns whether the topic is among the first that the client wrote to on this connection. */
@@ -49,6 +80,6 @@ public final class ProducerProfile {
    * which a refusal triggers anyway. See journal/broker-failover.md.
    */
   public boolean allowsHints() {
-    return partitionCount <= MAX_HINTED_PARTITION_COUNT;
+    return !chargeRefused && partitionCount <= MAX_HINTED_PARTITION_COUNT;
   }
 }

@@ -53,7 +53,7 @@ public interface RequestContext {
 
   /** Returns the same object for all requests of a connection. */
   default ProducerProfile getProducerProfile() {
-    return new ProducerProfile();
+    return new ProducerProfile(_ -> true);
   }
 
   default Access getAccess() {
