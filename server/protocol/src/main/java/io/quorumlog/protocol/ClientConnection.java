@@ -79,7 +79,9 @@ final class ClientConnection implements ConnectionHandler {
     this.server = server;
     this.transport = transport;
     this.limits = limits;
-    profile = new ClientProfile(new ProducerProfile(sizeBytes -> server.tryChargeWrittenTopic(this, sizeBytes)));
+    profile =
+        new ClientProfile(
+            new ProducerProfile(sizeBytes -> server.tryChargeWrittenTopic(this, sizeBytes)));
     openNanos = server.allocateOpenNanos();
     memoryAccount = memory.openAccount(this);
     session =

@@ -131,7 +131,12 @@ public final class OffsetFetchApi {
           context.containFailures(
               error -> {
                 StoredGroup group = shard.getStore().getGroup(groupId);
-                completion.accept(error, group == null ? List.of() : group.takeSnapshots());
+                completion.accept(
+                    error,
+                    group == null
+                        ? List.of()
+                        : OffsetQuery.takeRequestedSnapshots(
+                            entries, context.getApiVersion(), metadata.getImage(), group));
               }));
     }
     return entryCount;

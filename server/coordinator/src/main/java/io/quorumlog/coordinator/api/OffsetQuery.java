@@ -1,6 +1,7 @@
 package io.quorumlog.coordinator.api;
 
 import io.quorumlog.coordinator.state.CommittedOffset;
+import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.coordinator.state.TopicOffsets;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.TopicImage;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -46,6 +48,25 @@ record OffsetQuery(
     return streamRequestedTopics(entries)
         .mapToInt(topic -> 1 + topic.partitionIndexes().size())
         .sum();
+  }
+
+  /**
+   * Returns snapshots that include all topics in {@code entries}. It runs on the event loop, so it
+   * iterates over the request or over {@code group}, whichever has fewer topics.
+   */
+  static List<TopicOffsets> takeRequestedSnapshots(
+      List<OffsetFetchRequestGroup> entries, short version, ClusterImage image, StoredGroup group) {
+    if (asksForAllTopics(entries)
+        || entries.stream().mapToInt(entry -> entry.topics().size()).sum()
+            >= group.getTopicIds().size()) {
+      return group.takeSnapshots();
+    }
+    return group.takeSnapshots(
+        streamRequestedTopics(entries)
+            .map(topic -> TopicReferences.findTopic(image, version, topic.name(), topic.topicId()))
+            .filter(Objects::nonNull)
+            .map(TopicImage::getId)
+            .toList());
   }
 
   /** Returns one list per key, in order of first occurrence. */

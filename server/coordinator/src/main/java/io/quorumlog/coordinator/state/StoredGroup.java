@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -133,6 +134,16 @@ public final class StoredGroup {
   /** Returns the sorted offsets of all topics in a form that never changes. */
   public List<TopicOffsets> takeSnapshots() {
     return offsetsByTopic.values().stream().map(OffsetTable::takeSnapshot).toList();
+  }
+
+  /** Returns one snapshot for each distinct element of {@code topicIds} that has offsets. */
+  public List<TopicOffsets> takeSnapshots(List<UUID> topicIds) {
+    return topicIds.stream()
+        .distinct()
+        .map(offsetsByTopic::get)
+        .filter(Objects::nonNull)
+        .map(OffsetTable::takeSnapshot)
+        .toList();
   }
 
   /** Returns {@link CommittedOffset#NONE} if the partition has no offset. */
