@@ -185,6 +185,22 @@ class LostMetadataTest {
   }
 
   @Test
+  void electsEligibleReplicaWithoutFormerMemberIfNoMetadataIsLost() {
+    losePowerAfterBroker3HasLeftIsr();
+
+    assertElectsLeaderWithoutBroker3();
+  }
+
+  @Test
+  @ExpectedToFail("a broker's missing metadata log counts as a loss of the controllers' entries")
+  void electsEligibleReplicaWithoutFormerMemberIfOneBrokerLosesMetadata() throws IOException {
+    losePowerAfterBroker3HasLeftIsr();
+    deleteMetadata(scenario.cluster.getBroker(1));
+
+    assertElectsLeaderWithoutBroker3();
+  }
+
+  @Test
   void startsPartitionThatIsAddedAgainWithEmptyLogs() throws IOException {
     loseAddedPartition();
     scenario.startStoppedNodes();
@@ -239,6 +255,24 @@ class LostMetadataTest {
     var addedId = new PartitionId(scenario.partitionId.topicId(), 1);
     assertThat(scenario.cluster.getImage().getPartition(addedId).isrMask()).isEqualTo(0b111);
     assertThat(new RecoveryScenario(scenario).readDivergedValues(3)).containsExactly("old");
+  }
+
+  private void losePowerAfterBroker3HasLeftIsr() {
+    startSixBrokersWithDefaultMinIsr();
+    var recovery = new RecoveryScenario(scenario);
+    scenario.produceValues("first");
+    recovery.crashAndForget(3);
+    scenario.produceValues("second");
+    scenario.runForMillis(5000);
+    recovery.losePower(1, 2);
+  }
+
+  private void assertElectsLeaderWithoutBroker3() {
+    scenario.startBrokers(1, 2);
+    scenario.runForMillis(20_000);
+
+    assertThat(scenario.getState().leaderId()).isIn(1, 2);
+    assertThat(new RecoveryScenario(scenario).fetchValues(0)).containsExactly("first", "second");
   }
 
   private void startSixBrokersWithDefaultMinIsr() {
@@ -345,10 +379,14 @@ class LostMetadataTest {
       }
     }
     for (ClusterNode broker : scenario.cluster.getBrokers()) {
-      Disk metadata = broker.getMachine().getDisk().openRoot().openDirectory("metadata");
-      for (String name : metadata.listFiles()) {
-        metadata.deleteFile(name);
-      }
+      deleteMetadata(broker);
+    }
+  }
+
+  private static void deleteMetadata(ClusterNode broker) throws IOException {
+    Disk metadata = broker.getMachine().getDisk().openRoot().openDirectory("metadata");
+    for (String name : metadata.listFiles()) {
+      metadata.deleteFile(name);
     }
   }
 
