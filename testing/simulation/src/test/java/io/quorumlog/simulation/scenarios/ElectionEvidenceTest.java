@@ -15,6 +15,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No log leads while there is evidence that it lacks acknowledged records. */
 class ElectionEvidenceTest {
@@ -135,6 +136,47 @@ class ElectionEvidenceTest {
         .isEqualTo(isTailReadable);
     scenario.network.heal();
     scenario.waitForIsr(1, 2, 3);
+  }
+
+  @Test
+  void commitsIntactTailAloneAfterMinIsrIsLowered() {
+    assertCommitsOnlyReadableTail(/* isTailReadable= */ true);
+  }
+
+  @Test
+  @ExpectedToFail("a leader verifies its uncommitted records only if it has detected damage before")
+  void verifiesTailWithoutKnownDamageBeforeCommittingItAlone() {
+    assertCommitsOnlyReadableTail(/* isTailReadable= */ false);
+  }
+
+  /** No read detects the damage before the min ISR is lowered. */
+  private void assertCommitsOnlyReadableTail(boolean isTailReadable) {
+    restartScenario(RecoveryScenario.createBuilder().setting("log.scrub.interval.ms", 3_600_000));
+    scenario.produceValues(VALUES);
+    recovery.losePower(2, 3);
+    scenario.startProduce(1, "uncommitted");
+    scenario.runForMillis(5000);
+    // The restart makes the tail file the only source of the uncommitted record.
+    scenario.crashAndFence(1);
+    scenario.startBrokers(1);
+    scenario.waitForIsr(1);
+    scenario.runForMillis(5000);
+    if (!isTailReadable) {
+      recovery.corruptValue(1, "tail-", "uncommitted");
+    }
+
+    recovery.configureTopic("min.insync.replicas", "1");
+    scenario.runForMillis(2000);
+
+    assertThat(scenario.startProduce(1, "next").waitForResult().isSuccess())
+        .isEqualTo(isTailReadable);
+    scenario.startBrokers(2, 3);
+    scenario.waitForIsr(1, 2, 3);
+    scenario.produceValues("last");
+    Stream<String> expectedTail =
+        isTailReadable ? Stream.of("uncommitted", "next", "last") : Stream.of("last");
+    assertThat(recovery.fetchValues(0))
+        .isEqualTo(Stream.concat(VALUES.stream(), expectedTail).toList());
   }
 
   /** Broker 3 stays down, so only the commit bound can prove the log of broker 2. */
