@@ -169,7 +169,6 @@ observations from before feature level 4.
 
 | Defect | State |
 |---|---|
-| With 400 brokers on one machine of 32 cores, creating 200,000 partitions fences live brokers, and `bench control-plane -w fleet` fails. | Both runs of d2bcc586: 479 and 439 fencings, and 63 and 64 s until writable. One run of 0d59a36 on a quieter host had none and took 18 s. Most were for overdue heartbeats, or by the rule for a rack with a failed broker. Idle, a broker has 191 MB resident instead of 160, and the active controller 460 instead of 231. [Fixed](bugs/mass-fencing-on-shared-host.md) at 50 brokers; the full run has not been repeated. |
 | `verify --operations --seed 710018` at d2bcc586 exceeded its failover bound once: 1,323 ms after a controller's pause. Every other promise held over 30 faults and 1.49 million records. | The machine had a load average near 110 on 32 cores. The successor's loop ran tasks of 165 and 248 ms that had 0 and 51 ms of CPU time. Not repeated on a quiet machine. |
 | With records of 90 MB and too little CPU, a live broker is sometimes fenced, which fails `LargeRecordTest`. No record was lost or duplicated. | 1 of 5 runs on two contended cores: the heartbeat thread stood still for 989 ms. A checkpoint copied each batch that exceeded its window through a new heap array (`BatchMover.flushWindow`, `CheckpointWriter.writeTailFile`; about 15 per broker and run). Each array started a G1 cycle, and in another run that cycle's next pause waited 533 ms for a safepoint while the array was allocated. Such batches now pass in pieces, but the starved run has not been repeated. |
 | The first acknowledgement after a controller failover can take over 1 s if the nodes share a saturated scheduler group with other processes. | 4 of 60 trials. None with the scheduling of `cluster start` or of the systemd unit: see [saturated machines](saturated-machines.md#where-the-second-goes). |
@@ -181,8 +180,6 @@ observations from before feature level 4.
 | 20,000 producer restarts in ten minutes delay an unrelated producer by 106 to 169 ms. | Requests of 1,500 batches and collector pauses on three brokers [add up](stress-latency.md#what-delays-a-record-during-producer-restarts), mostly in the load's first 15 s. Shorter pauses did not lower the worst latency. |
 | At 2 GiB, `lag-monitors`, `sparse-replay` and `largest-CreateTopics` of `bench stress` reached 120 to 153 ms on 32 cores, and more on 8. | Pauses, and WAL syncs that grow the file: see [the repeats](stress-latency.md#repeats-at-7d6f2faa). Not repeated on a machine that is large and quiet. |
 | With 12 brokers on 8 cores and default memory, compaction fell behind 220,000 updates per second: `compacted-updates` left 1,198 MB, and allows 1,000. | One run. With 3 brokers it left 989 MB. The cause was [not isolated](stress-latency.md#repeats-at-7d6f2faa). |
-| A takeover can exceed 1 s if all voters restart while an uncommitted entry replaces witnesses, most of which have lost their data. | Simulated: large seed 8001102 at d2bcc586, about 1.2 s. Of the nine committed witnesses, six were wiped and one did not answer. A candidate without a verified majority waits for each witness set until 2 s after its start, since a silent witness could have a longer log. `TakeoverMonitor` considers only the newest set of each log, whose majority was healthy. Neither was changed. |
-| Seed 9000039, one of 4,000 at d3382298, reports no active controller for 1 s. | From its log: the network split while a seventh voter was being added. The four controllers that the monitor counted had not received that entry, and only three of them were among the six committed voters. That is the stated limit of a change of voters, so `TakeoverMonitor` probably demands too much, as for the witnesses above. It was not changed. |
 
 ## Found by seeded runs of ed4417fe
 

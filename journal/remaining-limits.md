@@ -60,6 +60,8 @@ The only other choice is to give up the tolerance of one rollback, as Raft does.
 | With four faulty controller disks, the fifth must return | It may hold the only copy of a change. |
 | The controller's second needs prompt CPU time and syncs | An election takes several round trips and syncs. No protocol has a time bound on machines that have none. |
 | A broker that restarts without a controller majority serves nothing | It cannot know whether its disk was rolled back, or its partitions were moved. Its last process may have sent batches that it did not sync, so it needs a new leader epoch, which is a metadata change. |
+| A cut-off broker keeps its last ACLs and users | It cannot tell the cut from a controller outage, in which it must keep serving (promise 5). |
+| Default clients wait 30 or 60 s for a frozen broker | A frozen process sends nothing, and no other node can close the client's connection to it. Only the client's own timeout ends the wait. |
 | A move to a broker that is down waits | Nothing can be copied to it, and removing the old replica first would reduce the copies. |
 | A takeover during a change of controllers may need both majorities | A controller that lacks the change cannot know of it, so the quorums of both sets must intersect. |
 | A new cluster needs all controllers and a broker | Fewer empty controllers look the same as those of a cluster whose other members are unreachable. |
@@ -75,6 +77,7 @@ These could be narrowed or removed. They are costs that were not paid.
 | The original offset of only five batches, one day of producer state, and 1,000 producers of deleted batches | Storage without a bound. The first two are Kafka's limits too. |
 | A request for several topics is not atomic | Entries without a size bound. Kafka's protocol reports each topic separately. |
 | The high watermark of a Fetch response, DescribeGroups and ListGroups can be stale | A round trip for each of them, as ListOffsets has. |
-| A hung decision thread is noticed after 3 s | A shorter timeout, at the risk of taking a busy controller for a hung one. |
+| A decision thread that computes without end is noticed after 3 s | A shorter timeout, at the risk of taking a busy controller for a hung one. |
 | Two controllers are not promised to survive a rollback | Checks of that case. Two controllers exist only during a change, and survive no crash either. |
+| The HTTP endpoints have no authentication, a changed password leaves connections open, and rates of requests and connections are not limited | Those features. [security.md](../docs/security.md) states each. |
 | There are no transactions | The feature. |

@@ -8,9 +8,9 @@
 
 **Fix.** The active controller selects witnesses of which most are live and not full, if the limit per rack or host permits such a set.
 
-Still open: without such a set, or if a broker has stored no record since its disk filled and so has not reported it, the election needs one controller more than a majority, or free space. The vote would need a preallocated file with a writer of its own,
+Still open: without such a set, the election needs one controller more than a majority, or free space. The vote would need a preallocated file with a writer of its own,
 which was not attempted.
 
 **Cost.** One metadata entry when a witness's disk fills or is freed.
 
-**Test.** `BareMajorityTest.electsControllerWhileDisksOfHalfOfBrokersAreFull`. The open cases are marked as expected to fail beside it.
+**Test.** `BareMajorityTest.electsControllerWhileDisksOfHalfOfBrokersAreFull`. The open case is marked as expected to fail beside it.

@@ -189,7 +189,7 @@ class FullBrokerTest {
     assertThat(scenario.getLog(4).getSizeBytes()).isPositive();
   }
 
-  /** An idle broker measures its disk only after a write, so each has a partition of its own. */
+  /** Also writes to a partition of that broker, which makes it measure its disk. */
   private void setFreeBytes(int brokerId, long freeBytes) {
     var disk = scenario.getDisk(brokerId);
     disk.setCapacityBytes(
