@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The combinations of faults on one partition's disks that docs/guarantees.md lists. */
 class BrokerDiskFaultTest {
@@ -138,6 +139,30 @@ class BrokerDiskFaultTest {
 
     scenario.startBrokers(3);
     assertAllReplicasAreRepaired();
+  }
+
+  /** The controllers have not fenced the dead leader yet when broker 3 is unregistered. */
+  @Test
+  @ExpectedToFail("only the unregistration from a leaderless partition marks an unclean epoch")
+  void savesRecordsOfBrokerThatWasUnregisteredWhileLeaderWasUnfenced() {
+    var recovery = new RecoveryScenario(scenario);
+    recovery.crashAndForget(2);
+    scenario.runForMillis(2500);
+    recentImages = takeImages();
+    produceValue();
+    recovery.losePower(1);
+    scenario.crashAndFence(3);
+    recovery.unregisterBroker(3);
+    assertThat(scenario.getState().leaderId()).isOne();
+    injectFault(1, DiskFault.RECENT_ROLLBACK);
+    scenario.startBrokers(1, 2);
+    scenario.waitForIsr(1, 2);
+
+    scenario.startBrokers(3);
+    scenario.waitForIsr(1, 2, 3);
+
+    assertThat(scenario.readLog(3)).doesNotContain(values.getLast());
+    assertThat(recovery.readDivergedValues(3)).contains(values.getLast());
   }
 
   /**
