@@ -13,10 +13,8 @@ the lag exceeded `metadata.response.max.wait.ms`, because groups must work witho
 for the controllers was rejected: it would stop all groups during a controller failover, to protect a rare operation.
 
 Still open: a fenced coordinator that is cut off, with its whole ISR, from every node that knows. That is the [impossible case](fenced-leader-of-recreated-topic.md) of a partition's leader.
-A controller that knows the deletion only from a snapshot does not wait. Reserving all names after a snapshot was tried: one full broker, which stops applying metadata,
-then blocked every creation. A full broker is now awaited only while it coordinates groups, since it refuses producers.
+A controller that starts from a snapshot needed [a further fix](snapshot-omitted-deleted-names.md). A full broker is awaited only while it coordinates groups, since it refuses producers.
 
 **Cost.** A creation just after the deletion of its name waits for a heartbeat and a check, 100 ms each, or until a silent broker is fenced. While most brokers are unreachable, it times out.
 
-**Test.** `TopicRecreationTest` and `OffsetLifecycleTest`. The open cases are expected to fail: `keepsAcknowledgedCommitWhenNoReachableNodeKnowsTheFencing` and
-`keepsAcknowledgedCommitIfControllersLoadTheDeletionFromASnapshot`.
+**Test.** `TopicRecreationTest` and `OffsetLifecycleTest`. The open case, `keepsAcknowledgedCommitWhenNoReachableNodeKnowsTheFencing`, is expected to fail.

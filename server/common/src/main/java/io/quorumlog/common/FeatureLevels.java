@@ -18,13 +18,16 @@ public final class FeatureLevels {
   /** The lowest level whose metadata records which topics an operator has placed. */
   public static final int RECORDS_EXPLICIT_PLACEMENT = 3;
 
+  /** The lowest level whose metadata image lists the latest deletions of topics. */
+  public static final int RECORDS_TOPIC_DELETIONS = 5;
+
   /**
    * The lowest level at which this release runs. It reads the metadata of the lower levels, and its
    * first active controller raises such a cluster to this level.
    */
-  public static final int MIN_SUPPORTED = 4;
+  public static final int MIN_SUPPORTED = 5;
 
-  public static final int LATEST = 4;
+  public static final int LATEST = 5;
 
   private FeatureLevels() {}
 }

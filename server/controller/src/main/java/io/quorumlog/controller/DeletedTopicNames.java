@@ -8,6 +8,7 @@ import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.metadata.TopicDeletions;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.runtime.EventLoop;
@@ -25,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * new topic as one for the old topic, acknowledge it, and delete it.
  *
  * <p>Those brokers must also have applied all fencings and coordinator changes, so that none still
- * follows a deposed leader. Standbys keep the same reservations, but a snapshot has none.
+ * follows a deposed leader. Standbys keep the same reservations, and a snapshot lists the latest
+ * deletions.
  */
 final class DeletedTopicNames {
   private static final Logger LOG = LoggerFactory.getLogger(DeletedTopicNames.class);
@@ -40,6 +42,11 @@ final class DeletedTopicNames {
 
   /** The end offset of the entry that deleted each reserved name. */
   private final Map<String, Long> endOffsetsByName = new HashMap<>();
+
+  /**
+   * The end offset of the last deletion whose name is unknown. Unless it is 0, all are reserved.
+   */
+  private long unknownNameEndOffset;
 
   /** The end offset of the last entry that changed a broker or a coordinator. */
   private long roleChangeEndOffset;
@@ -63,7 +70,11 @@ final class DeletedTopicNames {
     for (UUID topicId : delta.deletedTopicIds()) {
       endOffsetsByName.put(Objects.requireNonNull(previous.getTopic(topicId)).getName(), endOffset);
     }
-    if (!delta.changedBrokerIds().isEmpty() || changesCoordinator(delta)) {
+    boolean isSnapshot = endOffset > previous.getEndOffset() + 1;
+    if (isSnapshot) {
+      reserveSkippedNames(delta.image().getTopicDeletions(), previous.getEndOffset());
+    }
+    if (isSnapshot || !delta.changedBrokerIds().isEmpty() || changesCoordinator(delta)) {
       roleChangeEndOffset = endOffset;
     }
     scheduleCheck();
@@ -89,8 +100,21 @@ final class DeletedTopicNames {
     return false;
   }
 
+  private void reserveSkippedNames(TopicDeletions history, long previousEndOffset) {
+    for (TopicDeletions.Deletion deletion : history.deletions()) {
+      if (deletion.endOffset() > previousEndOffset) {
+        endOffsetsByName.put(deletion.topicName(), deletion.endOffset());
+      }
+    }
+    if (history.omittedEndOffset() > previousEndOffset) {
+      unknownNameEndOffset = history.omittedEndOffset();
+    }
+  }
+
   private boolean isReserved(String name) {
-    return endOffsetsByName.containsKey(name) || committed.getImage().getTopic(name) != null;
+    return unknownNameEndOffset > 0
+        || endOffsetsByName.containsKey(name)
+        || committed.getImage().getTopic(name) != null;
   }
 
   private static boolean changesCoordinator(MetadataDelta delta) {
@@ -105,7 +129,7 @@ final class DeletedTopicNames {
   }
 
   private void scheduleCheck() {
-    if (!checkScheduled && !endOffsetsByName.isEmpty()) {
+    if (!checkScheduled && (unknownNameEndOffset > 0 || !endOffsetsByName.isEmpty())) {
       checkScheduled = true;
       loop.schedule(
           MaintenanceTasks.INTERVAL_NANOS, () -> liveness.collectContacts(this::releaseNames));
@@ -123,6 +147,9 @@ final class DeletedTopicNames {
       }
     }
     long releasedEndOffset = minAppliedOffset >= roleChangeEndOffset ? minAppliedOffset : 0;
+    if (unknownNameEndOffset <= releasedEndOffset) {
+      unknownNameEndOffset = 0;
+    }
     boolean hasReleased =
         endOffsetsByName.values().removeIf(endOffset -> endOffset <= releasedEndOffset);
     checksWithoutReleaseCount = hasReleased ? 0 : checksWithoutReleaseCount + 1;

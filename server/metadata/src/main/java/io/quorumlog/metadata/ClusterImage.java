@@ -44,6 +44,8 @@ public interface ClusterImage {
 
   Collection<TopicImage> getTopics();
 
+  TopicDeletions getTopicDeletions();
+
   @Nullable PartitionState getPartition(PartitionId partitionId);
 
   RecoveryStates getRecoveryStates();

@@ -31,6 +31,7 @@ final class ColumnarImage implements ClusterImage {
   private final RecoveryStates recoveryStates;
   private final SortedSet<Integer> slowBrokerIds;
   private final SortedSet<Integer> fullBrokerIds;
+  private final TopicDeletions topicDeletions;
   private final SecurityImage security;
   private final FeatureImage features;
 
@@ -48,11 +49,13 @@ final class ColumnarImage implements ClusterImage {
       RecoveryStates recoveryStates,
       SortedSet<Integer> slowBrokerIds,
       SortedSet<Integer> fullBrokerIds,
+      TopicDeletions topicDeletions,
       SecurityImage security,
       FeatureImage features) {
     this.recoveryStates = recoveryStates;
     this.slowBrokerIds = Collections.unmodifiableSortedSet(slowBrokerIds);
     this.fullBrokerIds = Collections.unmodifiableSortedSet(fullBrokerIds);
+    this.topicDeletions = topicDeletions;
     this.security = security;
     this.features = features;
     this.endOffset = endOffset;
@@ -82,6 +85,7 @@ final class ColumnarImage implements ClusterImage {
         RecoveryStates.EMPTY,
         new TreeSet<>(),
         new TreeSet<>(),
+        TopicDeletions.EMPTY,
         SecurityImage.EMPTY,
         FeatureImage.EMPTY);
   }
@@ -158,6 +162,11 @@ final class ColumnarImage implements ClusterImage {
   @Override
   public SortedSet<Integer> getFullBrokerIds() {
     return fullBrokerIds;
+  }
+
+  @Override
+  public TopicDeletions getTopicDeletions() {
+    return topicDeletions;
   }
 
   @Override

@@ -211,6 +211,10 @@ final class ImageEditor {
             recoveryStates,
             slowBrokerIds,
             fullBrokerIds,
+            // Snapshots of lower levels list no deletions, and a replay must give the same image.
+            features.level() < FeatureLevels.RECORDS_TOPIC_DELETIONS
+                ? previous.getTopicDeletions()
+                : previous.getTopicDeletions().addDeletions(deletedTopics.values(), endOffset),
             security,
             features),
         listChangedBrokerIds(),

@@ -52,6 +52,7 @@ public final class MetadataSnapshots {
       int topicCount)
       implements Header {}
 
+  /** Only read. */
   @WireTag(4)
   private record HeaderV4(
       FeatureImage features,
@@ -65,6 +66,23 @@ public final class MetadataSnapshots {
       List<RecoveryState> recoveryStates,
       List<Integer> slowBrokerIds,
       List<Integer> fullBrokerIds,
+      int topicCount)
+      implements Header {}
+
+  @WireTag(5)
+  private record HeaderV5(
+      FeatureImage features,
+      long lastBrokerEpoch,
+      int minLeaderEpoch,
+      CompletedRequests completedRequests,
+      List<Endpoint> controllerEndpoints,
+      List<RecoveryHistory> recoveryHistories,
+      List<BrokerRegistration> brokers,
+      List<SetBrokerConfig> brokerConfigs,
+      List<RecoveryState> recoveryStates,
+      List<Integer> slowBrokerIds,
+      List<Integer> fullBrokerIds,
+      TopicDeletions topicDeletions,
       int topicCount)
       implements Header {}
 
@@ -145,7 +163,7 @@ public final class MetadataSnapshots {
   }
 
   private static Header createHeader(ClusterImage image) {
-    return new HeaderV4(
+    return new HeaderV5(
         image.getFeatures(),
         image.getLastBrokerEpoch(),
         image.getMinLeaderEpoch(),
@@ -159,13 +177,14 @@ public final class MetadataSnapshots {
         image.getRecoveryStates().listStates(),
         List.copyOf(image.getSlowBrokerIds()),
         List.copyOf(image.getFullBrokerIds()),
+        image.getTopicDeletions(),
         image.getTopics().size());
   }
 
   private static ClusterImage readImage(
       long endOffset, PayloadReader input, ClusterImage previous) {
     Header storedHeader = input.readValue(HEADER_CODEC);
-    HeaderV4 header = upgradeHeader(storedHeader);
+    HeaderV5 header = upgradeHeader(storedHeader);
     var topics =
         new TopicCollections(
             ColumnarImage.createEmpty(((ColumnarImage) previous).brokerIndex.createEmpty()));
@@ -210,11 +229,12 @@ public final class MetadataSnapshots {
             .replaceHistories(header.recoveryHistories()),
         new TreeSet<>(header.slowBrokerIds()),
         new TreeSet<>(header.fullBrokerIds()),
+        header.topicDeletions(),
         security,
         header.features());
   }
 
-  private static HeaderV4 upgradeHeader(Header header) {
+  private static HeaderV5 upgradeHeader(Header header) {
     return switch (header) {
       case HeaderV1(long lastBrokerEpoch, List<BrokerRegistration> brokers, int topicCount) ->
           upgradeHeader(
@@ -230,20 +250,36 @@ public final class MetadataSnapshots {
                   /* slowBrokerIds= */ List.of(),
                   old.topicCount()));
       case HeaderV3 old ->
-          new HeaderV4(
+          upgradeHeader(
+              new HeaderV4(
+                  old.features(),
+                  old.lastBrokerEpoch(),
+                  /* minLeaderEpoch= */ 0,
+                  CompletedRequests.EMPTY,
+                  /* controllerEndpoints= */ List.of(),
+                  /* recoveryHistories= */ List.of(),
+                  old.brokers(),
+                  old.brokerConfigs(),
+                  old.recoveryStates(),
+                  old.slowBrokerIds(),
+                  /* fullBrokerIds= */ List.of(),
+                  old.topicCount()));
+      case HeaderV4 old ->
+          new HeaderV5(
               old.features(),
               old.lastBrokerEpoch(),
-              /* minLeaderEpoch= */ 0,
-              CompletedRequests.EMPTY,
-              /* controllerEndpoints= */ List.of(),
-              /* recoveryHistories= */ List.of(),
+              old.minLeaderEpoch(),
+              old.completedRequests(),
+              old.controllerEndpoints(),
+              old.recoveryHistories(),
               old.brokers(),
               old.brokerConfigs(),
               old.recoveryStates(),
               old.slowBrokerIds(),
-              /* fullBrokerIds= */ List.of(),
+              old.fullBrokerIds(),
+              TopicDeletions.EMPTY,
               old.topicCount());
-      case HeaderV4 current -> current;
+      case HeaderV5 current -> current;
     };
   }
 
@@ -255,7 +291,7 @@ public final class MetadataSnapshots {
             header.topicId(),
             header.name(),
             topicConfigs.getConfig(header.name(), header.configOverrides()));
-    if ((format instanceof HeaderV3 || format instanceof HeaderV4) && input.readInt() != 0) {
+    if (!(format instanceof HeaderV1 || format instanceof HeaderV2) && input.readInt() != 0) {
       editor.pinTopic();
     }
     List<PartitionState> rows = new ArrayList<>();

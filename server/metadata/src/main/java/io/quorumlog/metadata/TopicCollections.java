@@ -57,6 +57,7 @@ final class TopicCollections {
       RecoveryStates recoveryStates,
       SortedSet<Integer> slowBrokerIds,
       SortedSet<Integer> fullBrokerIds,
+      TopicDeletions topicDeletions,
       SecurityImage security,
       FeatureImage features) {
     TopicTable table = topics.buildTable();
@@ -74,6 +75,7 @@ final class TopicCollections {
         recoveryStates,
         slowBrokerIds,
         fullBrokerIds,
+        topicDeletions,
         security,
         features);
   }

@@ -118,9 +118,9 @@ class MetadataLoaderTest {
     assertThatThrownBy(() -> loader.applyEntry(0, version2))
         .isInstanceOf(MalformedMessageException.class)
         .hasMessageContaining("version=2");
-    assertThatThrownBy(() -> loader.loadSnapshot(1, new byte[] {10, 0}))
+    assertThatThrownBy(() -> loader.loadSnapshot(1, new byte[] {12, 0}))
         .isInstanceOf(MalformedMessageException.class)
-        .hasMessageContainingAll("tag=5", "newer release");
+        .hasMessageContainingAll("tag=6", "newer release");
   }
 
   @Test

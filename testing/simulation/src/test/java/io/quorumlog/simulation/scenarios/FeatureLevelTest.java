@@ -46,7 +46,7 @@ class FeatureLevelTest {
         scenario.produceValues(values.getLast());
       }
     }
-    assertRefused(NEW_LEVEL, "1 of the nodes", lastNodeId + " supports 4 to 4");
+    assertRefused(NEW_LEVEL, "1 of the nodes", lastNodeId + " supports 5 to 5");
 
     restartNode(getNode(lastNodeId), NEW_LEVEL);
     assertThat(raiseLevel(true)).isEqualTo(Errors.NONE);
@@ -65,7 +65,7 @@ class FeatureLevelTest {
     getNode(103).getMachine().crash();
     scenario.runForMillis(1000);
 
-    assertRefused(NEW_LEVEL, "controller 103 is not connected", "broker 4 supports 4 to 4");
+    assertRefused(NEW_LEVEL, "controller 103 is not connected", "broker 4 supports 5 to 5");
   }
 
   @Test
@@ -92,14 +92,14 @@ class FeatureLevelTest {
                 .setPort(9093));
 
     assertThat(sendRequest(request, 0, AddRaftVoterResponseData.class).errorMessage())
-        .contains("Controller 106 supports the feature levels 4 to 4");
+        .contains("Controller 106 supports the feature levels 5 to 5");
   }
 
   @Test
   void refusesDowngradeAndUnknownLevel() {
     upgradeCluster();
 
-    assertRefused(OLD_LEVEL, "cannot be lowered from 5 to 4");
+    assertRefused(OLD_LEVEL, "cannot be lowered from 6 to 5");
     assertRefused(NEW_LEVEL + 1, "11 of the nodes");
     assertThat(raiseLevel(false)).as("a repeated request").isEqualTo(Errors.NONE);
   }
@@ -127,7 +127,7 @@ class FeatureLevelTest {
     assertThat(scenario.simulator.getHalts().getFirst().cause())
         .isInstanceOf(StartupException.class)
         .hasMessageContaining(
-            "the cluster is at quorumlog.version=5, but this node supports levels 4 to 4");
+            "the cluster is at quorumlog.version=6, but this node supports levels 5 to 5");
     restartNode(node, NEW_LEVEL);
     scenario.assertReplicasHold("kept");
   }

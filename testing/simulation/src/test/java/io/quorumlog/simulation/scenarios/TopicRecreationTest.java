@@ -3,6 +3,7 @@ package io.quorumlog.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.coordinator.partition.GroupRouter;
+import io.quorumlog.metadata.TopicDeletions;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.runtime.Service;
 import io.quorumlog.simulation.client.AdminRequests;
@@ -113,7 +114,6 @@ class TopicRecreationTest {
   }
 
   @Test
-  @ExpectedToFail("a snapshot does not contain the reserved names of deleted topics")
   void keepsAcknowledgedCommitIfControllersLoadTheDeletionFromASnapshot() {
     stopMetadata(coordinatorId);
     deleteTopic();
@@ -121,6 +121,33 @@ class TopicRecreationTest {
     assertLagsUnfenced(coordinatorId);
 
     assertCommitToRecreatedTopicIsKeptOrRefused();
+  }
+
+  @Test
+  void keepsAcknowledgedCommitIfTheSnapshotOmitsTheDeletion() {
+    stopMetadata(coordinatorId);
+    deleteTopic();
+    for (int index = 0; index < TopicDeletions.MAX_DELETION_COUNT; index++) {
+      assertThat(createTopic("temporary-" + index)).isEqualTo(Errors.NONE);
+      deleteTopic("temporary-" + index);
+    }
+    restartControllersFromNewSnapshot();
+    assertLagsUnfenced(coordinatorId);
+    assertThat(scenario.cluster.getImage().getTopicDeletions().deletions())
+        .hasSize(TopicDeletions.MAX_DELETION_COUNT)
+        .noneMatch(deletion -> deletion.topicName().equals("orders"));
+
+    assertCommitToRecreatedTopicIsKeptOrRefused();
+  }
+
+  @Test
+  void delaysOnlyTheDeletedNameAfterControllerRestarts() {
+    stopMetadata(coordinatorId);
+    deleteTopic();
+    restartControllersFromNewSnapshot();
+
+    assertThat(createTopic("other")).isEqualTo(Errors.NONE);
+    assertThat(createTopic("orders")).isEqualTo(Errors.REQUEST_TIMED_OUT);
   }
 
   @Test
@@ -242,8 +269,11 @@ class TopicRecreationTest {
   }
 
   private void deleteTopic() {
-    Outcome<String> outcome =
-        scenario.callClient(callback -> admin.deleteTopic("orders", callback));
+    deleteTopic("orders");
+  }
+
+  private void deleteTopic(String name) {
+    Outcome<String> outcome = scenario.callClient(callback -> admin.deleteTopic(name, callback));
     assertThat(outcome.error()).isEqualTo(Errors.NONE);
   }
 

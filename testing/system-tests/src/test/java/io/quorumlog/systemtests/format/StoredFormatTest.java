@@ -103,7 +103,7 @@ class StoredFormatTest {
       cluster.startStoppedNodes();
 
       try (Admin admin = Clients.createAdmin(cluster)) {
-        assertThat(fetchFeatureLevel(admin)).isEqualTo(4);
+        assertThat(fetchFeatureLevel(admin)).isEqualTo(5);
         assertThat(readValues(cluster, "parcels")).containsExactly("alpha", "beta");
         assertThat(fetchOffset(admin, "readers").offset()).isEqualTo(1);
       }
@@ -172,7 +172,7 @@ class StoredFormatTest {
   }
 
   private static void checkMetadata(Admin admin, List<String> topicNames) throws Exception {
-    assertThat(fetchFeatureLevel(admin)).isEqualTo(4);
+    assertThat(fetchFeatureLevel(admin)).isEqualTo(5);
     assertThat(admin.listTopics().names().get()).hasSameElementsAs(topicNames);
     assertThat(admin.describeAcls(AclBindingFilter.ANY).values().get())
         .containsExactly(FormatSample.READ_ACL);
