@@ -1,6 +1,7 @@
 package io.quorumlog.replication.isr;
 
 import io.quorumlog.controllerclient.IsrProposal;
+import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.RecoveryState.CommitBound;
 import io.quorumlog.replication.ReplicationEnvironment;
@@ -188,6 +189,16 @@ public final class IsrState {
       }
       targetMask = state.isrMask() & ~getLeaderBit();
     }
+    if (minIsr == 1
+        && targetMask == getLeaderBit()
+        && getElectableMask() != targetMask
+        && !leader.verifyTail()) {
+      if (!mayHandOver || !leader.hasFailedTailVerification()) {
+        return false;
+      }
+      // The followers have every committed record, and may lag only because of that damage.
+      targetMask = state.isrMask() & ~getLeaderBit();
+    }
     boolean onlyAdds = (state.isrMask() & ~targetMask) == 0 && !needsConfirmation();
     if (onlyAdds
         && (targetMask == state.isrMask() || !(isBelowMinimum() || proposer.prepareExpansion()))) {
@@ -210,16 +221,12 @@ public final class IsrState {
     int intactElrMask = 0;
     int missingMask = 0;
     int provenMask = 0;
-    CommitBound bound =
-        environment
-            .metadata()
-            .getImage()
-            .getRecoveryStates()
-            .getState(leader.getPartitionId())
-            .commitBound();
+    ClusterImage image = environment.metadata().getImage();
+    CommitBound bound = image.getRecoveryStates().getState(leader.getPartitionId()).commitBound();
     for (Follower follower : leader.getFollowers()) {
       if (!follower.canAnswerElection()) {
-        missingMask |= follower.getReplicaBit();
+        boolean isAwaited = image.getBroker(follower.getPeer().getBrokerId()) != null;
+        missingMask |= isAwaited ? follower.getReplicaBit() : 0;
       } else if (follower.hasReportedIntactLog()) {
         intactElrMask |= follower.getReplicaBit() & state.elrMask();
         provenMask |= bound != null && follower.reachesBound(bound) ? follower.getReplicaBit() : 0;

@@ -27,8 +27,14 @@ public interface PartitionLeader {
   /** Returns whether the log has an unreadable range that may lie above the high watermark. */
   boolean mayHaveUnreadableTail();
 
-  /** Reads the records above the high watermark, once, and requests a review if that succeeds. */
-  void verifyTail();
+  /**
+   * Returns whether the records above the high watermark are known to be readable. Otherwise starts
+   * to read them, once, and requests a review afterwards.
+   */
+  boolean verifyTail();
+
+  /** Returns whether {@link #verifyTail} has found damage, which is not repaired yet. */
+  boolean hasFailedTailVerification();
 
   /** Returns whether it serves, and its high watermark covers all acknowledged records. */
   boolean isHighWatermarkCurrent();

@@ -58,8 +58,11 @@ public final class LeaderState implements PartitionLeader {
   /** No deletion that this leader has acknowledged lies above it. */
   private long committedStartOffset;
 
-  private boolean hasStartedTailVerification;
-  private boolean isTailVerified;
+  /** The end of the last successful tail verification, which expires once that offset commits. */
+  private long verifiedTailOffset;
+
+  private boolean isVerifyingTail;
+  private boolean hasFoundTailDamage;
   private long localSyncedOffset = NOT_SYNCED;
   private long localSyncedStartOffset = NOT_SYNCED;
 
@@ -202,27 +205,46 @@ public final class LeaderState implements PartitionLeader {
 
   @Override
   public boolean mayHaveUnreadableTail() {
-    return log.hasUnreadableRange()
-        && log.getHighWatermark() < log.getEndOffset()
-        && !isTailVerified;
+    return log.hasUnreadableRange() && !isTailVerified();
+  }
+
+  private boolean isTailVerified() {
+    return log.getHighWatermark() >= log.getEndOffset()
+        || log.getHighWatermark() < verifiedTailOffset;
   }
 
   @Override
-  public void verifyTail() {
-    if (hasStartedTailVerification) {
+  public boolean hasFailedTailVerification() {
+    return hasFoundTailDamage && log.hasUnreadableRange();
+  }
+
+  @Override
+  public boolean verifyTail() {
+    if (!isTailVerified() && !isVerifyingTail && !hasFailedTailVerification()) {
+      isVerifyingTail = true;
+      long endOffset = log.getEndOffset();
+      LogVerification.findReadableEnd(
+          services.repairBudgets(),
+          log,
+          log.getHighWatermark(),
+          this::isReplicating,
+          readableOffset -> completeTailVerification(endOffset, readableOffset >= endOffset));
+    }
+    return isTailVerified();
+  }
+
+  private void completeTailVerification(long endOffset, boolean isReadable) {
+    isVerifyingTail = false;
+    hasFoundTailDamage = !isReadable && log.hasUnreadableRange();
+    if (isReadable) {
+      verifiedTailOffset = endOffset;
+      services.proposer().requestUrgentReview(this);
       return;
     }
-    hasStartedTailVerification = true;
-    long endOffset = log.getEndOffset();
-    LogVerification.findReadableEnd(
-        services.repairBudgets(),
-        log,
-        log.getHighWatermark(),
-        this::isReplicating,
-        readableOffset -> {
-          isTailVerified = readableOffset >= endOffset;
-          services.proposer().requestReview(this);
-        });
+    if (isr.isBelowMinimum()) {
+      waiting.failRequests(Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
+    }
+    services.proposer().requestReview(this);
   }
 
   @Override

@@ -15,7 +15,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No log leads while there is evidence that it lacks acknowledged records. */
 class ElectionEvidenceTest {
@@ -144,9 +143,34 @@ class ElectionEvidenceTest {
   }
 
   @Test
-  @ExpectedToFail("a leader verifies its uncommitted records only if it has detected damage before")
   void verifiesTailWithoutKnownDamageBeforeCommittingItAlone() {
     assertCommitsOnlyReadableTail(/* isTailReadable= */ false);
+  }
+
+  /** The followers run and stay unfenced, so only the leader's proposal can remove them. */
+  @Test
+  void doesNotRemoveLastFollowersThatCannotCopyUnreadableTail() {
+    recovery.configureTopic("min.insync.replicas", "1");
+    TopicPartition other = scenario.cluster.createPartition("other", List.of(1));
+    scenario.produceValues(VALUES);
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    scenario.cutLink(1, 2);
+    scenario.cutLink(1, 3);
+    scenario.startProduce(1, "uncommitted");
+    // Later checkpoints evict the uncommitted record from memory.
+    for (String value : Scenario.createValues("other", 10)) {
+      produceToPartition(1, other, value);
+      scenario.runForMillis(1000);
+    }
+    recovery.corruptValue(1, "tail-", "uncommitted");
+    scenario.network.heal();
+    scenario.runForMillis(15_000);
+    assertThat(scenario.getEventCount("storage.unreadable_range_found")).isPositive();
+
+    scenario.startStoppedNodes();
+    scenario.runForMillis(15_000);
+
+    scenario.assertReplicasHold(VALUES);
   }
 
   /** No read detects the damage before the min ISR is lowered. */
