@@ -6,8 +6,8 @@
 
 **Cause** The copy ended in a leader epoch from before the election, like the log of a replica that the election went on without.
 
-**Fix** A log is deleted if it has followed a later leader in this process, or if it never caught up and the elected log had all its records.
+**Fix** A log is deleted if it has followed a later leader, which the file `reconciled-epochs` records, or if it never caught up and the elected log had all its records.
 
-**Cost** None. The copy is still kept if its broker restarts and the metadata does not describe the elected log, as after an unregistration or a second unclean election.
+**Cost** That file. A broker that crashes before it is written can still keep the copy.
 
-**Test** `CancelledMoveTest`. Both open cases are expected to fail there.
+**Test** `CancelledMoveTest`

@@ -17,7 +17,6 @@ import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -46,14 +45,13 @@ public final class DivergedRecords {
 
   private final Set<DivergedFile> savedFiles = new HashSet<>();
   private final Set<DivergedFile> failedFiles = new HashSet<>();
-
-  /** The epoch of the leader that a log from before an unclean election has become a prefix of. */
-  private final Map<PartitionId, Integer> reconciledEpochs = new HashMap<>();
+  private final ReconciledEpochs reconciledEpochs;
 
   public DivergedRecords(NodeRuntime runtime, EventLoop loop, MetadataView metadata) {
     this.runtime = runtime;
     this.metadata = metadata;
     this.worker = loop.createWorker("diverged-records");
+    this.reconciledEpochs = new ReconciledEpochs(runtime.getDisk(), worker);
   }
 
   boolean hasHadUncleanElection(PartitionId partitionId) {
@@ -74,11 +72,11 @@ public final class DivergedRecords {
   }
 
   void recordReconciliation(PartitionId partitionId, int leaderEpoch) {
-    reconciledEpochs.put(partitionId, leaderEpoch);
+    reconciledEpochs.setEpoch(partitionId, leaderEpoch);
   }
 
   public void handleLogDeletion(PartitionId partitionId) {
-    reconciledEpochs.remove(partitionId);
+    reconciledEpochs.removeEpoch(partitionId);
   }
 
   /**
@@ -87,9 +85,7 @@ public final class DivergedRecords {
    */
   public boolean mayHoldLostRecords(PartitionId partitionId, PartitionLog log) {
     int latestEpoch =
-        Math.max(
-            Reconciliation.getLatestEpoch(log),
-            reconciledEpochs.getOrDefault(partitionId, ReadableLog.NO_EPOCH));
+        Math.max(Reconciliation.getLatestEpoch(log), reconciledEpochs.getEpoch(partitionId));
     return log.getStartOffset() < log.getEndOffset()
         && predatesUncleanElection(partitionId, latestEpoch)
         && (log.getCaughtUpEpoch() != ReadableLog.NO_EPOCH

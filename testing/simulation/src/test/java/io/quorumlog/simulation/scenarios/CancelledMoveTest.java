@@ -10,7 +10,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unfinished copy that is made after an unclean election ends in an epoch from before it. */
 class CancelledMoveTest {
@@ -34,7 +33,6 @@ class CancelledMoveTest {
   }
 
   @Test
-  @ExpectedToFail("an election by unregistration does not record the elected log")
   void deletesUnfinishedCopyOfRestartedReceiverAfterUnregistration() {
     electWithoutBroker3(/* unregistersBroker= */ true);
 
@@ -42,7 +40,6 @@ class CancelledMoveTest {
   }
 
   @Test
-  @ExpectedToFail("the metadata describes only the log of the last unclean election")
   void deletesUnfinishedCopyOfRestartedReceiverAfterSecondUncleanElection() {
     electWithoutBroker3(/* unregistersBroker= */ false);
     scenario.startBrokers(3);
