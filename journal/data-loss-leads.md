@@ -22,6 +22,7 @@ A link leads to the bug and its test. "By reading" means that a model read the c
 | Two peers on one machine confirm each other's clock | [Fixed](bugs/peers-confirmed-shared-clock.md) |
 | The clock of a stopped peer counts for ever | [Fixed](bugs/stopped-peer-confirmed-wrong-clock.md) |
 | `recover` elects an offsets log that has the start offset and not its checkpoint | Possible, by reading. Its groups wait instead of getting wrong offsets, and there is now [a procedure](bugs/mixed-offsets-checkpoint.md) |
+| With a min ISR of 1, a leader's removal proposal commits an unreadable record | [Fixed](bugs/undetected-tail-damage-committed-alone.md) |
 | A pause of all brokers counts toward `producer.id.expiration.ms` | True by reading, and open. After a pause of a whole day a retry could be stored twice. No record is lost |
 
 These concern only the time until a partition has a leader:
@@ -32,3 +33,4 @@ These concern only the time until a partition has a leader:
 | A former ISR member is never forgotten below the min ISR | True. It is now [forgotten before that](bugs/election-waits-for-long-gone-broker.md) |
 | A dead leader's proposal releases a returning broker from the ELR | [Fixed](bugs/old-removal-proposal-blocks-election.md) |
 | A registration drops the commit bound with `min.insync.replicas=3` | [Fixed](bugs/config-change-drops-commit-bound.md) |
+| A leader below the min ISR never replaces an outdated commit bound | True by reading, and needed: that leader may itself have been elected on the outdated ISR, so its high watermark proves nothing |

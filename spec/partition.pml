@@ -2,12 +2,14 @@
 // check: pass safety -DFAULTS=2 -DDISK_FAULTS=0
 // check: pass safety -DFAULTS=1 -DDAMAGE
 // check: pass safety -DFAULTS=2 -DDISK_FAULTS=0 -DWRITES=0 -DDELETION
+// check: pass safety -DFAULTS=1 -DUNREGISTRATION
 // check: pass liveness -DLIVENESS -DFAULTS=1 -DDISK_FAULTS=1
 // check: fail safety -DFAULTS=1 -DTIMEOUT_RULE
 // check: fail liveness -DLIVENESS -DFAULTS=1 -DDISK_FAULTS=0 -DTIMEOUT_RULE
 // check: fail safety -DFAULTS=1 -DNO_FORMER_MEMBERS
 // check: fail safety -DFAULTS=2 -DNO_CONFIRMED_POSITION
 // check: fail safety -DFAULTS=1 -DPROOF_OF_ANY_PROCESS
+// check: fail safety -DFAULTS=1 -DUNREGISTRATION -DFORGOTTEN_UNREGISTERED
 // check: fail safety -DFAULTS=1 -DNO_EPOCH_FENCING
 // check: fail safety -DFAULTS=1 -DDAMAGE -DSKIPPED_DAMAGED_LOGS
 // check: fail safety -DFAULTS=1 -DDAMAGE -DUNPROBED_SUCCESSOR
@@ -17,10 +19,12 @@
  * One partition with three replicas and min.insync.replicas=2: replication, ISR changes, fencing,
  * and the recovery from crashes, power losses, wipes and rollbacks. DAMAGE adds unreadable ranges
  * and their repair, and DELETION adds one DeleteRecords request, on disks without faults.
+ * UNREGISTRATION lets an operator unregister one stopped broker at a time.
  *
  * Safety:
  *   - A replica that acknowledged a committed record as an ISR member, and has kept its disk,
- *     never discards it, and every later leader has it.
+ *     never discards it, and every later leader has it. After an election that is marked as
+ *     unclean, it saves the record instead.
  *   - Every later leader has applied an acknowledged deletion.
  *   - Each leader epoch is led once.
  *   - A leader commits no record that it received after its successor began to lead.
@@ -36,7 +40,7 @@
  *   - Messages are implicit, except for the acknowledgements and the ISR proposal, which survive
  *     their senders. An election reads its answers at once.
  *   - An unreadable range holds only records that another replica can read, and a start offset is
- *     one bit. Operators' elections are not modeled.
+ *     one bit. Operators' elections and a loss of metadata are not modeled.
  *   - The ELR may be released at any moment at which the ISR has its minimum size, even if the
  *     leader is dead. That includes every delay of a confirmation.
  *
@@ -53,6 +57,7 @@
  *   SKIPPED_DAMAGED_LOGS  an election ignores a damaged log that reaches further than the winner
  *   UNPROBED_SUCCESSOR    an ELR member replaces a leader although its log is being copied again
  *   UNRANKED_START_OFFSET an election ignores start offsets
+ *   FORGOTTEN_UNREGISTERED a partition that has a leader forgets an unregistered candidate
  */
 
 #ifndef FAULTS
@@ -89,6 +94,7 @@
 /* The controller. */
 byte leader = 0, leaderEpoch = 1;
 byte isr = ALL, elr, unverified, unfenced = ALL;
+byte unregistered;
 byte recordedPositions; /* one bit for each broker, like walPositions */
 byte commitBound;       /* a POSITION, or 0 */
 byte proposal;          /* the ISR of a proposal that can still pass its compare-and-set, or 0 */
@@ -216,8 +222,29 @@ inline releaseElr() {
   advancePartitionEpoch()
 }
 
+/* OperatorElections.planUnregistration */
+#ifdef UNREGISTRATION
+#define MAY_UNREGISTER(r) (unregistered == 0 && !HAS(running | unfenced, r))
+#else
+#define MAY_UNREGISTER(r) false
+#endif
+
+inline unregisterBroker(r) {
+  unregistered = BIT(r);
+  if
+  :: HAS(elr, r) -> elr = elr & ~BIT(r); unverified = unverified | BIT(r); advancePartitionEpoch()
+  :: else
+  fi;
+#ifdef FORGOTTEN_UNREGISTERED
+  unverified = unverified & ~(leader == NO_LEADER -> 0 : BIT(r));
+#endif
+  skip
+}
+
 /* Registrations. The new process serves once it has applied its registration. */
 inline registerBroker(r) {
+  isNoticed = isNoticed && !HAS(unregistered, r);
+  unregistered = unregistered & ~BIT(r);
   fenceBroker(r);
   elr = elr & ~(isNoticed -> BIT(r) : 0);
   unverified = (isNoticed -> unverified & ~BIT(r) : unverified | (isVerified -> 0 : elr & BIT(r)));
@@ -237,7 +264,7 @@ inline registerBroker(r) {
 #define UNDAMAGED (ALL & ~(unreadable | lostTail))
 #define INTACT_ELR (ANSWERED & UNDAMAGED & elr)
 #define IS_PROVEN(r) (HAS(INTACT_ELR, r) && (!HAS(unverified, r) || REACHES_BOUND(r)))
-#define HAS_ALL_ANSWERS (INTACT_ELR != 0 && ((elr | unverified) & ~ANSWERED) == 0)
+#define HAS_ALL_ANSWERS (INTACT_ELR != 0 && ((elr | unverified) & ~ANSWERED & ~unregistered) == 0)
 #ifdef UNRANKED_START_OFFSET
 #define RANK(r) (4 * POSITION(r) + 2 * HAS(UNDAMAGED, r))
 #else
@@ -264,6 +291,7 @@ inline registerBroker(r) {
 inline electLeader(r) {
   bits = BIT(r);
   for (i : 0 .. 2) {
+    holders[i] = (!IS_PROVEN(r) && (unverified & unregistered) != 0 -> 0 : holders[i]);
     bits = bits | (HAS(ANSWERED & UNDAMAGED, i) && RANK(i) >= RANK(r) -> BIT(i) : 0)
   }
 #ifndef NO_ELECTED_POSITION
@@ -573,6 +601,7 @@ inline dropUnusedImages() {
               faultCount = faultCount + MOVE_FAULTS; changeIsr(r, BIT(r)) } \
   RESTART_STEPS(r, POWER_LOSS) RESTART_STEPS(r, CRASH) RESTART_STEPS(r, CLEAN_SHUTDOWN) \
   :: d_step { MAY_LOSE_DATA(r) -> restartBroker(r, POWER_LOSS, WIPED) } \
+  :: d_step { MAY_UNREGISTER(r) -> unregisterBroker(r) } \
   :: d_step { MAY_STAY_DOWN(r) -> absent = BIT(r) }
 
 active proctype partition() {

@@ -9,9 +9,14 @@
 **Fix.** With an [outdated bound](lost-metadata-keeps-commit-bound.md), no log leads that has never been part of a leader epoch. A broker that starts with logs but without metadata
 stores their highest epoch in `metadata-loss`, and at each start keeps the unassigned logs of known partitions up to that epoch. Repeating the move elects them.
 
-Still open: a former replica that was down during the move has an old log, and leads. The later records stay on the other brokers, which log a warning. To prevent
+A former replica that was down during the move still has an old log, and it led. Now no log leads while an original replica on an intact disk has none, until a reassignment names only
+brokers that have one. `cluster status` names that remedy before `recover`.
+
+Still open: if all removed replicas were down when the move completed, each has a log, and the best one leads. The later records stay on the other brokers, which log a warning. To prevent
 that, every election would have to wait for all brokers of the cluster, including those that the controllers have forgotten.
 
-**Cost.** A partition that no broker had opened yet needs `recover`. An obsolete log from before that start can stay on disk until its topic is deleted and the broker restarts.
+**Cost.** Every partition whose move was lost needs that move again or `recover`, even if a remaining replica is complete. So does one that a broker had not opened yet.
+An obsolete log from before that start can stay on disk until its topic is deleted and the broker restarts.
 
-**Test.** `LostMetadataTest.keepsMovedPartitionLeaderlessUntilItsMoveIsRepeated`. The open case is marked as expected to fail beside it.
+**Test.** `LostMetadataTest.keepsMovedPartitionLeaderlessUntilItsMoveIsRepeated` and `electsNoFormerReplicaThatWasDownDuringLostMove`.
+The open case, `electsNoFormerReplicaIfAllWereDownWhenLostMoveCompleted`, is expected to fail.

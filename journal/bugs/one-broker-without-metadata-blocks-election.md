@@ -1,15 +1,20 @@
-# Open: one broker without `metadata/` blocks the election of intact replicas
+# One broker without `metadata/` blocked the election of intact replicas
 
 **Found by** a model-run test of elections.
 
 **Symptom.** Broker 3 failed permanently and left the ISR. Later brokers 1 and 2 lost power, and broker 1 also lost its `metadata/` directory. Both returned with complete logs,
 and the controllers had lost nothing. The partition stayed leaderless and waited for broker 3. A recorded commit bound likewise no longer proves a log complete.
 
-**Cause.** `Registrations.hasDiscardedHistory` takes a broker's missing metadata log as evidence that the controllers have lost entries. The
-[bounds of its partitions become outdated](lost-metadata-keeps-commit-bound.md), so their elections wait for every replica.
+**Cause.** `Registrations` took a broker's missing metadata log as evidence that the controllers had lost entries. The
+[bounds of its partitions became outdated](lost-metadata-keeps-commit-bound.md), so their elections waited for every replica.
 
-**Fix.** None has been attempted. The controllers need evidence that distinguishes this case from a loss of their own entries, after which an election without every replica can lose acknowledged records.
+**Fix.** The active controller notes the brokers that have applied an entry of its epoch (`ConsistentObservers`). They hold no lost entry, or they would have halted.
+A partition keeps its bound if the registering broker and all its candidates are among them.
 
-**Cost.** Availability only: the partition needs all its replicas or `recover`.
+**What remains.** After a controller election, that evidence is missing for the brokers that are already down, and for the others until the next metadata entry and position checkpoint.
+The partition then needs all its replicas or `recover`. Storing the evidence would be unsafe, because a rollback would restore it too.
 
-**Test.** `LostMetadataTest.electsEligibleReplicaWithoutFormerMemberIfOneBrokerLosesMetadata` is marked as expected to fail. Its control is `electsEligibleReplicaWithoutFormerMemberIfNoMetadataIsLost`.
+**Cost.** None.
+
+**Test.** `LostMetadataTest.electsEligibleReplicaWithoutFormerMemberIfOneBrokerLosesMetadata` and `electsReplicaByCommitBoundIfOneBrokerLosesMetadata`.
+`waitsForAllReplicasIfOnlyOneHasFollowedTheActiveController` checks a real loss.

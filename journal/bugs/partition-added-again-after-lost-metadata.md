@@ -8,10 +8,9 @@
 
 **Fix.** It deletes both. The procedure already begins with a copy of the data directory.
 
-A broker that is down until the partition has been added again still has the old log. So if any broker is fenced when partitions are added to a topic, their first leader epoch is recorded like that of an unclean
-election. A log from an earlier epoch is then saved to `diverged/` and replaced. A dead broker that has not been fenced yet is not covered.
+A broker that is down until the partition has been added again still has the old log. So the first leader epoch of an added partition is recorded like that of an unclean
+election. A log from an earlier epoch is then saved to `diverged/` and replaced. Doing that only while a broker was fenced missed a dead broker before its fencing.
 
-**Cost.** The records of the lost partition remain only in that copy. Each partition that is added while a broker is fenced keeps one more entry in the image.
+**Cost.** The records of the lost partition remain only in that copy. Each partition that is added to an existing topic keeps one more entry in the image.
 
-**Test.** `LostMetadataTest.startsPartitionThatIsAddedAgainWithEmptyLogs` and `admitsBrokerThatWasDownWhilePartitionWasAddedAgain`.
-The open case, `admitsBrokerThatWasDownButUnfencedWhilePartitionWasAddedAgain`, is expected to fail.
+**Test.** `LostMetadataTest.startsPartitionThatIsAddedAgainWithEmptyLogs`, `admitsBrokerThatWasDownWhilePartitionWasAddedAgain` and `admitsBrokerThatWasDownButUnfencedWhilePartitionWasAddedAgain`.

@@ -3,6 +3,7 @@ package io.quorumlog.controller;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.controller.leadership.BrokerTransitions;
+import io.quorumlog.controller.leadership.ConsistentObservers;
 import io.quorumlog.controller.leadership.EpochSkips;
 import io.quorumlog.controller.leadership.PartitionTracker;
 import io.quorumlog.controller.leadership.Registrations;
@@ -49,12 +50,14 @@ final class Leadership {
   private final OriginFilter originFilter;
   private final RelocationCheck relocations;
   private final WitnessMaintenance witnesses;
+  private final ConsistentObservers observers;
   private final LossSpreadMeter spreadMeter = new LossSpreadMeter();
   private int openRequestCount;
 
   Leadership(ControllerContext context, int leaderEpoch) {
     this.context = context;
     this.pipeline = new DecisionPipeline(context.voter(), leaderEpoch, context.committed());
+    this.observers = new ConsistentObservers(pipeline.getImage());
     this.isrProposals = new IsrProposalQueue(pipeline, context.tracker());
     this.originFilter = new OriginFilter(leaderEpoch);
     this.queries = new QuorumQueries(context, pipeline);
@@ -78,7 +81,7 @@ final class Leadership {
     relocations.startChecks();
     new LeaderlessReport(context, pipeline, recovery).scheduleReport();
     this.witnesses = new WitnessMaintenance(context, pipeline);
-    new MaintenanceTasks(context, pipeline, witnesses, spreadMeter).scheduleRound();
+    new MaintenanceTasks(context, pipeline, witnesses, spreadMeter, observers).scheduleRound();
     new SlowBrokerMaintenance(context, pipeline).scheduleRound();
   }
 
@@ -101,6 +104,7 @@ final class Leadership {
   void handleDelta(MetadataDelta delta) {
     recovery.handleDelta(delta);
     commitBounds.handleDelta(delta);
+    observers.handleDelta(delta);
     relocations.handleDelta(delta);
     witnesses.handleDelta(delta);
     spreadMeter.handleDelta(delta, context.loop().getNanos());
@@ -145,6 +149,7 @@ final class Leadership {
                   image,
                   Objects.requireNonNull(context.committed().getClusterId()),
                   tracker::getLeaderCount,
+                  observers::containsBroker,
                   register),
               responder);
       case ControllerRequest.ChangeIsrs changeIsrs ->

@@ -3,6 +3,7 @@ package io.quorumlog.controller;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.Timing;
+import io.quorumlog.controller.leadership.ConsistentObservers;
 import io.quorumlog.controller.leadership.Failback;
 import io.quorumlog.controller.leadership.PositionCheckpoint;
 import io.quorumlog.controller.leadership.ReassignmentCompletion;
@@ -30,6 +31,7 @@ final class MaintenanceTasks {
   private final DecisionPipeline pipeline;
   private final WitnessMaintenance witnesses;
   private final LossSpreadMeter spreadMeter;
+  private final ConsistentObservers observers;
   private final Failback failback;
   private final DisconnectedLeaderReplacement disconnectedLeaders;
   private final long checkpointIntervalNanos;
@@ -40,7 +42,9 @@ final class MaintenanceTasks {
       ControllerContext context,
       DecisionPipeline pipeline,
       WitnessMaintenance witnesses,
-      LossSpreadMeter spreadMeter) {
+      LossSpreadMeter spreadMeter,
+      ConsistentObservers observers) {
+    this.observers = observers;
     this.spreadMeter = spreadMeter;
     this.witnesses = witnesses;
     this.context = context;
@@ -90,6 +94,7 @@ final class MaintenanceTasks {
         });
     long nowNanos = loop.getNanos();
     spreadMeter.completeMeasurement(contacts, nowNanos);
+    observers.recordHeartbeats(pipeline.getImage(), healthyHeartbeats.values());
     completeReassignments(healthyHeartbeats);
     if (isFailbackDue()) {
       returnLeaderships(healthyHeartbeats, nowNanos);

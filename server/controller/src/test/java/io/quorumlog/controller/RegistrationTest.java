@@ -98,6 +98,7 @@ class RegistrationTest {
             cluster.getImage(),
             clusterId,
             _ -> 0,
+            /* isConsistentObserver= */ _ -> false,
             new ControllerRequest.Register(
                 clusterId,
                 1,

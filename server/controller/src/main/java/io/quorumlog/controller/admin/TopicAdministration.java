@@ -10,7 +10,6 @@ import io.quorumlog.controller.balancer.MoveStarts;
 import io.quorumlog.controller.balancer.QueuedMove;
 import io.quorumlog.controller.placement.PlacementHints;
 import io.quorumlog.controller.placement.ReplicaPlacer;
-import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataBatches;
 import io.quorumlog.metadata.MetadataDelta;
@@ -350,18 +349,16 @@ public final class TopicAdministration implements AdminOperations {
             : allocator.assignPartitions(growth.assignments(), replicationFactor);
     List<MetadataRecord> records =
         new ArrayList<>(planPartitions(topic.getId(), partitions, !growth.assignments().isEmpty()));
-    if (image.getMinLeaderEpoch() > 0
-        && image.getBrokers().stream()
-            .anyMatch(broker -> broker.state() == BrokerRegistration.State.FENCED)) {
+    if (image.getMinLeaderEpoch() > 0) {
       records.add(markFirstEpochs(topic, growth.partitionCount(), image.getMinLeaderEpoch()));
     }
     return new Decision<>(records, TopicResult.SUCCESS);
   }
 
   /**
-   * A broker that is down may hold the log of a partition with the same index, which the
-   * controllers have lost. It saves and replaces a log from before {@code leaderEpoch}, as after an
-   * unclean election.
+   * A broker that is down, fenced or not, may hold the log of a partition with the same index,
+   * which the controllers have lost. It saves and replaces a log from before {@code leaderEpoch},
+   * as after an unclean election.
    */
   private static MetadataRecord markFirstEpochs(
       TopicImage topic, int partitionCount, int leaderEpoch) {

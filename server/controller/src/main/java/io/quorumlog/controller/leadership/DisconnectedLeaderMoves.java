@@ -9,7 +9,7 @@ import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionState;
-import io.quorumlog.metadata.RecoveryState.CommitBound;
+import io.quorumlog.metadata.RecoveryState;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -95,13 +95,13 @@ public final class DisconnectedLeaderMoves {
     for (int index = 0; index < partitionIds.size(); index++) {
       PartitionId partitionId = partitionIds.get(index);
       ReplicaPosition position = positions.get(index);
-      CommitBound bound = image.getRecoveryStates().getState(partitionId).commitBound();
+      RecoveryState recovery = image.getRecoveryStates().getState(partitionId);
       PartitionState earlierState = Objects.requireNonNull(earlierImage.getPartition(partitionId));
       PartitionState state = image.getPartition(partitionId);
       if (state != null
           && state.partitionEpoch() == earlierState.partitionEpoch()
           && !position.damaged()
-          && RecoveryRule.hasProof(state, bound, successorId, position)) {
+          && RecoveryRule.hasProof(state, recovery, successorId, position)) {
         batch.addIsrChange(partitionId, state, successorId, state.getReplicaBit(successorId));
       }
     }

@@ -83,7 +83,7 @@ public final class IsrChanges {
     boolean releasesElr =
         keepsLeader && Integer.bitCount(isrMask) >= batch.getMinIsr(partitionId, state);
     if (releasesElr) {
-      change = PartitionTransitions.releaseElr(change);
+      change = PartitionTransitions.releaseElr(change, change.elrMask());
     }
     // The positions are later than every record that a replica outside the leader's ISR has
     // acknowledged, so a rollback that loses such a record is detected without that replica. A

@@ -16,27 +16,24 @@ public final class OperatorElections {
   private OperatorElections() {}
 
   /**
-   * Removes a fenced broker and its candidacies: its disk is declared lost. Should it return with
-   * that disk, it keeps the records that the leaders elected without it lack.
+   * Removes a fenced broker, for which neither commits nor elections wait from then on. It stays a
+   * former member wherever it was a candidate, so that {@link RecoveryRule} marks an election
+   * without it as unclean.
    */
   public static List<MetadataRecord> planUnregistration(ClusterImage image, int brokerId) {
     ChangeBatch batch = new ChangeBatch(image);
     batch.addBrokerRecord(new MetadataRecord.UnregisterBroker(brokerId));
-    List<PartitionId> leaderlessIds = new ArrayList<>();
     for (PartitionId partitionId : image.listPartitionsOfBroker(brokerId)) {
       PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
       int replicaBit = state.getReplicaBit(brokerId);
-      if (((state.elrMask() | state.unverifiedMask()) & replicaBit) != 0) {
+      if ((state.elrMask() & replicaBit) != 0) {
         batch.addChange(
             partitionId,
-            PartitionTransitions.removeCandidates(
+            PartitionTransitions.releaseElr(
                 PartitionTransitions.keepState(partitionId.partitionIndex(), state), replicaBit));
-        if (state.leaderId() == PartitionState.NO_LEADER) {
-          leaderlessIds.add(partitionId);
-        }
       }
     }
-    return addUncleanEpochs(image, batch.buildRecords(), leaderlessIds);
+    return batch.buildRecords();
   }
 
   /** Moves the leadership to the preferred replica, which is in sync. */
@@ -79,7 +76,12 @@ public final class OperatorElections {
     records.add(
         new MetadataRecord.SetRecoveryHistories(
             elections.stream().map(election -> describeElection(image, election)).toList()));
-    return addUncleanEpochs(image, records, elections.stream().map(Election::partitionId).toList());
+    records.add(
+        new MetadataRecord.SetRecoveryStates(
+            elections.stream()
+                .map(election -> markNextEpoch(image, election.partitionId()))
+                .toList()));
+    return records;
   }
 
   private static RecoveryHistory describeElection(ClusterImage image, Election election) {
@@ -94,19 +96,9 @@ public final class OperatorElections {
         /* replacedDisks= */ List.of());
   }
 
-  /** Returns {@code records} and one that marks the next leader epochs of {@code partitionIds}. */
-  private static List<MetadataRecord> addUncleanEpochs(
-      ClusterImage image, List<MetadataRecord> records, List<PartitionId> partitionIds) {
-    List<RecoveryState> states = new ArrayList<>();
-    for (PartitionId partitionId : partitionIds) {
-      int leaderEpoch =
-          image.getNextLeaderEpoch(Objects.requireNonNull(image.getPartition(partitionId)));
-      states.add(new RecoveryState(partitionId, leaderEpoch, /* commitBound= */ null));
-    }
-    List<MetadataRecord> allRecords = new ArrayList<>(records);
-    if (!states.isEmpty()) {
-      allRecords.add(new MetadataRecord.SetRecoveryStates(states));
-    }
-    return allRecords;
+  private static RecoveryState markNextEpoch(ClusterImage image, PartitionId partitionId) {
+    int leaderEpoch =
+        image.getNextLeaderEpoch(Objects.requireNonNull(image.getPartition(partitionId)));
+    return new RecoveryState(partitionId, leaderEpoch, /* commitBound= */ null);
   }
 }

@@ -25,11 +25,12 @@ final class PartitionTransitions {
   }
 
   /**
-   * Lets the leader commit without the ELR, whose members become former members: they are complete
-   * only if it commits nothing more.
+   * Lets the leader commit without the ELR members in {@code releasedMask}, which become former
+   * members: they are complete only if it commits nothing more.
    */
-  static PartitionChange releaseElr(PartitionChange change) {
-    return withCandidates(change, 0, change.unverifiedMask() | change.elrMask());
+  static PartitionChange releaseElr(PartitionChange change, int releasedMask) {
+    return withCandidates(
+        change, change.elrMask() & ~releasedMask, change.unverifiedMask() | releasedMask);
   }
 
   /**

@@ -34,8 +34,9 @@ import org.jspecify.annotations.Nullable;
  * below an offset which is known to be committed. A log whose last records no follower can copy is
  * passed over, and saves the readable ones as after an unclean election.
  *
- * <p>If the controllers may have lost changes of the partition, its bound is no proof, and every
- * replica is a candidate. If none has a log, the partition has moved, and nobody leads.
+ * <p>If the controllers may have lost changes of the partition, no log has a proof, and every
+ * replica is a candidate. If one has no log, the partition may have moved, and nobody leads until
+ * that move is repeated.
  */
 public final class RecoveryRule {
   private static final Comparator<ReplicaPosition> COMPLETENESS =
@@ -89,15 +90,18 @@ public final class RecoveryRule {
 
   private RecoveryRule() {}
 
-  /** Evaluates the answers for one leaderless partition. Unregistered brokers are not awaited. */
+  /**
+   * Evaluates the answers for one leaderless partition. An unregistered candidate is not awaited,
+   * but makes an election without a proof unclean.
+   */
   public static Outcome evaluateAnswers(
       ClusterImage image, PartitionId partitionId, PartitionState state, ReplicaAnswers answers) {
     RecoveryState recovery = image.getRecoveryStates().getState(partitionId);
-    CommitBound bound = recovery.commitBound();
     List<ReplicaPosition> positions = new ArrayList<>(state.replicas().length);
     int candidateMask = recovery.getCandidateMask(state);
     boolean missesActiveBroker = false;
     boolean missesInactiveBroker = false;
+    boolean missesUnregisteredBroker = false;
     int intactElrCount = 0;
     int bestId = PartitionState.NO_LEADER;
     ReplicaPosition best = null;
@@ -107,14 +111,17 @@ public final class RecoveryRule {
       ReplicaPosition position = answers.findPosition(partitionId, brokerId);
       if (position == null) {
         BrokerRegistration broker = image.getBroker(brokerId);
-        if (broker != null && (candidateMask & (1 << index)) != 0) {
+        boolean isCandidate = (candidateMask & (1 << index)) != 0;
+        if (broker == null) {
+          missesUnregisteredBroker |= isCandidate;
+        } else if (isCandidate) {
           missesActiveBroker |= broker.state() == BrokerRegistration.State.ACTIVE;
           missesInactiveBroker |= broker.state() != BrokerRegistration.State.ACTIVE;
         }
       } else {
         positions.add(position);
         if (isInElr && !position.damaged()) {
-          if (hasProof(state, bound, brokerId, position)) {
+          if (hasProof(state, recovery, brokerId, position)) {
             return new Outcome.Electable(
                 createElection(partitionId, state, brokerId, answers, /* mayLackRecords= */ false));
           }
@@ -132,13 +139,16 @@ public final class RecoveryRule {
     }
     if (intactElrCount == 0
         || best == null
-        || (recovery.hasOutdatedBound() && best.getLatestEpoch() < 0)
+        || (recovery.hasOutdatedBound()
+            && (best.getLatestEpoch() < 0 || mayHaveMoved(image, partitionId, state, answers)))
         || best.endOffset() < findCommittedOffset(recovery, positions)) {
       return new Outcome.NoCompleteReplica();
     }
     boolean skipsLongerLog =
         COMPLETENESS.compare(Collections.max(positions, COMPLETENESS), best) > 0;
-    Election election = createElection(partitionId, state, bestId, answers, skipsLongerLog);
+    Election election =
+        createElection(
+            partitionId, state, bestId, answers, skipsLongerLog || missesUnregisteredBroker);
     return missesInactiveBroker
         ? new Outcome.AwaitsBrokers(election, intactElrCount)
         : new Outcome.Electable(election);
@@ -171,6 +181,26 @@ public final class RecoveryRule {
             .thenComparing(TIE_BREAK);
     return Collections.max(positionsByBrokerId.entrySet(), Map.Entry.comparingByValue(order))
         .getKey();
+  }
+
+  /**
+   * Returns whether an original replica has deleted its log, as after a move, and the target
+   * replicas do not all have one. Any remaining log may then be that of a broker which missed the
+   * move.
+   */
+  private static boolean mayHaveMoved(
+      ClusterImage image, PartitionId partitionId, PartitionState state, ReplicaAnswers answers) {
+    int absentLogMask = 0;
+    for (int brokerId : state.replicas()) {
+      ReplicaPosition position = answers.findPosition(partitionId, brokerId);
+      if (position != null
+          && position.getLatestEpoch() < 0
+          && !Objects.requireNonNull(image.getBroker(brokerId)).rolledBack()) {
+        absentLogMask |= state.getReplicaBit(brokerId);
+      }
+    }
+    return (absentLogMask & ~state.getAddedMask()) != 0
+        && (absentLogMask & state.computeMask(state.getTargetReplicas())) != 0;
   }
 
   /** Returns an offset that every complete log reaches. */
@@ -214,9 +244,10 @@ public final class RecoveryRule {
 
   /** Returns whether the undamaged log of an ISR or ELR member is known to be complete. */
   static boolean hasProof(
-      PartitionState state, @Nullable CommitBound bound, int brokerId, ReplicaPosition position) {
-    return (state.unverifiedMask() & state.getReplicaBit(brokerId)) == 0
-        || reachesBound(position, bound);
+      PartitionState state, RecoveryState recovery, int brokerId, ReplicaPosition position) {
+    return !recovery.hasOutdatedBound()
+        && ((state.unverifiedMask() & state.getReplicaBit(brokerId)) == 0
+            || reachesBound(position, recovery.commitBound()));
   }
 
   private static boolean reachesBound(ReplicaPosition position, @Nullable CommitBound bound) {

@@ -9,9 +9,13 @@ import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.PartitionState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,9 +30,15 @@ public final class Registrations {
   /**
    * A new incarnation starts fenced and outside every ISR. Its {@link DiskCheck} decides whether it
    * remains a candidate, and whether it becomes unverified.
+   *
+   * @param isConsistentObserver see {@link ConsistentObservers}
    */
   public static Decision<ControllerResponse> decideRegistration(
-      ClusterImage image, UUID clusterId, IntUnaryOperator leaderCounts, Register request) {
+      ClusterImage image,
+      UUID clusterId,
+      IntUnaryOperator leaderCounts,
+      IntPredicate isConsistentObserver,
+      Register request) {
     BrokerRegistration previous = image.getBroker(request.brokerId());
     ControllerResponse response = findResponseWithoutChange(clusterId, previous, request);
     if (response != null) {
@@ -82,7 +92,7 @@ public final class Registrations {
     if (previous != null
         && diskCheck instanceof DiskCheck.Unverified
         && hasDiscardedHistory(previous, request)) {
-      records.add(markBoundsOutdated(image, request.brokerId()));
+      records.add(markBoundsOutdated(image, request.brokerId(), isConsistentObserver));
     }
     if (!request.supportedLevels().equals(image.getFeatures().getBrokerRange(request.brokerId()))) {
       records.add(
@@ -100,9 +110,26 @@ public final class Registrations {
             .noneMatch(ended -> ended.incarnationId().equals(previous.incarnationId()));
   }
 
-  private static MetadataRecord markBoundsOutdated(ClusterImage image, int brokerId) {
+  /**
+   * A partition commits under a later ISR only after one of its candidates has applied that ISR.
+   */
+  private static boolean mayHaveLostChanges(
+      PartitionState state, int brokerId, IntPredicate isConsistentObserver) {
+    int observerMask =
+        state.isrMask() | state.elrMask() | state.unverifiedMask() | state.getReplicaBit(brokerId);
+    return !Arrays.stream(state.selectReplicas(observerMask)).allMatch(isConsistentObserver);
+  }
+
+  private static MetadataRecord markBoundsOutdated(
+      ClusterImage image, int brokerId, IntPredicate isConsistentObserver) {
     return new MetadataRecord.SetRecoveryStates(
         image.listPartitionsOfBroker(brokerId).stream()
+            .filter(
+                partitionId ->
+                    mayHaveLostChanges(
+                        Objects.requireNonNull(image.getPartition(partitionId)),
+                        brokerId,
+                        isConsistentObserver))
             .map(partitionId -> image.getRecoveryStates().getState(partitionId).withOutdatedBound())
             .toList());
   }

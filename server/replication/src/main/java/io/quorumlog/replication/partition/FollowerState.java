@@ -102,6 +102,11 @@ final class FollowerState implements ReceiveSession {
           "the leader lacks committed records from offset %d to highWatermark=%d"
               .formatted(replaceableOffset, log.getHighWatermark()));
       return;
+    } else if (replica.isLogFromReplacedDisk()
+        && !divergedRecords.saveRecords(
+            replica.getPartitionId(), log, Math.max(start.matchOffset(), log.getHighWatermark()))) {
+      replica.stopFollowing(true);
+      return;
     }
     if (!repair
         && (offset < log.getHighWatermark() || start.startOffset() < log.getStartOffset())) {
@@ -121,6 +126,7 @@ final class FollowerState implements ReceiveSession {
     if (mayHaveDiverged) {
       divergedRecords.recordReconciliation(replica.getPartitionId(), leaderEpoch);
     }
+    replica.markReconciled();
     started = true;
     caughtUpOffset = start.caughtUpOffset();
   }

@@ -3,6 +3,7 @@ package io.quorumlog.replication.partition;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.ReplicationEnvironment;
@@ -47,6 +48,9 @@ public final class PartitionReplica implements Replica {
   private @Nullable ProducerRepair producerRepair;
   private boolean hasFailedTailRead;
   private int lastRefusedEpoch = ReadableLog.NO_EPOCH;
+
+  /** Whether the log has been a leader's, or a prefix of one, since this broker registered. */
+  private boolean isReconciled;
 
   /** The last epoch whose leader has asked this replica for a range that it cannot read. */
   private int damagedLeaderEpoch = ReadableLog.NO_EPOCH;
@@ -177,12 +181,27 @@ public final class PartitionReplica implements Replica {
       closeDeposedLeader();
       leader = new LeaderState(services, this, state, minIsr);
       leader.startEpoch(followsLeaderlessEpoch);
+      markReconciled();
     }
     publishRole();
     if (deposedLeader != null) {
       deposedLeader.finishDrainIfBlocked();
     }
     updateRepair();
+  }
+
+  void markReconciled() {
+    isReconciled = true;
+  }
+
+  /**
+   * Returns whether the broker has registered with another disk or an older copy, and no leader has
+   * compared this log since. Elections have not waited for that disk, so its tail may have been
+   * acknowledged although the leader lacks it.
+   */
+  boolean isLogFromReplacedDisk() {
+    BrokerRegistration broker = environment.metadata().getImage().getBroker(environment.brokerId());
+    return !isReconciled && broker != null && broker.rolledBack();
   }
 
   /** Ends the current role if {@code leaderEpoch}, which a peer reported, is a later one. */

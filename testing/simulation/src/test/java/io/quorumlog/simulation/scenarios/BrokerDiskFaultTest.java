@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The combinations of faults on one partition's disks that docs/guarantees.md lists. */
 class BrokerDiskFaultTest {
@@ -143,7 +142,6 @@ class BrokerDiskFaultTest {
 
   /** The controllers have not fenced the dead leader yet when broker 3 is unregistered. */
   @Test
-  @ExpectedToFail("only the unregistration from a leaderless partition marks an unclean epoch")
   void savesRecordsOfBrokerThatWasUnregisteredWhileLeaderWasUnfenced() {
     var recovery = new RecoveryScenario(scenario);
     recovery.crashAndForget(2);
@@ -163,6 +161,31 @@ class BrokerDiskFaultTest {
 
     assertThat(scenario.readLog(3)).doesNotContain(values.getLast());
     assertThat(recovery.readDivergedValues(3)).contains(values.getLast());
+  }
+
+  /** Every candidate has answered, so the metadata does not mark the election as unclean. */
+  @Test
+  void savesRecordsOfDiskThatIsPutBackAfterElection() {
+    var recovery = new RecoveryScenario(scenario);
+    recovery.crashAndForget(2);
+    scenario.runForMillis(2500);
+    recentImages = takeImages();
+    produceValue();
+    losePowerOnAllNodes();
+    SimulatedDisk.Snapshot intactDisk = scenario.getDisk(3).takeSnapshot();
+    scenario.getDisk(3).wipe();
+    injectFault(1, DiskFault.RECENT_ROLLBACK);
+    scenario.startStoppedNodes();
+    scenario.runForMillis(10_000);
+    scenario.waitForIsr(1, 2, 3);
+
+    scenario.crashAndFence(3);
+    scenario.getDisk(3).restoreSnapshot(intactDisk);
+    scenario.startBrokers(3);
+    scenario.waitForIsr(1, 2, 3);
+
+    assertThat(scenario.readLog(3)).doesNotContain(values.getLast());
+    assertThat(recovery.readDivergedValues(3)).containsExactly(values.getLast());
   }
 
   /**

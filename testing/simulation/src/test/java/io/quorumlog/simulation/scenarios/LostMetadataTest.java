@@ -3,6 +3,7 @@ package io.quorumlog.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.metadata.LeaderlessSummary;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulation.ClusterNode;
@@ -166,7 +167,6 @@ class LostMetadataTest {
   }
 
   @Test
-  @ExpectedToFail("the controllers do not ask brokers about logs that are not assigned to them")
   void electsNoFormerReplicaThatWasDownDuringLostMove() throws IOException {
     startSixBrokersWithDefaultMinIsr();
     scenario.produceValues("first");
@@ -182,6 +182,111 @@ class LostMetadataTest {
     scenario.runForMillis(10_000);
 
     assertThat(scenario.getState().leaderId()).isNotIn(1, 2, 3);
+    assertThat(
+            LeaderlessSummary.summarizePartitions(
+                    scenario.cluster.getImage(), List.of(scenario.partitionId))
+                .describeCause())
+        .contains("before you run `quorumlog recover`");
+    moveToOtherBrokers();
+    scenario.assertReplicasHold("first", "second");
+  }
+
+  @Test
+  @ExpectedToFail("no assigned replica has any evidence of the move")
+  void electsNoFormerReplicaIfAllWereDownWhenLostMoveCompleted() throws IOException {
+    startSixBrokersWithDefaultMinIsr();
+    scenario.produceValues("first");
+    backUpControllers();
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+    scenario.crashAndFence(6);
+    new AdminRequests(scenario.client, 4)
+        .reassignPartition(scenario.partition, List.of(4, 5, 6), _ -> {});
+    scenario.waitForIsr(1, 2, 3, 4, 5);
+    IntStream.of(1, 2, 3).forEach(scenario::crashAndFence);
+    scenario.startBrokers(6);
+    moveToOtherBrokers();
+    scenario.produceValues("second");
+    restoreControllers(/* areClocksSetBack= */ false);
+
+    scenario.startStoppedNodes();
+    scenario.runForMillis(10_000);
+
+    assertThat(scenario.getState().leaderId()).isNotIn(1, 2, 3);
+  }
+
+  /** Broker 1 has a verified disk, and never halts, because it lacks the lost entries too. */
+  @Test
+  void electsNoVerifiedReplicaThatWasDownDuringTheProcedure() throws IOException {
+    scenario.produceValues("first");
+    scenario.cluster.stopCheckingHistory();
+    controllers.forEach(node -> backups.add(node.getMachine().getDisk().takeSnapshot()));
+    scenario.crashAndFence(1);
+    scenario.waitForIsr(2, 3);
+    scenario.produceValues("second");
+    rollBackControllers(/* areClocksSetBack= */ false);
+    deleteMetadata(scenario.cluster.getBroker(2));
+    deleteMetadata(scenario.cluster.getBroker(3));
+    controllers.forEach(scenario::startNode);
+    scenario.startBrokers(2, 3);
+    scenario.runForMillis(10_000);
+
+    scenario.startBrokers(1);
+
+    scenario.assertReplicasHold("first", "second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void electsReplicaByCommitBoundIfOneBrokerLosesMetadata(boolean restartsControllers)
+      throws IOException {
+    startSixBrokersWithDefaultMinIsr();
+    var recovery = new RecoveryScenario(scenario);
+    if (restartsControllers) {
+      controllers.forEach(node -> node.getMachine().crash());
+      scenario.startStoppedNodes();
+      scenario.runForMillis(5000);
+    }
+    scenario.produceValues("first");
+    scenario.runForMillis(5000);
+    recovery.losePower(2, 3);
+    recovery.waitForCommitBound();
+    scenario.crashAndFence(1);
+    deleteMetadata(scenario.cluster.getBroker(3));
+
+    scenario.startBrokers(3);
+    waitUntilServingClients(3);
+    scenario.startBrokers(2);
+
+    scenario.waitForIsr(2, 3);
+    assertThat(recovery.fetchValues(0)).containsExactly("first");
+  }
+
+  /** Broker 2 follows the restored controllers before the operator learns of the loss. */
+  @Test
+  void waitsForAllReplicasIfOnlyOneHasFollowedTheActiveController() throws IOException {
+    startSixBrokersWithDefaultMinIsr();
+    var recovery = new RecoveryScenario(scenario);
+    scenario.produceValues("first");
+    recovery.losePower(2, 3);
+    recovery.waitForCommitBound();
+    backUpControllers();
+    controllers.forEach(scenario::startNode);
+    scenario.startBrokers(1, 3);
+    scenario.runForMillis(5000);
+    scenario.waitForIsr(1, 3);
+    scenario.produceValues("second");
+    rollBackControllers(/* areClocksSetBack= */ false);
+    controllers.forEach(scenario::startNode);
+    scenario.startBrokers(2);
+    scenario.runForMillis(10_000);
+    scenario.getMachine(2).crash();
+    deleteMetadata(scenario.cluster.getBroker(2));
+
+    scenario.startBrokers(2);
+    waitUntilServingClients(2);
+
+    scenario.assertStaysLeaderless();
   }
 
   @Test
@@ -192,7 +297,6 @@ class LostMetadataTest {
   }
 
   @Test
-  @ExpectedToFail("a broker's missing metadata log counts as a loss of the controllers' entries")
   void electsEligibleReplicaWithoutFormerMemberIfOneBrokerLosesMetadata() throws IOException {
     losePowerAfterBroker3HasLeftIsr();
     deleteMetadata(scenario.cluster.getBroker(1));
@@ -221,8 +325,6 @@ class LostMetadataTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "the first leader epoch of an added partition is recorded only if a broker is fenced")
   void admitsBrokerThatWasDownButUnfencedWhilePartitionWasAddedAgain() throws IOException {
     loseAddedPartition();
     // A refused connection would fence broker 3 before its session timeout.
@@ -369,6 +471,13 @@ class LostMetadataTest {
 
   /** Follows "A node holds lost metadata" in docs/emergencies.md, which takes a minute here. */
   private void restoreControllers(boolean areClocksSetBack) throws IOException {
+    rollBackControllers(areClocksSetBack);
+    for (ClusterNode broker : scenario.cluster.getBrokers()) {
+      deleteMetadata(broker);
+    }
+  }
+
+  private void rollBackControllers(boolean areClocksSetBack) {
     crashAllNodes();
     scenario.runForMillis(60_000);
     scenario.cluster.resetImage();
@@ -377,9 +486,6 @@ class LostMetadataTest {
       if (areClocksSetBack) {
         controllers.get(index).getMachine().getClock().jumpWallClock(Duration.ofDays(-1));
       }
-    }
-    for (ClusterNode broker : scenario.cluster.getBrokers()) {
-      deleteMetadata(broker);
     }
   }
 
