@@ -1,4 +1,4 @@
-# Open: a copy of a compacted log answers an old retry with a sequence error
+# Partly open: a copy of a compacted log answers an old retry with a sequence error
 
 **Found by:** a model-run test of reported bugs.
 
@@ -8,10 +8,18 @@ Nothing is stored twice, and no stock client sends such a retry.
 **Cause:** The copy sees only the batches that compaction has kept. It cannot tell a compacted sequence from one that was never stored, because the
 producer continued after a gap.
 
-**Fix:** None; three designs were rejected without being built. Assuming continuity could acknowledge a batch that was never stored. A marker in
-compacted batches changes the bytes that consumers get, and misses a producer whose last five batches are not compacted yet. Sending first sequences
-after the copy covers only the producers that fit in a message and are in the follower's memory.
+**Fix:** A header without records now carries its producer's first stored sequence in its unused base timestamp (`FirstSequenceField`). That covers the headers that compaction has emptied.
+It also covers those that a leader sends for batches below its start offset, where a copy had the same defect.
 
-**Cost:** None.
+Still open: a producer with no emptied header, because its last five batches have kept records. Kafka gives the sequence error for every retry of that age.
 
-**Test:** `ProducerSpillTest.copyOfCompactedLogRecognizesRetryBeforeTheLastFiveBatches`, which is expected to fail.
+| Further option | Why not |
+|---|---|
+| Assume that earlier sequences were stored | Java, librdkafka and Sarama report `DUPLICATE_SEQUENCE_NUMBER` as a success, so a batch that was never stored would be acknowledged |
+| Mark a batch that has records | It has no unused field but attribute bits that Kafka reserves |
+| Keep each producer's newest removed header | Finding it takes a third pass over the log in every compaction |
+| Send first sequences after the copy | It misses producers that have left the follower's memory, and a follower that restarts first |
+
+**Cost:** Consumers get a negative base timestamp in emptied batches.
+
+**Test:** The four `copyOf` cases of `ProducerSpillTest`. `copyOfCompactedLogRecognizesOldRetryIfTheLastFiveBatchesKeepTheirRecords` is expected to fail.

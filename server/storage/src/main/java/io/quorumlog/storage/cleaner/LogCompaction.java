@@ -277,8 +277,11 @@ final class LogCompaction {
       return;
     }
     copiedOffset = BatchHeader.getEndOffset(batch, 0);
-    if (filtered.getInt(BatchHeader.RECORD_COUNT) == 0 && !isHeaderNeeded(batch)) {
-      return;
+    if (filtered.getInt(BatchHeader.RECORD_COUNT) == 0) {
+      if (!isHeaderNeeded(batch)) {
+        return;
+      }
+      recentBatches.writeFirstSequence(filtered);
     }
     int rangeNumber = output.writeBatch(partitionId, filtered);
     long startOffset = extents.isEmpty() ? log.startOffset : extents.getLast().endOffset();

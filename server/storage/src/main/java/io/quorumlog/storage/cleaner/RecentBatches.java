@@ -39,6 +39,18 @@ final class RecentBatches {
             instanceof SequenceCheck.Duplicate;
   }
 
+  /**
+   * Lets a copy of the log learn from an emptied {@code header} which earlier batches were stored.
+   */
+  void writeFirstSequence(ByteBuf header) throws IOException {
+    long producerId = header.getLong(BatchHeader.PRODUCER_ID);
+    StoredProducer producer = producerId < 0 ? null : findProducer(producerId);
+    if (producer != null) {
+      producer.writeFirstSequence(header);
+      header.setInt(BatchHeader.CRC, BatchHeader.computeChecksum(header, 0));
+    }
+  }
+
   void clear() {
     producersById.clear();
     producersById.trim();

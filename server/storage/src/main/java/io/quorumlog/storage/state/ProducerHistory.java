@@ -215,6 +215,13 @@ public final class ProducerHistory {
     if (!followsPreviousBatch(getBatchCount())) {
       fields[startIndex + FIRST_SEQUENCE] = getBaseSequence(getBatchCount());
     }
+    int statedSequence = FirstSequenceField.readSequence(batches, batchIndex);
+    int baseSequence = getBaseSequence(getBatchCount());
+    if (statedSequence != FirstSequenceField.ABSENT
+        && getDistance(statedSequence, baseSequence)
+            > getDistance(getFirstSequence(), baseSequence)) {
+      fields[startIndex + FIRST_SEQUENCE] = statedSequence;
+    }
     setSize(getBatchCapacity(), getBatchCount() + 1);
     fields[startIndex + LAST_APPEND_MILLIS] = nowMillis;
   }
@@ -242,7 +249,24 @@ public final class ProducerHistory {
           .setLong(headerIndex + BatchHeader.PRODUCER_ID, getProducerId())
           .setShort(headerIndex + BatchHeader.PRODUCER_EPOCH, getProducerEpoch(index))
           .setInt(headerIndex + BatchHeader.BASE_SEQUENCE, getBaseSequence(index));
+      writeFirstSequence(output, headerIndex);
     }
+  }
+
+  /**
+   * Sets the {@link FirstSequenceField} of a header, if no gap separates it from the newest batch.
+   */
+  void writeFirstSequence(ByteBuf headers, int headerIndex) {
+    if (headers.getShort(headerIndex + BatchHeader.PRODUCER_EPOCH)
+            == getProducerEpoch(getBatchCount() - 1)
+        && containsSequence(headers.getInt(headerIndex + BatchHeader.BASE_SEQUENCE))) {
+      FirstSequenceField.writeSequence(headers, headerIndex, getFirstSequence());
+    }
+  }
+
+  private boolean containsSequence(int sequence) {
+    return getDistance(getFirstSequence(), sequence)
+        < getDistance(getFirstSequence(), getNextSequence());
   }
 
   /** Removes the batches that no retry is expected for. Uncommitted batches supersede none. */
@@ -349,9 +373,7 @@ public final class ProducerHistory {
             getField(index, BASE_OFFSET), getEndOffset(index), getField(index, MAX_TIMESTAMP));
       }
     }
-    return getDistance(getFirstSequence(), baseSequence)
-                < getDistance(getFirstSequence(), getNextSequence())
-            && precedesRecentBatches(producerEpoch, lastSequence)
+    return containsSequence(baseSequence) && precedesRecentBatches(producerEpoch, lastSequence)
         ? new SequenceCheck.OldDuplicate()
         : new SequenceCheck.OutOfOrder();
   }

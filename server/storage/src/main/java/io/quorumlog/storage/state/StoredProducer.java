@@ -1,5 +1,6 @@
 package io.quorumlog.storage.state;
 
+import io.netty.buffer.ByteBuf;
 import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,14 @@ public record StoredProducer(
     }
     return ProducerHistory.fromStored(producer)
         .checkSequence(producerEpoch, baseSequence, lastSequence);
+  }
+
+  /**
+   * Notes {@link #firstSequence} in {@code header}, which is that of one of this producer's batches
+   * and has no records, if it applies to that batch. The header's checksum is not updated.
+   */
+  public void writeFirstSequence(ByteBuf header) {
+    ProducerHistory.fromStored(this).writeFirstSequence(header, 0);
   }
 
   public int getBatchCount() {

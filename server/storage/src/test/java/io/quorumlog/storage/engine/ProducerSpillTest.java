@@ -358,26 +358,93 @@ class ProducerSpillTest {
   }
 
   @Test
-  @ExpectedToFail("a copy cannot tell compacted sequences from those that were never stored")
   void copyOfCompactedLogRecognizesRetryBeforeTheLastFiveBatches() {
-    PartitionLog log = harness.openLog(0);
-    SimpleRecord record = new SimpleRecord(5, new byte[1], new byte[1]);
-    for (int sequence = 0; sequence < 8; sequence++) {
-      log.appendBatches(
-          Unpooled.wrappedBuffer(
-              MemoryRecords.withIdempotentRecords(
-                      sequence, Compression.NONE, 1, (short) 0, sequence, 0, record)
-                  .buffer()));
-    }
-    log.advanceHighWatermark(8);
-    harness.waitForCheckpoint();
-    log.requestCompaction(
-        new CompactionPolicy(1, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 0));
-    harness.waitForCheckpoint();
+    appendSequences(0, 8);
+    compactFirstLog();
 
-    harness.openLog(1).appendBatches(harness.readAll(log));
+    harness.openLog(1).appendBatches(harness.readAll(harness.openLog(0)));
 
     assertThat(checkSequence(1, 1, 1)).isEqualTo(new SequenceCheck.OldDuplicate());
+  }
+
+  @Test
+  void copyOfCompactedLogReportsNoDuplicateBeforeTheFirstStoredSequence() {
+    appendSequences(2, 10);
+    compactFirstLog();
+
+    harness.openLog(1).appendBatches(harness.readAll(harness.openLog(0)));
+
+    assertFirstStoredSequence(2);
+  }
+
+  @Test
+  void copyOfTrimmedLogRecognizesRetryBeforeTheLastFiveBatches() {
+    appendSequences(2, 10);
+    PartitionLog copy = harness.openLog(1);
+    copy.resetTo(8);
+
+    byte[] headers =
+        harness.waitForResult(callback -> harness.openLog(0).encodeProducerBatches(8, callback));
+    copy.restoreProducerBatches(Unpooled.wrappedBuffer(headers));
+
+    assertFirstStoredSequence(2);
+    harness.syncStore();
+    harness.restartAfterPowerLoss();
+    assertFirstStoredSequence(2);
+  }
+
+  @Test
+  @ExpectedToFail("only an emptied header can carry the first sequence, and the producer has none")
+  void copyOfCompactedLogRecognizesOldRetryIfTheLastFiveBatchesKeepTheirRecords() {
+    appendSequences(0, 3);
+    appendKeyedBatch(2, 0, new byte[1]);
+    for (int sequence = 3; sequence < 8; sequence++) {
+      appendKeyedBatch(1, sequence, new byte[sequence]);
+    }
+    compactFirstLog();
+
+    harness.openLog(1).appendBatches(harness.readAll(harness.openLog(0)));
+
+    assertThat(checkSequence(1, 1, 1)).isEqualTo(new SequenceCheck.OldDuplicate());
+  }
+
+  private void assertFirstStoredSequence(int sequence) {
+    assertThat(checkSequence(1, 1, sequence - 1)).isEqualTo(new SequenceCheck.OutOfOrder());
+    assertThat(checkSequence(1, 1, sequence)).isEqualTo(new SequenceCheck.OldDuplicate());
+  }
+
+  /** Commits batches of producer 1 to partition 0, all with the same key. */
+  private void appendSequences(int firstSequence, int endSequence) {
+    for (int sequence = firstSequence; sequence < endSequence; sequence++) {
+      appendKeyedBatch(1, sequence, new byte[1]);
+    }
+  }
+
+  private void appendKeyedBatch(long producerId, int sequence, byte[] key) {
+    PartitionLog log = harness.openLog(0);
+    SimpleRecord record = new SimpleRecord(5, key, new byte[1]);
+    log.appendBatches(
+        Unpooled.wrappedBuffer(
+            MemoryRecords.withIdempotentRecords(
+                    log.getEndOffset(),
+                    Compression.NONE,
+                    producerId,
+                    (short) 0,
+                    sequence,
+                    0,
+                    record)
+                .buffer()));
+    log.advanceHighWatermark(log.getEndOffset());
+  }
+
+  private void compactFirstLog() {
+    harness.waitForCheckpoint();
+    harness
+        .openLog(0)
+        .requestCompaction(
+            new CompactionPolicy(1, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 0));
+    harness.waitForCheckpoint();
+    assertThat(harness.simulator.getEventCount("storage.log_compacted")).isOne();
   }
 
   /** Truncates all producer files, and lets a retry to partition 0 find that. */
