@@ -7,11 +7,11 @@
 **Cause.** A consumer reports new partitions only after its callback, and sends all fields after an error. The fix for a [lost response](lost-heartbeat-response-blocked-partition.md)
 took that report as proof that the assignment had not arrived.
 
-**Fix.** If the request has the epoch of the assignment, the member gets that assignment again, and the revocation starts with its next heartbeat.
+**Fix.** A member's assignment stays unchanged until it has reported all its partitions (`UnreportedPartitions`), so a later report without one always acknowledges a revocation.
+The wait ends at the member's rebalance timeout, and does not apply to deleted or unsubscribed topics. A coordinator that has no report from a member asks for one, by a retriable error, before it changes the assignment.
 
-A full heartbeat that follows the revocation, still within the same callback, has the same bytes as the repeated acknowledgement of that revocation. It releases the partitions,
-as in Kafka, and so does a second full heartbeat in a row. The member has been given no record of them by then.
+A first fix delayed the revocation by one heartbeat. A full heartbeat after that still released the partitions, as in Kafka. A Java consumer showed it when its coordinator was killed during a callback of 12 s.
 
-**Cost.** One more heartbeat, after 200 ms.
+**Cost.** A member that never reports a partition keeps it for its rebalance timeout. After a coordinator change, a member may look up its coordinator once more.
 
-**Test.** `PartitionOwnershipTest.passesOnNoPartitionThatItsOwnerIsStillAdopting`. The open case, `releasesNoPartitionOnFullHeartbeatDuringAssignmentCallbackAndRevocation`, is expected to fail.
+**Test.** `PartitionOwnershipTest`: `passesOnNoPartitionThatItsOwnerIsStillAdopting` and `releasesNoPartitionOnFullHeartbeatDuringAssignmentCallbackAndRevocation`.

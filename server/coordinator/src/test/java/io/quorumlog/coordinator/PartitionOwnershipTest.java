@@ -3,6 +3,7 @@ package io.quorumlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.coordinator.state.PartitionSet;
+import io.quorumlog.metadata.MetadataRecord;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -11,7 +12,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every partition of a live group gets an owner. */
 class PartitionOwnershipTest {
@@ -34,6 +34,9 @@ class PartitionOwnershipTest {
     successor.sendHeartbeat();
 
     assertThat(successor.countPartitions()).isEqualTo(CoordinatorFixture.PARTITION_COUNT / 2);
+
+    successor.leaveGroup();
+    assertThat(sendIncrementalHeartbeat(first).assignment()).as("no report is awaited").isNotNull();
   }
 
   /** A consumer reports new partitions only after its assignment callback has returned. */
@@ -56,33 +59,48 @@ class PartitionOwnershipTest {
     assertThat(List.of(first.countPartitions(), second.countPartitions())).containsOnly(3L);
   }
 
-  @Test
-  @ExpectedToFail("the full heartbeat is identical to a repeated acknowledgement of the revocation")
-  void releasesNoPartitionOnFullHeartbeatDuringAssignmentCallbackAndRevocation() {
+  /** The coordinator changes before or after the heartbeat that could start the revocation. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releasesNoPartitionOnFullHeartbeatDuringAssignmentCallbackAndRevocation(
+      boolean changesCoordinatorFirst) {
     ConsumerClient first = new ConsumerClient(fixture, "first");
     ConsumerClient second = new ConsumerClient(fixture, "second");
     first.sendHeartbeat();
+    PartitionSet adopted = first.owned;
     second.sendHeartbeat();
-    var incrementalHeartbeat =
-        new ConsumerGroupHeartbeatRequestData()
-            .setGroupId(first.groupId)
-            .setMemberId(first.memberId)
-            .setMemberEpoch(first.memberEpoch);
-    var revocation =
-        fixture
-            .sendRequest(
-                incrementalHeartbeat, first.version, new ConsumerGroupHeartbeatResponseData())
-            .waitForResponse();
-    assertThat(revocation.assignment().topicPartitions().getFirst().partitions()).hasSize(3);
+    if (changesCoordinatorFirst) {
+      fixture.failOver();
+    }
+    sendIncrementalHeartbeat(first);
     fixture.failOver();
-    second.sendHeartbeat();
-    assertThat(second.countPartitions()).as("partitions before the full heartbeat").isZero();
 
     first.owned = PartitionSet.EMPTY;
-    first.startHeartbeat().waitForResponse();
-    second.sendHeartbeat();
+    for (int round = 0; round < 3; round++) {
+      first.startHeartbeat().waitForResponse();
+      sendIncrementalHeartbeat(first);
+      second.sendHeartbeat();
+      assertThat(second.countPartitions()).isZero();
+    }
 
-    assertThat(second.countPartitions()).isZero();
+    first.owned = adopted;
+    ConsumerClient.convergeGroup(List.of(first, second));
+    assertThat(List.of(first.countPartitions(), second.countPartitions())).containsOnly(3L);
+  }
+
+  @Test
+  void asksRestoredMemberOnlyOnceForAFullHeartbeat() {
+    ConsumerClient first = new ConsumerClient(fixture, "first");
+    ConsumerClient.convergeGroup(List.of(first));
+    fixture.failOver();
+    assertThat(sendIncrementalHeartbeat(first).errorCode()).isZero();
+    new ConsumerClient(fixture, "second").sendHeartbeat();
+
+    assertThat(sendIncrementalHeartbeat(first).errorCode())
+        .isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
+    assertThat(
+            sendIncrementalHeartbeat(first).assignment().topicPartitions().getFirst().partitions())
+        .hasSize(3);
   }
 
   @Test
@@ -93,10 +111,43 @@ class PartitionOwnershipTest {
     second.sendHeartbeat();
 
     first.owned = PartitionSet.EMPTY;
+    fixture.runForMillis(ConsumerClient.REBALANCE_TIMEOUT_MILLIS - 1000);
     first.startHeartbeat().waitForResponse();
+    second.sendHeartbeat();
+    assertThat(second.countPartitions()).isZero();
+
+    fixture.runForMillis(1000);
     first.startHeartbeat().waitForResponse();
     second.sendHeartbeat();
     assertThat(second.countPartitions()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForNoReportOfDeletedOrUnsubscribedTopic(boolean deletesTopic) {
+    fixture.createTopic("other", 2);
+    ConsumerClient member = new ConsumerClient(fixture, "first");
+    member.sendHeartbeat();
+    member.owned = PartitionSet.EMPTY;
+    if (deletesTopic) {
+      fixture.applyMetadata(new MetadataRecord.DeleteTopic(fixture.topicId));
+    }
+    member.topicNames =
+        deletesTopic ? List.of(CoordinatorFixture.TOPIC, "other") : List.of("other");
+
+    member.sendHeartbeat();
+    assertThat(member.countPartitions()).isEqualTo(2);
+  }
+
+  private ConsumerGroupHeartbeatResponseData sendIncrementalHeartbeat(ConsumerClient member) {
+    var request =
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(member.groupId)
+            .setMemberId(member.memberId)
+            .setMemberEpoch(member.memberEpoch);
+    return fixture
+        .sendRequest(request, member.version, new ConsumerGroupHeartbeatResponseData())
+        .waitForResponse();
   }
 
   @ParameterizedTest

@@ -8,6 +8,8 @@ import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StaticMembershipTest {
   private final CoordinatorFixture fixture = new CoordinatorFixture();
@@ -36,6 +38,31 @@ class StaticMembershipTest {
                 follower.joinGroup(),
                 follower.leaveGroup()))
         .containsOnly(Errors.FENCED_INSTANCE_ID);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedJoinOfPredecessorDoesNotFenceItsSuccessor(boolean hasConsumerMember) {
+    if (hasConsumerMember) {
+      leader.leaveGroup();
+      follower.leaveGroup();
+      assertThat(new ConsumerClient(fixture, "other").sendHeartbeat()).isEqualTo(Errors.NONE);
+    }
+    long oldConnectionNanos = fixture.openConnection();
+    fixture.runForMillis(100);
+    GroupClient successor = createStaticClient("b");
+    assertThat(successor.joinGroup()).isEqualTo(Errors.NONE);
+    successor.startSync().waitForResponse();
+
+    GroupClient predecessor = createStaticClient("b");
+    fixture.connectionOpenNanos = oldConnectionNanos;
+    var delayedJoin = predecessor.startJoin();
+    fixture.connectionOpenNanos = null;
+
+    assertThat(successor.sendHeartbeat()).isEqualTo(Errors.NONE);
+    assertThat(delayedJoin.isConnected()).isFalse();
+    assertThat(predecessor.joinGroup()).as("the retry of a live client").isEqualTo(Errors.NONE);
+    assertThat(successor.sendHeartbeat()).isEqualTo(Errors.FENCED_INSTANCE_ID);
   }
 
   @Test

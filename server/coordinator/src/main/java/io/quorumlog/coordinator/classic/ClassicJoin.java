@@ -102,6 +102,9 @@ record ClassicJoin(
 
   /** A restarted static member takes over its predecessor's assignment, and fences it (KIP-345). */
   private void replaceStaticMember(ClassicMember oldMember, Profile profile) {
+    if (MemberIds.closeOlderConnection(context, oldMember.joinConnectionNanos)) {
+      return;
+    }
     roster.removeMember(oldMember);
     oldMember.failParkedRequests(Errors.FENCED_INSTANCE_ID);
     ClassicMember member =

@@ -22,6 +22,9 @@ final class ClassicMember {
   /** Whether the member has yet to send SyncGroup in the current generation. */
   boolean syncExpected;
 
+  /** When the connection of the member's last JoinGroup was opened. */
+  long joinConnectionNanos = MemberIds.UNKNOWN_CONNECTION_NANOS;
+
   private final MemberSessions sessions;
   private boolean removed;
   private @Nullable RequestContext parkedJoin;
@@ -98,6 +101,7 @@ final class ClassicMember {
   void parkJoin(RequestContext context) {
     failJoin(Errors.REBALANCE_IN_PROGRESS);
     parkedJoin = context;
+    joinConnectionNanos = context.getConnectionOpenNanos();
     suspendSession(context);
   }
 

@@ -8,6 +8,9 @@ import java.util.random.RandomGenerator;
 
 /** Issues the ids of members that use the classic protocol. */
 public final class MemberIds {
+  /** The connection of a member that joined an earlier coordinator. */
+  public static final long UNKNOWN_CONNECTION_NANOS = Long.MIN_VALUE;
+
   private static final int FIRST_VERSION_WITH_REQUIRED_MEMBER_ID = 4;
   private static final int MAX_MEMBER_ID_PREFIX_LENGTH = 64;
 
@@ -17,6 +20,20 @@ public final class MemberIds {
   public static boolean requiresSecondJoin(Profile profile, RequestContext context) {
     return profile.instanceId() == null
         && context.getApiVersion() >= FIRST_VERSION_WITH_REQUIRED_MEMBER_ID;
+  }
+
+  /**
+   * Closes the connection of a JoinGroup that would replace a static member, and returns true, if
+   * that member joined on a newer one, opened at {@code memberConnectionNanos}. The request may be
+   * from a process that has ended, and the fencing would stop its successor. A live client
+   * reconnects.
+   */
+  public static boolean closeOlderConnection(RequestContext context, long memberConnectionNanos) {
+    if (context.getConnectionOpenNanos() >= memberConnectionNanos) {
+      return false;
+    }
+    context.closeConnection("a member with its group.instance.id has joined on a newer connection");
+    return true;
   }
 
   public static String createMemberId(Profile profile, RandomGenerator random) {

@@ -41,6 +41,11 @@ record ClassicMembers(
       String protocolType,
       ClassicMembership.Profile profile,
       RequestContext context) {
+    String replacedId = memberId.isEmpty() ? roster.findStaticMemberId(profile.instanceId()) : null;
+    if (replacedId != null
+        && MemberIds.closeOlderConnection(context, lifecycle.getJoinConnectionNanos(replacedId))) {
+      return;
+    }
     JoinGroupResponseData response = applyJoin(memberId, protocolType, profile, context);
     group.commitChanges(
         error ->
@@ -130,7 +135,7 @@ record ClassicMembers(
     }
     error =
         (previous == null || requestedId.isEmpty())
-            ? lifecycle.addMember(memberId, join.profile(), previous)
+            ? lifecycle.addMember(memberId, join.profile(), previous, context)
             : lifecycle.updateProfile(previous, join.profile());
     if (error != Errors.NONE) {
       return ClassicResponses.createJoinError(error, requestedId);

@@ -6,6 +6,7 @@ import static io.quorumlog.coordinator.consumer.ConsumerMessages.STATIC_LEAVE_EP
 import static io.quorumlog.coordinator.consumer.ConsumerMessages.createError;
 
 import io.quorumlog.common.Uuids;
+import io.quorumlog.coordinator.classic.MemberIds;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.group.GroupMemory;
@@ -18,10 +19,8 @@ import io.quorumlog.coordinator.state.HeapSizes;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.protocol.RequestContext;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -48,8 +47,10 @@ final class MemberLifecycle {
   private final AssignmentHolds holds;
   private final Map<String, Long> revocationDeadlinesNanos = new HashMap<>();
 
-  /** The members whose last heartbeat got their assignment again, in place of a revocation. */
-  private final Set<String> adoptingMemberIds = new HashSet<>();
+  private final UnreportedPartitions unreported;
+
+  /** When the connection was opened on which each member joined this coordinator. */
+  private final Map<String, Long> joinConnectionsNanos = new HashMap<>();
 
   /** Whether a member may have been removed since the last join. */
   private boolean wasRemoved = true;
@@ -66,9 +67,11 @@ final class MemberLifecycle {
     this.sessions = sessions;
     this.deadlineScheduler = deadlineScheduler;
     holds = new AssignmentHolds(host.getLimits().consumerAssignmentHold());
+    unreported = new UnreportedPartitions(host);
   }
 
   void restoreMember(Member member) {
+    unreported.restoreMember(member.memberId());
     sessions.restoreSession(member.memberId(), getSessionTimeoutNanos(member));
     updateRevocationDeadline(member);
   }
@@ -89,6 +92,10 @@ final class MemberLifecycle {
         || revocationDeadlinesNanos.getOrDefault(member.memberId(), Group.NO_DEADLINE) <= nowNanos;
   }
 
+  long getJoinConnectionNanos(String memberId) {
+    return joinConnectionsNanos.getOrDefault(memberId, MemberIds.UNKNOWN_CONNECTION_NANOS);
+  }
+
   long getFirstRevocationDeadlineNanos() {
     return revocationDeadlinesNanos.values().stream().min(Long::compare).orElse(Group.NO_DEADLINE);
   }
@@ -97,7 +104,8 @@ final class MemberLifecycle {
     roster.removeMember(member);
     target.handleRemoval(member);
     wasRemoved = true;
-    adoptingMemberIds.remove(member.memberId());
+    unreported.removeMember(member.memberId());
+    joinConnectionsNanos.remove(member.memberId());
     sessions.removeSession(member.memberId());
     holds.removeHold(member.memberId());
     revocationDeadlinesNanos.remove(member.memberId());
@@ -126,7 +134,8 @@ final class MemberLifecycle {
             Errors.UNRELEASED_INSTANCE_ID, "another member uses this instance id and has not left");
       }
     }
-    Errors error = addMember(memberId, ConsumerMessages.createProfile(request, context), previous);
+    Errors error =
+        addMember(memberId, ConsumerMessages.createProfile(request, context), previous, context);
     return error == Errors.NONE
         ? reconcileMember(memberId, request, PartitionSet.EMPTY)
         : createCapacityError(error);
@@ -137,7 +146,8 @@ final class MemberLifecycle {
    *
    * @return the error of {@link #admitProfile}
    */
-  Errors addMember(String memberId, Profile profile, @Nullable Member previous) {
+  Errors addMember(
+      String memberId, Profile profile, @Nullable Member previous, RequestContext context) {
     Member member =
         previous == null
             ? new Member(memberId, profile, Progress.INITIAL, PartitionSet.EMPTY)
@@ -151,6 +161,7 @@ final class MemberLifecycle {
       sessions.suspendSession(previous.memberId());
       removeMember(previous);
     }
+    joinConnectionsNanos.put(memberId, context.getConnectionOpenNanos());
     int previousEpoch = target.getGroupEpoch();
     roster.putMember(member);
     target.handleMemberChange("member " + memberId + " joined");
@@ -254,15 +265,21 @@ final class MemberLifecycle {
   private ConsumerGroupHeartbeatResponseData reconcileMember(
       String memberId, ConsumerGroupHeartbeatRequestData request, @Nullable PartitionSet owned) {
     Member previous = roster.getExistingMember(memberId);
+    if (owned != null) {
+      unreported.recordReport(previous, owned);
+    } else if (!previous.progress().assigned().equals(previous.target())
+        && unreported.takeReportRequest(memberId)) {
+      renewSession(previous);
+      // After this error, consumers send all fields.
+      return createError(
+          Errors.COORDINATOR_NOT_AVAILABLE,
+          "the coordinator has changed: send the owned partitions");
+    }
     // A member reports only once that it has given up partitions, so that report is never deferred.
     boolean isHeld =
-        holds.continueHold(memberId, owned != null, host.getLoop().getNanos())
+        (holds.continueHold(memberId, owned != null, host.getLoop().getNanos())
+                || mayBeAdoptingPartitions(previous, request))
             && previous.progress().revoking().isEmpty();
-    // Only once in a row, because a member may be unable to adopt a partition.
-    if (!adoptingMemberIds.remove(memberId) && mayBeAdoptingPartitions(previous, request, owned)) {
-      adoptingMemberIds.add(memberId);
-      isHeld = true;
-    }
     Progress progress =
         isHeld
             ? previous.progress()
@@ -270,6 +287,10 @@ final class MemberLifecycle {
                 previous, target.getGroupEpoch(), owned, roster::selectUnowned);
     if (gainsPartitionWithoutOffset(previous.progress(), progress, request)) {
       holds.startHold(memberId, host.getLoop().getNanos());
+    }
+    if (!progress.assigned().equals(previous.progress().assigned())) {
+      unreported.addPartitions(
+          previous, progress.assigned().subtract(previous.progress().assigned()));
     }
     Member member = setProgress(previous, progress);
     long intervalMillis =
@@ -291,19 +312,12 @@ final class MemberLifecycle {
     return response;
   }
 
-  /**
-   * Returns whether {@code owned} omits partitions that the member may have received and must give
-   * up. It reports new partitions only after its assignment callback, so they cannot be passed on.
-   * Nor can they be revoked before it is sure to know them, since it would never report that.
-   */
-  private static boolean mayBeAdoptingPartitions(
-      Member member, ConsumerGroupHeartbeatRequestData request, @Nullable PartitionSet owned) {
-    Progress progress = member.progress();
-    return owned != null
-        && ConsumerMessages.isFullRequest(request)
-        && request.memberEpoch() == progress.memberEpoch()
-        && progress.revoking().isEmpty()
-        && !progress.assigned().subtract(member.target()).subtract(owned).isEmpty();
+  /** A request with an earlier epoch shows that the member has missed its new partitions. */
+  private boolean mayBeAdoptingPartitions(
+      Member member, ConsumerGroupHeartbeatRequestData request) {
+    return request.memberEpoch() != JOIN_EPOCH
+        && request.memberEpoch() == member.progress().memberEpoch()
+        && unreported.isReportPending(member);
   }
 
   private boolean gainsPartitionWithoutOffset(
