@@ -51,7 +51,7 @@ scripted pair of brokers reached it in a running client. Every 1.4 s one of them
 
 The client retires the omitted broker, whose thread then waits for a partition's lock in `rd_kafka_toppar_forget_leader`. The main thread handles
 the failed OffsetForLeaderEpoch and waits for the client's lock in `rd_kafka_metadata_refresh_topics`. That thread also runs commits, heartbeats and
-the session timeout, which matches all three symptoms. It is the probable cause, not a proven one.
+the session timeout, which matches all three symptoms. [Stacks from a real cluster](bugs/librdkafka-deadlock-in-commit.md) later confirmed it.
 
 So a correct answer triggers it, when a broker falls silent just as it gains leaderships. Fencing in 350 ms finds more requests still
 pending than Kafka's 9 s would. Listing fenced brokers for librdkafka was rejected without being built: it would report dead brokers as live, and

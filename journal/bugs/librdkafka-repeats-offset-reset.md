@@ -7,8 +7,11 @@
 **Cause.** A [defect of the client](../group-coordinator.md#three-findings-of-the-independent-check): the outdated response to a lookup arms a timer that resets the partition again.
 
 **Attempts.** `AssignmentHolds` delays a revocation by 1 s. The coordinator cannot see the end of a longer lookup. Holding until the first commit would never release an empty partition.
-Refusing the repeated ListOffsets would also fail an application's own concurrent offset query, which has the same bytes. Neither was built.
 
-With the leader paused until 0.2 s after the revocation, librdkafka 2.14.1 did repeat its lookup, but read no record twice in 6 rounds. So a slow lookup alone does not suffice.
+With a proxy that delays the first lookup by 3 s, librdkafka 2.14.1 skipped half a second of records, on Quorumlog and on Kafka 4.4.0 alike. It did so after a revocation,
+and also after the application's own `pause` and `resume`, which no coordinator sees.
+
+The proxy then answered a lookup that repeats an unanswered one with `OFFSET_NOT_AVAILABLE`, as a leader could. Nothing was skipped, but the second of two concurrent `list_offsets` calls failed.
+`offsets_for_times` sends the same fields as a reset, so the rule was not adopted. It would also miss a lookup whose response is still in transit, as would delaying the repeated lookup, which was not built.
 
 **Test.** `AssignmentHoldTest.revokesNothingDuringASlowOffsetLookup` is expected to fail.

@@ -82,6 +82,27 @@ class ProducerRetryTest {
     assertRenumberingStoresNoDuplicate(REQUEST_TIMEOUT_MILLIS + 5000);
   }
 
+  /**
+   * If the request of an expired batch fails, Java 2.8.2 raises its epoch and renumbers the later
+   * batches. No response of the broker is involved.
+   */
+  @Test
+  @ExpectedToFail("a renumbered batch is identical to a new batch with equal records")
+  void storesJavaBatchOnceIfConnectionFailsAfterAnEarlierBatchHasExpired() {
+    announceClient("apache-kafka-java");
+    startProduce(0, 0);
+    startProduce(0, 1);
+    scenario.runForMillis(100);
+    scenario.network.resetConnections(scenario.cluster.getClientMachine(), scenario.getMachine(1));
+    scenario.runForMillis(100);
+    announceClient("apache-kafka-java");
+
+    byte[] key = "value-1".getBytes(StandardCharsets.UTF_8);
+    waitForError(startProduce(1, 0, new SimpleRecord(key, key)));
+
+    assertThat(scenario.readLog(1)).containsExactly("value-0", "value-1");
+  }
+
   /** After a final error, the Java producer renumbers the partition's other pending batches. */
   @ParameterizedTest
   @EnumSource(names = {"INVALID_TIMESTAMP", "MESSAGE_TOO_LARGE"})
