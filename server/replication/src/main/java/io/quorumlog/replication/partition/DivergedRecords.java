@@ -17,6 +17,7 @@ import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -29,12 +30,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the records that a replica would discard after an unclean election. They may have been
  * acknowledged, and this replica may hold their last copy. Copies one log at a time to a {@link
- * DivergedFile}, which only an operator deletes.
+ * DivergedFile}. Only an operator deletes one, unless it is the backup of a log that has caught up.
  */
 public final class DivergedRecords {
   private static final Logger LOG = LoggerFactory.getLogger(DivergedRecords.class);
   private static final int READ_SIZE_BYTES = 1 << 20;
   private static final String TEMPORARY_NAME = "incomplete.tmp";
+
+  /** A copy of a whole log, and the partition's unclean leader epoch when it was requested. */
+  private record Backup(DivergedFile file, int uncleanLeaderEpoch) {}
 
   private final NodeRuntime runtime;
   private final MetadataView metadata;
@@ -45,6 +49,7 @@ public final class DivergedRecords {
 
   private final Set<DivergedFile> savedFiles = new HashSet<>();
   private final Set<DivergedFile> failedFiles = new HashSet<>();
+  private final Map<PartitionId, Backup> backups = new HashMap<>();
   private final ReconciledEpochs reconciledEpochs;
 
   public DivergedRecords(NodeRuntime runtime, EventLoop loop, MetadataView metadata) {
@@ -77,6 +82,7 @@ public final class DivergedRecords {
 
   public void handleLogDeletion(PartitionId partitionId) {
     reconciledEpochs.removeEpoch(partitionId);
+    deleteBackup(partitionId);
   }
 
   /**
@@ -101,19 +107,81 @@ public final class DivergedRecords {
    */
   boolean saveRecords(PartitionId partitionId, PartitionLog log, long matchOffset) {
     long offset = matchOffset > 0 ? matchOffset : findElectedPrefixEnd(partitionId, log);
-    var file =
-        new DivergedFile(
-            partitionId,
-            Math.max(offset, log.getStartOffset()),
-            log.getEndOffset(),
-            log.getLastEpoch());
+    DivergedFile file = describeFile(partitionId, log, offset);
+    if (isBackup(file)) {
+      // The leader may lack all these records now, so the file must stay.
+      backups.remove(partitionId);
+      savedFiles.remove(file);
+    }
     if (file.startOffset() >= file.endOffset() || savedFiles.remove(file)) {
       return true;
     }
+    enqueueCopy(file, log);
+    return false;
+  }
+
+  /**
+   * Like {@link #saveRecords}, for the whole of a {@code log} that is about to be emptied and
+   * copied again. The leader may lose its disk during that copy.
+   */
+  boolean saveBackup(PartitionId partitionId, PartitionLog log) {
+    DivergedFile file = describeFile(partitionId, log, log.getStartOffset());
+    backups.put(partitionId, new Backup(file, getUncleanLeaderEpoch(partitionId)));
+    if (savedFiles.contains(file)) {
+      return true;
+    }
+    enqueueCopy(file, log);
+    return false;
+  }
+
+  boolean hasBackup(PartitionId partitionId) {
+    return backups.containsKey(partitionId);
+  }
+
+  /** Returns an upper bound of the space that the pending copies need. */
+  long computePendingBytes() {
+    return pendingCopies.values().stream().mapToLong(PartitionLog::getSizeBytes).sum();
+  }
+
+  /** Keeps the file if another unclean election may have dropped some of its records. */
+  void deleteBackup(PartitionId partitionId) {
+    Backup backup = backups.remove(partitionId);
+    if (backup == null
+        || !savedFiles.remove(backup.file())
+        || getUncleanLeaderEpoch(partitionId) > backup.uncleanLeaderEpoch()) {
+      return;
+    }
+    String name = backup.file().formatName();
+    worker.submit(
+        () -> {
+          Disk directory = runtime.getDisk().openDirectory(DivergedFile.DIRECTORY);
+          directory.deleteFile(name);
+          directory.syncDirectory();
+          return true;
+        },
+        _ -> {},
+        cause ->
+            LOG.warn("Cannot delete {}/{}: {}", DivergedFile.DIRECTORY, name, cause.toString()));
+  }
+
+  private boolean isBackup(DivergedFile file) {
+    Backup backup = backups.get(file.partitionId());
+    return backup != null && backup.file().equals(file);
+  }
+
+  private static DivergedFile describeFile(
+      PartitionId partitionId, PartitionLog log, long fromOffset) {
+    return new DivergedFile(
+        partitionId,
+        Math.max(fromOffset, log.getStartOffset()),
+        log.getEndOffset(),
+        log.getLastEpoch());
+  }
+
+  private void enqueueCopy(DivergedFile file, PartitionLog log) {
     if (pendingCopies.putIfAbsent(file, log) == null && pendingCopies.size() == 1) {
       startNextCopy();
     }
-    return false;
   }
 
   /**
@@ -228,7 +296,13 @@ public final class DivergedRecords {
   private void completeCopy(String directoryPath, boolean hasBatches) {
     DivergedFile file = pendingCopies.pollFirstEntry().getKey();
     savedFiles.add(file);
-    if (hasBatches) {
+    if (hasBatches && isBackup(file)) {
+      LOG.info(
+          "The log of {} must be copied from the leader again. Until then, its records are kept in {}/{}",
+          describePartition(file.partitionId()),
+          directoryPath,
+          file.formatName());
+    } else if (hasBatches) {
       reportCopy(file, directoryPath);
     }
     startNextCopy();

@@ -91,7 +91,13 @@ final class FollowerState implements ReceiveSession {
     boolean mayHaveDiverged =
         divergedRecords.predatesUncleanElection(
             replica.getPartitionId(), Reconciliation.getLatestEpoch(log));
+    // Neither the high watermark nor the start offset can be lowered, so the log is copied again.
+    boolean mustDiscardLog =
+        !repair && (offset < log.getHighWatermark() || start.startOffset() < log.getStartOffset());
     if (mayHaveDiverged) {
+      if (mustDiscardLog && !backUpSharedRecords(start)) {
+        return;
+      }
       if (!divergedRecords.saveRecords(replica.getPartitionId(), log, start.matchOffset())) {
         replica.stopFollowing(true);
         return;
@@ -108,9 +114,7 @@ final class FollowerState implements ReceiveSession {
       replica.stopFollowing(true);
       return;
     }
-    if (!repair
-        && (offset < log.getHighWatermark() || start.startOffset() < log.getStartOffset())) {
-      // Neither the high watermark nor the start offset can be lowered, so the log is copied again.
+    if (mustDiscardLog) {
       environment.runtime().countEvent("replication.log_discarded");
       discardLog(0);
       return;
@@ -129,6 +133,33 @@ final class FollowerState implements ReceiveSession {
     replica.markReconciled();
     started = true;
     caughtUpOffset = start.caughtUpOffset();
+  }
+
+  /**
+   * Returns whether the records that this log shares with the leader have a third copy, in a file
+   * or, if the disk has no space for that, on another ISR member. Otherwise ends the session.
+   */
+  private boolean backUpSharedRecords(ControlMessage.Start start) {
+    if (start.matchOffset() <= Math.max(start.startOffset(), log.getStartOffset())) {
+      return true;
+    }
+    DivergedRecords divergedRecords = services.divergedRecords();
+    if (divergedRecords.hasBackup(replica.getPartitionId())
+        || divergedRecords.computePendingBytes() + log.getSizeBytes()
+            <= environment.store().getCopyHeadroomBytes()) {
+      if (divergedRecords.saveBackup(replica.getPartitionId(), log)) {
+        return true;
+      }
+      replica.stopFollowing(true);
+      return false;
+    }
+    if (Integer.bitCount(replica.getState().isrMask()) > 1) {
+      return true;
+    }
+    replica.refuseLeader(
+        "the disk has no space for a backup of sizeBytes=%d before the log is copied again"
+            .formatted(log.getSizeBytes()));
+    return false;
   }
 
   @Override
@@ -180,6 +211,12 @@ final class FollowerState implements ReceiveSession {
     if (log.getEndOffset() >= caughtUpOffset) {
       caughtUpOffset = Long.MAX_VALUE;
       log.setCaughtUpEpoch(leaderEpoch);
+      DivergedRecords divergedRecords = services.divergedRecords();
+      if (divergedRecords.hasBackup(replica.getPartitionId())) {
+        services
+            .localSyncs()
+            .waitForSync(() -> divergedRecords.deleteBackup(replica.getPartitionId()));
+      }
     }
     applyOffsets(entry);
   }

@@ -96,6 +96,25 @@ class ReturningReplicaTest {
     assertThat(scenario.readLog(3)).startsWith(SHARED_VALUES.toArray(String[]::new));
   }
 
+  @Test
+  void keepsSharedRecordsIfOtherDisksFailWhileItsLogIsCopiedAgain() {
+    replaceHistory(5);
+    scenario.startBrokers(3);
+    scenario.waitForEvent("replication.log_discarded");
+    recovery.losePower(1, 2);
+    scenario.getDisk(1).wipe();
+    scenario.getDisk(2).wipe();
+    scenario.startBrokers(1, 2);
+    scenario.runForMillis(10_000);
+
+    scenario.electUncleanLeaders();
+    scenario.waitForIsr(1, 2, 3);
+    scenario.runForMillis(1000);
+
+    assertThat(scenario.readLog(3)).isEmpty();
+    assertThat(recovery.readDivergedValues(3)).containsAll(SHARED_VALUES).containsAll(LOST_VALUES);
+  }
+
   /** Broker 3 has nothing that the leader lacked, but they no longer have a common epoch. */
   @Test
   void savesNothingThatElectedLogHad() {
