@@ -168,6 +168,10 @@ final class FileContents {
     badSectors.set(getSectorIndex(position));
   }
 
+  void clearBadSectors() {
+    badSectors.clear();
+  }
+
   boolean hasBadSector(long position, int length) {
     int index = badSectors.nextSetBit(getSectorIndex(position));
     return index >= 0 && (long) index * SECTOR_BYTES < position + length;

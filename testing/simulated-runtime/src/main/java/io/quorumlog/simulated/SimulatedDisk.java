@@ -225,6 +225,11 @@ public final class SimulatedDisk {
     file.markBadSector(Objects.checkIndex(position, file.getSizeBytes()));
   }
 
+  /** Ends the failures of {@link #markBadSector}, as a device does that recovers. */
+  public void clearBadSectors(String path) {
+    getFile(path).clearBadSectors();
+  }
+
   /** Durably cuts a file to {@code sizeBytes}. */
   public void truncateFile(String path, long sizeBytes) {
     corrupted = true;

@@ -8,7 +8,6 @@ import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentBlock;
 import io.quorumlog.storage.segment.SegmentWriter;
-import io.quorumlog.storage.state.LogState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -69,7 +68,10 @@ final class SegmentRewrite implements CleanerJob {
     }
     long copiedBytes = 0;
     for (; copiedCount < blocks.size() && copiedBytes < maxBytes; copiedCount++) {
-      copyBlock(blocks.get(copiedCount));
+      if (!copyBlock(blocks.get(copiedCount))) {
+        abortJob();
+        return copiedBytes;
+      }
       // A small block still costs the read of a page.
       copiedBytes +=
           Math.max(Disk.UNCACHED_ALIGNMENT_BYTES, blocks.get(copiedCount).block().sizeBytes());
@@ -94,7 +96,8 @@ final class SegmentRewrite implements CleanerJob {
     }
   }
 
-  private void copyBlock(InputBlock input) throws IOException {
+  /** Returns false if the block is unreadable and its log needs it. */
+  private boolean copyBlock(InputBlock input) throws IOException {
     SegmentBlock block = input.block();
     ByteBuffer bytes;
     boolean isDamaged = false;
@@ -102,10 +105,12 @@ final class SegmentRewrite implements CleanerJob {
       bytes =
           context.reader().readBlock(input.segment(), block, Integer.MAX_VALUE).nioBuffer().slice();
     } catch (DamagedDataException e) {
+      if (context.usage().retainUnreadableBlock(input.segment(), block, e)) {
+        return false;
+      }
       // The copy keeps a wrong checksum, so that readers fail instead of skipping offsets.
       bytes = ByteBuffer.allocate(BatchHeader.SIZE_BYTES);
       isDamaged = true;
-      markUnreadable(input, e);
     }
     if (writer == null) {
       writer = context.createWriter(fileNumber, window);
@@ -117,22 +122,7 @@ final class SegmentRewrite implements CleanerJob {
         bytes.duplicate(),
         isDamaged);
     writer.writeBytes(bytes);
-  }
-
-  /** Marks the block's log, unless a patch has replaced the block or the log has discarded it. */
-  private void markUnreadable(InputBlock input, DamagedDataException cause) {
-    SegmentBlock block = input.block();
-    LogState log = context.state().logs.get(block.partitionId());
-    if (log != null
-        && block.endOffset() > log.startOffset
-        && log.extents.stream()
-            .filter(input.segment()::overlapsExtent)
-            .anyMatch(
-                extent ->
-                    block.endOffset() > extent.startOffset()
-                        && block.endOffset() <= extent.endOffset())) {
-      log.markUnreadable(block.partitionId(), cause);
-    }
+    return true;
   }
 
   private void replaceInputs() throws IOException {

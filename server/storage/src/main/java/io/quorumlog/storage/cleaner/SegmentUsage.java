@@ -2,6 +2,7 @@ package io.quorumlog.storage.cleaner;
 
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.Disk;
+import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentBlock;
 import io.quorumlog.storage.segment.SegmentReader;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,9 @@ final class SegmentUsage {
   private final Map<Segment, Long> deadBytesBySegment = new HashMap<>();
   private final Set<Segment> unreadableSegments = new HashSet<>();
   private final Set<Segment> staleSegments = new LinkedHashSet<>();
+
+  /** The block at which the last rewrite of each segment failed, until its log is repaired. */
+  private final Map<Segment, SegmentBlock> unreadableBlocksBySegment = new LinkedHashMap<>();
 
   SegmentUsage(StoreState state, SegmentSet segmentSet) {
     this.state = state;
@@ -87,6 +92,51 @@ final class SegmentUsage {
         });
     deadBytesBySegment.keySet().removeIf(segment -> !segmentSet.containsSegment(segment));
     unreadableSegments.removeIf(segment -> !segmentSet.containsSegment(segment));
+    releaseRepairedSegments();
+  }
+
+  /**
+   * Marks the log of {@code block}, and keeps {@code segment} from being rewritten until that log
+   * is readable: the device may recover, and no other replica may have the batches.
+   *
+   * @return false if a patch has replaced the block, or its log has discarded it
+   */
+  boolean retainUnreadableBlock(Segment segment, SegmentBlock block, DamagedDataException cause) {
+    LogState log = findReadingLog(segment, block);
+    if (log == null) {
+      return false;
+    }
+    log.markUnreadable(block.partitionId(), cause);
+    unreadableBlocksBySegment.put(segment, block);
+    unreadableSegments.add(segment);
+    deadBytesBySegment.remove(segment);
+    return true;
+  }
+
+  private void releaseRepairedSegments() {
+    for (var entries = unreadableBlocksBySegment.entrySet().iterator(); entries.hasNext(); ) {
+      Map.Entry<Segment, SegmentBlock> entry = entries.next();
+      LogState log = findReadingLog(entry.getKey(), entry.getValue());
+      if (log == null || !log.hasUnreadableRange) {
+        staleSegments.add(entry.getKey());
+        entries.remove();
+      }
+    }
+  }
+
+  /** Returns the log of {@code block} if one of its extents contains the block's last batch. */
+  private @Nullable LogState findReadingLog(Segment segment, SegmentBlock block) {
+    LogState log = state.logs.get(block.partitionId());
+    return log != null
+            && block.endOffset() > log.startOffset
+            && log.extents.stream()
+                .filter(segment::overlapsExtent)
+                .anyMatch(
+                    extent ->
+                        block.endOffset() > extent.startOffset()
+                            && block.endOffset() <= extent.endOffset())
+        ? log
+        : null;
   }
 
   void markStale(List<Segment> segments) {
@@ -128,7 +178,7 @@ final class SegmentUsage {
     return deadBytesBySegment.getOrDefault(segment, 0L);
   }
 
-  /** Returns false while a damaged index entry may describe a block that a log needs. */
+  /** Returns false while a log may need a block whose bytes or index entry are unreadable. */
   boolean isRewritable(Segment segment) {
     return !unreadableSegments.contains(segment);
   }
@@ -138,7 +188,9 @@ final class SegmentUsage {
    */
   List<SegmentBlock> readLiveBlocks(SegmentReader reader, Segment segment) throws IOException {
     staleSegments.remove(segment);
-    unreadableSegments.remove(segment);
+    if (!unreadableBlocksBySegment.containsKey(segment)) {
+      unreadableSegments.remove(segment);
+    }
     List<SegmentBlock> liveBlocks = new ArrayList<>();
     PartitionId previousId = null;
     boolean followsDamage = false;

@@ -36,16 +36,42 @@ class DamageIsolationTest {
       harness.openLog(0).advanceHighWatermark(Long.MAX_VALUE);
       harness.appendCheckpointed(1, 5, 2_000);
     }
-    harness.disk.flipBit(harness.listPaths(FileNames.SEGMENT_PREFIX).get(1), 100);
+    List<String> inputPaths = harness.listPaths(FileNames.SEGMENT_PREFIX);
+    harness.disk.flipBit(inputPaths.get(1), 100);
     harness.restartAfterPowerLoss();
 
     harness.store.deleteLog(StoreHarness.getPartitionId(1));
     harness.waitForCheckpoint();
     harness.waitForCheckpoint();
 
-    assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX)).hasSize(1);
+    assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX))
+        .filteredOn(inputPaths::contains)
+        .containsExactly(inputPaths.get(1));
     assertThat(harness.damageReports).containsExactly(StoreHarness.getPartitionId(0));
     assertThat(listUnreadableOffsets(0)).containsExactly(1L);
+  }
+
+  @Test
+  void rewriteKeepsBlockWhoseReadFailsTemporarily() {
+    List<TestBatch> batches = harness.appendSynced(0, 3, 700);
+    harness.openLog(0).advanceHighWatermark(3);
+    harness.appendCheckpointed(1, 5, 2_000);
+    String segmentPath = harness.listPaths(FileNames.SEGMENT_PREFIX).getFirst();
+    harness.disk.markBadSector(segmentPath, 1_000);
+    harness.restartAfterPowerLoss();
+    harness.store.deleteLog(StoreHarness.getPartitionId(1));
+    harness.waitForCheckpoint();
+    harness.waitForCheckpoint();
+    assertThat(harness.damageReports).containsExactly(StoreHarness.getPartitionId(0));
+
+    harness.disk.clearBadSectors(segmentPath);
+
+    harness.assertContents(0, batches);
+    harness.openLog(0).markReadable();
+    harness.waitForCheckpoint();
+    harness.waitForCheckpoint();
+    assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX)).doesNotContain(segmentPath);
+    harness.assertContents(0, batches);
   }
 
   @Test

@@ -117,9 +117,13 @@ class SegmentCleanerTest {
     harness.waitForCheckpoint();
     harness.waitForCheckpoint();
 
-    assertThat(harness.simulator.getEventCount("storage.segments_rewritten")).isPositive();
-    assertThat(harness.readAll(harness.openLog(0))).isNull();
     assertThat(harness.openLog(0).getDamage()).isEqualTo(PartitionLog.Damage.UNREADABLE_RANGE);
+    assertThat(harness.readAll(harness.openLog(0))).isNull();
+
+    harness.store.deleteLog(StoreHarness.getPartitionId(0));
+    harness.waitForCheckpoint();
+    harness.waitForCheckpoint();
+    assertThat(sumSegmentBytes()).isZero();
   }
 
   private void appendToBothLogs(int checkpointCount) {
