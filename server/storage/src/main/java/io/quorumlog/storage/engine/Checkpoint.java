@@ -53,7 +53,7 @@ record Checkpoint(
   /**
    * Covers the WAL, tail, segment and producer files too, which are read only through a checkpoint.
    */
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
 
   private static final WireCodec<Checkpoint> CODEC = WireCodec.forType(Checkpoint.class);
 
@@ -124,7 +124,9 @@ record Checkpoint(
                         CheckpointV3.FORMAT_VERSION,
                         CheckpointV3::decodeCheckpoint,
                         CheckpointV4.FORMAT_VERSION,
-                        CheckpointV4::decodeCheckpoint));
+                        CheckpointV4::decodeCheckpoint,
+                        CheckpointV5.FORMAT_VERSION,
+                        CheckpointV5::decodeCheckpoint));
         if (copy != null) {
           copies.add(copy);
         }

@@ -67,7 +67,8 @@ record CheckpointV4(
           tailStartOffset,
           tailFields,
           tombstones,
-          inheritedHorizon);
+          inheritedHorizon,
+          /* lastGapEndOffset= */ 0);
     }
   }
 

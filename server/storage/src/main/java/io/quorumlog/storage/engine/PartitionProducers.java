@@ -9,6 +9,7 @@ import io.quorumlog.storage.state.SpillState;
 import io.quorumlog.storage.state.StoredProducer;
 import java.io.IOException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,7 +69,8 @@ final class PartitionProducers {
       return NOT_IN_MEMORY;
     }
     return result != null
-        ? result
+        ? reclassifyGap(
+            result, state.producers.copyProducer(producerId), producerEpoch, baseSequence)
         : StoredProducer.checkSequence(null, producerEpoch, baseSequence, lastSequence);
   }
 
@@ -93,7 +95,11 @@ final class PartitionProducers {
               StoredProducer.joinParts(
                   spilled.orElse(null), state.producers.copyProducer(producerId));
           SequenceCheck result =
-              StoredProducer.checkSequence(producer, producerEpoch, baseSequence, lastSequence);
+              reclassifyGap(
+                  StoredProducer.checkSequence(producer, producerEpoch, baseSequence, lastSequence),
+                  producer,
+                  producerEpoch,
+                  baseSequence);
           // Only a batch that was found is certain if a part of the history may be lost.
           boolean isCertain =
               !state.hasLostProducers() || result instanceof SequenceCheck.Duplicate;
@@ -173,6 +179,24 @@ final class PartitionProducers {
       }
       case ALL_PRODUCERS -> removeProducers(Long.MAX_VALUE, endOffset);
     };
+  }
+
+  /**
+   * Compaction can remove the last batches of an expired producer and keep an earlier one. A gap
+   * after that one is no error, so the producer counts as unknown, as on the replica that expired
+   * it.
+   */
+  private SequenceCheck reclassifyGap(
+      SequenceCheck result,
+      @Nullable StoredProducer producer,
+      short producerEpoch,
+      int baseSequence) {
+    return result instanceof SequenceCheck.OutOfOrder
+            && producer != null
+            && producer.getLastEndOffset() < state.getCompleteProducersOffset()
+            && producer.precedesSequence(producerEpoch, baseSequence)
+        ? new SequenceCheck.UnknownProducer()
+        : result;
   }
 
   /** Returns a handler that ignores a loss in the files of a log that was reset or deleted. */

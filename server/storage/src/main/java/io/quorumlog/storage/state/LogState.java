@@ -38,7 +38,8 @@ public final class LogState {
       long tailStartOffset,
       long[] tailFields,
       TombstoneState tombstones,
-      long inheritedHorizon) {}
+      long inheritedHorizon,
+      long lastGapEndOffset) {}
 
   public long startOffset;
   public long endOffset;
@@ -72,6 +73,9 @@ public final class LogState {
   /** The tombstone horizon that the batches copied from a leader already had. */
   public long inheritedHorizon;
 
+  /** The end of the last offset gap between the batches copied from a leader, or 0. */
+  public long lastGapEndOffset;
+
   public static LogState fromStored(Stored stored) {
     LogState state = new LogState();
     state.startOffset = stored.startOffset();
@@ -87,6 +91,7 @@ public final class LogState {
     state.extents = stored.extents();
     state.tombstones = stored.tombstones();
     state.inheritedHorizon = stored.inheritedHorizon();
+    state.lastGapEndOffset = stored.lastGapEndOffset();
     state.tail = new TailIndex(stored.tailStartOffset(), stored.tailFields());
     return state;
   }
@@ -109,7 +114,8 @@ public final class LogState {
         tail.getStartOffset(),
         tail.copyFields(),
         tombstones,
-        inheritedHorizon);
+        inheritedHorizon,
+        lastGapEndOffset);
   }
 
   /** See {@link PartitionLog#hasLostProducers}. */
@@ -123,6 +129,14 @@ public final class LogState {
       return Damage.UNREADABLE_RANGE;
     }
     return hasLostTail ? Damage.LOST_TAIL : Damage.NONE;
+  }
+
+  /**
+   * Returns the offset from which on the producer state has seen every batch. Below it, the state
+   * may be derived from a compacted log, by a copy or by a rebuild.
+   */
+  public long getCompleteProducersOffset() {
+    return Math.max(lastGapEndOffset, lostSpillNumber > 0 ? getCompactedOffset() : 0);
   }
 
   public long getTombstoneHorizon() {
@@ -152,6 +166,7 @@ public final class LogState {
     if (baseOffset > endOffset) {
       // Only compaction leaves a gap, and only among committed offsets.
       highWatermark = baseOffset;
+      lastGapEndOffset = baseOffset;
     }
     epochs.addBatch(batches.getInt(batchIndex + BatchHeader.LEADER_EPOCH), endOffset);
     producers.addBatch(batches, batchIndex, highWatermark, nowMillis);
@@ -177,6 +192,7 @@ public final class LogState {
         endOffset = value;
         highWatermark = Math.min(highWatermark, value);
         tail.truncateToCount(tail.findBatch(value));
+        lastGapEndOffset = Math.min(lastGapEndOffset, value);
         epochs.truncateTo(value);
         producers.truncateTo(value);
       }
@@ -314,5 +330,6 @@ public final class LogState {
     tail = new TailIndex(offset);
     tombstones = TombstoneState.NONE;
     inheritedHorizon = 0;
+    lastGapEndOffset = 0;
   }
 }

@@ -396,6 +396,13 @@ public final class ProducerHistory {
         && distance < Integer.MAX_VALUE / 2;
   }
 
+  boolean precedesSequence(short producerEpoch, int sequence) {
+    short newestEpoch = getProducerEpoch(getBatchCount() - 1);
+    return producerEpoch == newestEpoch
+        ? getDistance(getNextSequence(), sequence) < Integer.MAX_VALUE / 2
+        : producerEpoch > newestEpoch;
+  }
+
   private boolean followsPreviousBatch(int index) {
     return index > 0
         && getProducerEpoch(index - 1) == getProducerEpoch(index)

@@ -48,6 +48,11 @@ public record StoredProducer(
     ProducerHistory.fromStored(this).writeFirstSequence(header, 0);
   }
 
+  /** Returns whether all batches precede {@code sequence} of {@code producerEpoch}. */
+  public boolean precedesSequence(short producerEpoch, int sequence) {
+    return ProducerHistory.fromStored(this).precedesSequence(producerEpoch, sequence);
+  }
+
   public int getBatchCount() {
     return batchFields.length / ProducerHistory.FIELD_COUNT;
   }

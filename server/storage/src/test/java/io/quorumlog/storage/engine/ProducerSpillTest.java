@@ -408,6 +408,31 @@ class ProducerSpillTest {
     assertThat(checkSequence(1, 1, 1)).isEqualTo(new SequenceCheck.OldDuplicate());
   }
 
+  @Test
+  void copyOfCompactedLogLetsExpiredProducerContinue() {
+    harness.setValue(StorageSettings.PRODUCER_EXPIRATION, 60_000);
+    harness.restartAfterPowerLoss();
+    appendKeyedBatch(1, 0, new byte[2]);
+    appendSequences(1, 3);
+    harness.waitForCheckpoint();
+    harness.simulator.runFor(Duration.ofMinutes(3));
+    appendKeyedBatch(2, 0, new byte[1]);
+    compactFirstLog();
+    assertThat(checkSequence(0, 1, 3)).isEqualTo(new SequenceCheck.UnknownProducer());
+
+    harness.openLog(1).appendBatches(harness.readAll(harness.openLog(0)));
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      assertThat(checkSequence(1, 1, 3)).isEqualTo(new SequenceCheck.UnknownProducer());
+      assertThat(checkSequence(1, 1, 0)).isEqualTo(new SequenceCheck.Duplicate(0, 1, 5));
+      assertThat(checkSequence(1, 2, 3))
+          .as("a gap of a producer whose last batch follows all removed offsets")
+          .isEqualTo(new SequenceCheck.OutOfOrder());
+      harness.waitForCheckpoint();
+      harness.restartAfterPowerLoss();
+    }
+  }
+
   private void assertFirstStoredSequence(int sequence) {
     assertThat(checkSequence(1, 1, sequence - 1)).isEqualTo(new SequenceCheck.OutOfOrder());
     assertThat(checkSequence(1, 1, sequence)).isEqualTo(new SequenceCheck.OldDuplicate());
