@@ -17,6 +17,6 @@
 The broker next sees sequence 0 of a new epoch. It sees the same bytes if both batches have expired and the application sends an equal record with an equal timestamp, so dropping the batch
 could lose an acknowledged record. Refusing it makes the client raise its epoch again.
 
-The original run had no client log, so this is its probable cause. A fault run of 150 s with a trace log had no duplicate.
+A later fault run with a trace log had 45 violations, at two broker pauses. At both, the log of the producer that was examined shows this sequence, with the client's own request timeout as the failure.
 
 **Test.** `ProducerRetryTest.storesJavaBatchOnceIfConnectionFailsAfterAnEarlierBatchHasExpired` is expected to fail.
