@@ -73,6 +73,13 @@ final class KeyOffsetMap {
     table[index + 1] = hashTail | (offset - baseOffset + 1);
   }
 
+  /** Like {@link #putOffset}, but ignores an absent key. */
+  void replaceOffset(ByteBuffer key, long offset) {
+    if (getOffset(key) >= 0) {
+      putOffset(key, offset);
+    }
+  }
+
   /** Returns -1 for an absent key. */
   long getOffset(ByteBuffer key) {
     long[] table = tables[computeHash(key)];

@@ -1,5 +1,7 @@
 package io.quorumlog.storage.cleaner;
 
+import java.util.function.ObjLongConsumer;
+import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -31,6 +33,9 @@ import org.slf4j.LoggerFactory;
  * <p>The copy replaces the log from its start, part by part, so the extra disk space does not grow
  * with the log. Every prefix is a valid result: a record is removed only if a later committed one
  * has its key, and a tombstone only after the earlier records of its key.
+ *
+ * <p>No record of a compacted extent supersedes another one of a compacted extent. The compacted
+ * extents after a patch therefore add no keys, but are all searched for those of the patch.
  */
 final class LogCompaction {
   /** Receives a retained batch, and returns the range number of the segment that holds it. */
@@ -60,8 +65,10 @@ final class LogCompaction {
   /** After a loss of producers, even a repaired one, needed headers may have been dropped. */
   private final int lostSpillNumber;
 
-  /** The compacted extents after a patch must be compacted again together with it. */
-  private final long minTargetOffset;
+  private final List<Extent> compactedExtents;
+
+  /** The end of {@link #compactedExtents}. Mapping reaches it even if the copy ends earlier. */
+  private final long minMappedOffset;
 
   private final List<Extent> extents = new ArrayList<>();
   private final int maxKeyCount;
@@ -91,13 +98,9 @@ final class LogCompaction {
     this.lostSpillNumber = log.lostSpillNumber;
     this.policy = request.policy();
     this.permit = request.permit();
-    this.minTargetOffset =
-        log.extents.stream()
-            .filter(Extent::isCompacted)
-            .mapToLong(Extent::endOffset)
-            .max()
-            .orElse(0);
-    this.targetOffset = Math.max(targetOffset, minTargetOffset);
+    this.compactedExtents = log.extents.stream().filter(Extent::isCompacted).toList();
+    this.minMappedOffset = compactedExtents.isEmpty() ? 0 : compactedExtents.getLast().endOffset();
+    this.targetOffset = Math.max(targetOffset, minMappedOffset);
     this.expiredOffset = log.tombstones.findExpiredOffset(policy);
     this.mappedOffset = log.getCompactedOffset();
     this.offsetsByKey = new KeyOffsetMap(Math.max(log.startOffset, mappedOffset));
@@ -114,7 +117,7 @@ final class LogCompaction {
 
   /** Returns whether the keys are mapped, so that steps now copy batches. */
   boolean isCopying() {
-    return mappedOffset >= targetOffset;
+    return mappedOffset >= Math.max(targetOffset, minMappedOffset);
   }
 
   /** Returns the extents that this compaction has yet to replace. */
@@ -136,7 +139,7 @@ final class LogCompaction {
               isMapping ? log.getCheckpointedOffset() : targetOffset,
               Math.min(maxBytes, MAX_READ_BYTES))
           .writeTo(batches);
-      while (batches.isReadable() && !isBlocked && (!isMapping || mappedOffset < targetOffset)) {
+      while (batches.isReadable() && !isBlocked && (!isMapping || !isCopying())) {
         ByteBuf batch =
             batches.readSlice(BatchHeader.getBatchSizeBytes(batches, batches.readerIndex()));
         if (isMapping) {
@@ -180,7 +183,7 @@ final class LogCompaction {
     log.extents = List.copyOf(newExtents);
     committedOffset = replacedOffset;
     TombstoneState previous = log.tombstones;
-    if (replacedOffset < targetOffset) {
+    if (replacedOffset < Math.max(targetOffset, minMappedOffset)) {
       log.tombstones =
           new TombstoneState(
               removedTombstoneOffset, previous.pendingOffset(), previous.pendingMillis());
@@ -239,23 +242,34 @@ final class LogCompaction {
   }
 
   private void mapBatch(ByteBuf batch, KeyOffsetMap keys) throws IOException {
+    long endOffset = BatchHeader.getEndOffset(batch, 0);
+    boolean addsKeys = mappedOffset < targetOffset && !isBatchCompacted(endOffset);
+    ObjLongConsumer<ByteBuffer> mapper = addsKeys ? keys::putOffset : keys::replaceOffset;
     new BatchRecords(batch)
         .visitRecords(
             entry -> {
               // A record below the start offset supersedes none that a reader can see.
               if (entry.key() != null
                   && entry.offset() >= Math.max(log.startOffset, mappedOffset)) {
-                keys.putOffset(entry.key(), entry.offset());
+                mapper.accept(entry.key(), entry.offset());
               }
             });
-    mappedOffset = BatchHeader.getEndOffset(batch, 0);
+    mappedOffset = endOffset;
     // The requested targetOffset may lie inside a batch or an offset gap. Copying needs a batch
     // end.
-    if (mappedOffset > targetOffset
-        || (mappedOffset >= minTargetOffset
-            && (keys.getKeyCount() >= maxKeyCount || keys.getMemoryBytes() >= maxKeyMapBytes))) {
+    if (addsKeys && (mappedOffset > targetOffset || isKeyMapFull(keys))) {
       targetOffset = mappedOffset;
     }
+  }
+
+  private boolean isBatchCompacted(long endOffset) {
+    return endOffset <= minMappedOffset
+        && compactedExtents.stream()
+            .anyMatch(extent -> endOffset > extent.startOffset() && endOffset <= extent.endOffset());
+  }
+
+  private boolean isKeyMapFull(KeyOffsetMap keys) {
+    return keys.getKeyCount() >= maxKeyCount || keys.getMemoryBytes() >= maxKeyMapBytes;
   }
 
   private void copyBatch(ByteBuf batch, KeyOffsetMap keys, Output output) throws IOException {
