@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * checksum, so a search reads single entries and damage stays local.
  *
  * @param checksum the CRC-32C of the batches
+ * @param isFirst proves that no earlier entry of the segment, even a damaged one, belongs to the
+ *     partition. It is the sign bit of the stored size, which older segments never set
+ * @param isLast the same for later entries, in the sign bit of the stored end offset
  */
 public record SegmentBlock(
     PartitionId partitionId,
@@ -18,9 +21,16 @@ public record SegmentBlock(
     long maxTimestampMillis,
     long fileOffset,
     int sizeBytes,
-    int checksum) {
+    int checksum,
+    boolean isFirst,
+    boolean isLast) {
   static final int ENCODED_BYTES = 56;
   private static final int CHECKED_BYTES = ENCODED_BYTES - Integer.BYTES;
+
+  SegmentBlock withBoundaries(boolean isFirstBlock, boolean isLastBlock) {
+    return new SegmentBlock(
+        partitionId, endOffset, maxTimestampMillis, fileOffset, sizeBytes, checksum, isFirstBlock, isLastBlock);
+  }
 
   void encode(ByteBuffer output) {
     int startIndex = output.position();
@@ -28,10 +38,10 @@ public record SegmentBlock(
         .putLong(partitionId.topicId().getMostSignificantBits())
         .putLong(partitionId.topicId().getLeastSignificantBits())
         .putInt(partitionId.partitionIndex())
-        .putLong(endOffset)
+        .putLong(isLast ? endOffset | Long.MIN_VALUE : endOffset)
         .putLong(maxTimestampMillis)
         .putLong(fileOffset)
-        .putInt(sizeBytes)
+        .putInt(isFirst ? sizeBytes | Integer.MIN_VALUE : sizeBytes)
         .putInt(checksum);
     output.putInt(computeChecksum(output.slice(startIndex, CHECKED_BYTES)));
   }
@@ -43,13 +53,19 @@ public record SegmentBlock(
     }
     PartitionId partitionId =
         new PartitionId(new UUID(input.getLong(), input.getLong()), input.getInt());
+    long endOffsetField = input.getLong();
+    long maxTimestampMillis = input.getLong();
+    long fileOffset = input.getLong();
+    int sizeField = input.getInt();
     return new SegmentBlock(
         partitionId,
-        input.getLong(),
-        input.getLong(),
-        input.getLong(),
+        endOffsetField & Long.MAX_VALUE,
+        maxTimestampMillis,
+        fileOffset,
+        sizeField & Integer.MAX_VALUE,
         input.getInt(),
-        input.getInt());
+        sizeField < 0,
+        endOffsetField < 0);
   }
 
   static int computeChecksum(ByteBuffer bytes) {

@@ -124,16 +124,23 @@ public final class SegmentReader implements Closeable {
       } catch (DamagedDataException e) {
         skippedDamage = e;
       }
+      DamagedDataException earlierFileDamage = skippedDamage;
       for (; index < segment.blockCount(); index++) {
         SegmentBlock block;
         try {
           block = readEntry(segment, index);
         } catch (DamagedDataException e) {
+          if (followsLastBlock(segment, partitionId, index)) {
+            break;
+          }
           skippedDamage = e;
           continue;
         }
         if (!block.partitionId().equals(partitionId)) {
           break;
+        }
+        if (block.isFirst()) {
+          skippedDamage = earlierFileDamage;
         }
         if (skippedDamage != null
             && (!holdsBatches
@@ -151,6 +158,17 @@ public final class SegmentReader implements Closeable {
       throw skippedDamage;
     }
     return true;
+  }
+
+  /** Returns whether the entry before {@code index} is known to be the partition's last. */
+  private boolean followsLastBlock(Segment segment, PartitionId partitionId, int index)
+      throws IOException {
+    try {
+      SegmentBlock previous = index == 0 ? null : readEntry(segment, index - 1);
+      return previous != null && previous.isLast() && previous.partitionId().equals(partitionId);
+    } catch (DamagedDataException _) {
+      return false;
+    }
   }
 
   /**

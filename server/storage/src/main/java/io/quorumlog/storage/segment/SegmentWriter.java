@@ -158,7 +158,12 @@ public final class SegmentWriter implements Closeable {
     // The sort is stable, so each partition's blocks stay in offset order.
     blocks.sort(Comparator.comparing(SegmentBlock::partitionId));
     ByteBuffer index = ByteBuffer.allocate(blocks.size() * SegmentBlock.ENCODED_BYTES);
-    blocks.forEach(block -> block.encode(index));
+    for (int blockIndex = 0; blockIndex < blocks.size(); blockIndex++) {
+      blocks
+          .get(blockIndex)
+          .withBoundaries(isPartitionBoundary(blockIndex), isPartitionBoundary(blockIndex + 1))
+          .encode(index);
+    }
     writeBytes(index);
     writeBytes(ByteBuffer.allocate(Math.floorMod(-bufferedBytes, Disk.UNCACHED_ALIGNMENT_BYTES)));
     commitFreeSpace(0);
@@ -181,6 +186,13 @@ public final class SegmentWriter implements Closeable {
     try (file) {
       writeWaiter.run();
     }
+  }
+
+  /** Returns whether no partition has sorted blocks both below and from {@code blockIndex} on. */
+  private boolean isPartitionBoundary(int blockIndex) {
+    return blockIndex == 0
+        || blockIndex == blocks.size()
+        || !blocks.get(blockIndex - 1).partitionId().equals(blocks.get(blockIndex).partitionId());
   }
 
   private void writePages(long fileOffset, ByteBuffer pages) throws IOException {
@@ -213,7 +225,7 @@ public final class SegmentWriter implements Closeable {
             blockMaxTimestampMillis,
             blockFileOffset,
             blockSizeBytes,
-            isBlockDamaged ? ~checksum : checksum));
+            isBlockDamaged ? ~checksum : checksum, false, false));
     blockChecksum.reset();
     blockPartitionId = null;
     blockFileOffset += blockSizeBytes;
