@@ -1,5 +1,6 @@
 package io.quorumlog.storage.cleaner;
 
+import java.util.function.LongSupplier;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.Disk;
@@ -35,6 +36,7 @@ final class CompactionJob implements CleanerJob {
   private final NavigableMap<PartitionId, CompactionRequest> requests;
   private final ByteBuffer window;
   private final int maxInputBytes;
+  private final LongSupplier totalKeyMapBytes;
 
   /** The compactions that may have written to the open segment. Only the last can be unfinished. */
   private final List<LogCompaction> compactions = new ArrayList<>();
@@ -45,11 +47,16 @@ final class CompactionJob implements CleanerJob {
   private long remainingOutputBytes;
   private boolean isFinished;
 
-  /** The job removes from {@code requests} those that it starts. */
+  /**
+   * @param requests the job removes those that it starts. No other job may be compacting their logs
+   * @param totalKeyMapBytes returns the size of the key maps of all jobs
+   */
   CompactionJob(
       CleanerContext context,
       NavigableMap<PartitionId, CompactionRequest> requests,
-      ByteBuffer window) {
+      ByteBuffer window,
+      LongSupplier totalKeyMapBytes) {
+    this.totalKeyMapBytes = totalKeyMapBytes;
     this.context = context;
     this.requests = requests;
     this.window = window;
@@ -84,6 +91,15 @@ final class CompactionJob implements CleanerJob {
     return compactions.isEmpty() ? List.of() : compactions.getLast().listRemainingInputs();
   }
 
+  /** Returns whether a compaction of {@code partitionId} runs or has yet to be committed. */
+  boolean isCompacting(PartitionId partitionId) {
+    return compactions.stream().anyMatch(compaction -> compaction.getPartitionId().equals(partitionId));
+  }
+
+  long getKeyMapBytes() {
+    return compactions.isEmpty() ? 0 : compactions.getLast().getKeyMapBytes();
+  }
+
   @Override
   public boolean isFinished() {
     return isFinished;
@@ -97,13 +113,27 @@ final class CompactionJob implements CleanerJob {
     }
   }
 
-  private void startCompaction(PartitionId partitionId, CompactionRequest request) {
+  private void startCompaction(PartitionId partitionId, CompactionRequest request) throws IOException {
     LogState log = context.state().logs.get(partitionId);
     long targetOffset =
         log == null ? 0 : log.findCompactionOffset(request.policy(), request.maxOffset());
     if (log != null && targetOffset > 0) {
-      compactions.add(new LogCompaction(context, partitionId, log, request, targetOffset));
+      // The finished compactions must not wait while the keys of a large log are mapped.
+      if (log.getSizeBytes() > maxInputBytes || (writer != null && hasNewerCompactedSegment())) {
+        commitSegment();
+      }
+      compactions.add(new LogCompaction(context, partitionId, log, request, targetOffset, totalKeyMapBytes));
     }
+  }
+
+  /**
+   * Returns whether another job has committed a segment that sorts after the open one. No further
+   * log may then enter the open one, or an extent's range could include two copies of that log.
+   */
+  private boolean hasNewerCompactedSegment() {
+    List<Segment> segments = context.segmentSet().getSegments();
+    return Segment.findFirstIndex(segments, getRangeNumber())
+        < Segment.findFirstIndex(segments, Extent.FIRST_PATCH_NUMBER);
   }
 
   private int writeBatch(PartitionId partitionId, ByteBuf batch) throws IOException {

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.cleaner;
 
+import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
@@ -51,6 +52,9 @@ final class LogCompaction {
   /** Small enough for the young generation. */
   private static final int MAX_READ_BYTES = 256 * 1024;
 
+  /** A key map may take this fraction of the limit even if those of other jobs have reached it. */
+  private static final int MIN_KEY_MAP_DIVISOR = 16;
+
   private final CleanerContext context;
   private final PartitionId partitionId;
   private final LogState log;
@@ -73,6 +77,7 @@ final class LogCompaction {
   private final List<Extent> extents = new ArrayList<>();
   private final int maxKeyCount;
   private final long maxKeyMapBytes;
+  private final LongSupplier totalKeyMapBytes;
   private final RecentBatches recentBatches;
   private @Nullable KeyOffsetMap offsetsByKey;
   private long targetOffset;
@@ -90,7 +95,8 @@ final class LogCompaction {
       PartitionId partitionId,
       LogState log,
       CompactionRequest request,
-      long targetOffset) {
+      long targetOffset,
+      LongSupplier totalKeyMapBytes) {
     this.context = context;
     this.partitionId = partitionId;
     this.log = log;
@@ -107,8 +113,17 @@ final class LogCompaction {
     this.maxKeyCount = context.settings().get(StorageSettings.CLEANER_MAX_KEYS);
     this.maxKeyMapBytes =
         context.runtime().getMemoryBudget().getLimitBytes(MemoryBudget.Pool.STORAGE_INDEXES);
+    this.totalKeyMapBytes = totalKeyMapBytes;
     this.recentBatches = new RecentBatches(context, partitionId, log);
     this.removedTombstoneOffset = log.tombstones.removedOffset();
+  }
+
+  PartitionId getPartitionId() {
+    return partitionId;
+  }
+
+  long getKeyMapBytes() {
+    return offsetsByKey == null ? 0 : offsetsByKey.getMemoryBytes();
   }
 
   boolean isFinished() {
@@ -269,7 +284,7 @@ final class LogCompaction {
   }
 
   private boolean isKeyMapFull(KeyOffsetMap keys) {
-    return keys.getKeyCount() >= maxKeyCount || keys.getMemoryBytes() >= maxKeyMapBytes;
+    return keys.getKeyCount() >= maxKeyCount || (keys.getMemoryBytes() >= maxKeyMapBytes / MIN_KEY_MAP_DIVISOR && totalKeyMapBytes.getAsLong() >= maxKeyMapBytes);
   }
 
   private void copyBatch(ByteBuf batch, KeyOffsetMap keys, Output output) throws IOException {

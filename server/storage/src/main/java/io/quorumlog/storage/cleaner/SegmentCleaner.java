@@ -1,5 +1,6 @@
 package io.quorumlog.storage.cleaner;
 
+import java.util.stream.Stream;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
@@ -48,6 +49,10 @@ public final class SegmentCleaner {
   private enum JobKind {
     REWRITE,
     COMPACTION,
+    /** Logs beyond {@code max.compaction.lag.ms} wait only for such logs of their size class. */
+    SMALL_OVERDUE_COMPACTION,
+    MEDIUM_OVERDUE_COMPACTION,
+    LARGE_OVERDUE_COMPACTION,
     PRODUCER_MERGE,
     PRODUCER_REBUILD
   }
@@ -58,6 +63,12 @@ public final class SegmentCleaner {
   private static final int MAX_STEP_BYTES = 4 << 20;
 
   private static final int PAGE_CACHE_BYTES = 1 << 20;
+
+  /** A small log has at most this fraction of {@code log.segment.bytes}, and a large one more than all. */
+  private static final int SMALL_LOG_DIVISOR = 16;
+
+  /** Limits the direct memory that the jobs for overdue logs add. */
+  private static final int MAX_OVERDUE_WINDOW_BYTES = 1 << 20;
 
   /**
    * A compaction reads each new byte twice, and as many compacted bytes again. That much is not
@@ -77,12 +88,7 @@ public final class SegmentCleaner {
   private final long segmentBytes;
   private final long stepBytes;
 
-  /**
-   * The requests that jobs take in partition order, and those that wait until all these are taken.
-   */
-  private final NavigableMap<PartitionId, CompactionRequest> currentRequests = new TreeMap<>();
-
-  private final Map<PartitionId, CompactionRequest> nextRequests = new TreeMap<>();
+  private final Map<JobKind, CompactionQueue> compactionQueues = new EnumMap<>(JobKind.class);
   private final NavigableMap<PartitionId, ProducerRebuildRequest> rebuildRequests = new TreeMap<>();
   private final Map<JobKind, CleanerJob> jobs = new EnumMap<>(JobKind.class);
   private final Map<JobKind, ByteBuffer> windows = new EnumMap<>(JobKind.class);
@@ -154,10 +160,7 @@ public final class SegmentCleaner {
 
   /** After an error, the running jobs are abandoned, and the results that they committed remain. */
   Step runStep(Map<PartitionId, CompactionRequest> requests) throws IOException {
-    requests.forEach(
-        (partitionId, request) ->
-            (currentRequests.containsKey(partitionId) ? currentRequests : nextRequests)
-                .put(partitionId, request));
+    requests.forEach(this::enqueueCompaction);
     // No file stays open between steps, where a checkpoint may delete it.
     try (var _ = context.reader()) {
       long usableBytes = context.disk().getUsableBytes();
@@ -174,7 +177,9 @@ public final class SegmentCleaner {
       CleanerJob job = kind == null ? null : jobs.get(kind);
       if (job != null) {
         long jobBytes = job.runStep(stepBytes);
-        long exemptBytes = kind == JobKind.COMPACTION ? Math.min(jobBytes, unthrottledBytes) : 0;
+        // Readers need the logs that a compaction has committed, however long the job continues.
+        hasChanges |= context.segmentSet().getGrowthBytes() != growthBytes;
+        long exemptBytes = job instanceof CompactionJob ? Math.min(jobBytes, unthrottledBytes) : 0;
         unthrottledBytes -= exemptBytes;
         readBytes += jobBytes - exemptBytes;
         if (job.isFinished()) {
@@ -229,6 +234,42 @@ public final class SegmentCleaner {
     }
   }
 
+  private void enqueueCompaction(PartitionId partitionId, CompactionRequest request) {
+    JobKind kind = classifyCompaction(context.state().logs.get(partitionId), request);
+    compactionQueues.forEach(
+        (otherKind, queue) -> {
+          if (otherKind != kind) {
+            queue.removeRequest(partitionId);
+          }
+        });
+    compactionQueues.computeIfAbsent(kind, _ -> new CompactionQueue()).putRequest(partitionId, request);
+  }
+
+  private JobKind classifyCompaction(@Nullable LogState log, CompactionRequest request) {
+    if (log == null || !log.isCompactionOverdue(request.policy())) {
+      return JobKind.COMPACTION;
+    }
+    long sizeBytes = log.getSizeBytes();
+    if (sizeBytes <= segmentBytes / SMALL_LOG_DIVISOR) {
+      return JobKind.SMALL_OVERDUE_COMPACTION;
+    }
+    return sizeBytes <= segmentBytes
+        ? JobKind.MEDIUM_OVERDUE_COMPACTION
+        : JobKind.LARGE_OVERDUE_COMPACTION;
+  }
+
+  private Stream<CompactionJob> streamCompactionJobs() {
+    return jobs.values().stream().filter(CompactionJob.class::isInstance).map(CompactionJob.class::cast);
+  }
+
+  private boolean isCompacting(PartitionId partitionId) {
+    return streamCompactionJobs().anyMatch(job -> job.isCompacting(partitionId));
+  }
+
+  private long sumKeyMapBytes() {
+    return streamCompactionJobs().mapToLong(CompactionJob::getKeyMapBytes).sum();
+  }
+
   /** Accounts for the change since {@code previousGrowthBytes}, and returns the current value. */
   private long recordGrowth(long previousGrowthBytes) {
     long growthBytes = context.segmentSet().getGrowthBytes();
@@ -243,26 +284,24 @@ public final class SegmentCleaner {
   private boolean isCompactionPaused(long usableBytes) {
     return compactionGrowthBytes
             > Math.max(Math.min(minFreeBytes, usableBytes) / 8, (usableBytes - minFreeBytes) / 2)
-        && (jobs.containsKey(JobKind.COMPACTION)
-            || !currentRequests.isEmpty()
-            || !nextRequests.isEmpty());
+        && (streamCompactionJobs().findAny().isPresent()
+            || !compactionQueues.values().stream().allMatch(CompactionQueue::isEmpty));
   }
 
   /** Returns the next kind in turn that has a job or can start one, or null. */
   private @Nullable JobKind selectJob(long usableBytes) throws IOException {
-    if (JOB_KINDS.get(lastKindIndex) == JobKind.COMPACTION
-        && jobs.containsKey(JobKind.COMPACTION)
+    if (jobs.get(JOB_KINDS.get(lastKindIndex)) instanceof CompactionJob
         && unthrottledBytes > 0
         && !isSpaceLow(usableBytes)
         && !isCompactionPaused(usableBytes)
         && ++turnStepCount < MAX_COMPACTION_STEPS_PER_TURN) {
-      return JobKind.COMPACTION;
+      return JOB_KINDS.get(lastKindIndex);
     }
     turnStepCount = 0;
     for (int count = 0; count < JOB_KINDS.size(); count++) {
       lastKindIndex = (lastKindIndex + 1) % JOB_KINDS.size();
       JobKind kind = JOB_KINDS.get(lastKindIndex);
-      if (kind == JobKind.COMPACTION && isCompactionPaused(usableBytes)) {
+      if (compactionQueues.containsKey(kind) && isCompactionPaused(usableBytes)) {
         continue;
       }
       CleanerJob job = jobs.containsKey(kind) ? jobs.get(kind) : startJob(kind, usableBytes);
@@ -279,7 +318,7 @@ public final class SegmentCleaner {
     long availableBytes = Math.max(usableBytes - minFreeBytes / 8, usableBytes / 2);
     return switch (kind) {
       case REWRITE -> startRewrite(availableBytes, usableBytes);
-      case COMPACTION -> startCompaction();
+      case COMPACTION, SMALL_OVERDUE_COMPACTION, MEDIUM_OVERDUE_COMPACTION, LARGE_OVERDUE_COMPACTION -> startCompaction(kind);
       case PRODUCER_MERGE -> startProducerMerge(availableBytes);
       case PRODUCER_REBUILD -> startProducerRebuild();
     };
@@ -296,9 +335,8 @@ public final class SegmentCleaner {
     List<Extent> compactionInputs = List.of();
     if (isCompactionPaused(usableBytes)) {
       urgency = RewritePolicy.Urgency.BLOCKS_COMPACTION;
-    } else if (compactionGrowthBytes <= segmentBytes
-        && jobs.get(JobKind.COMPACTION) instanceof CompactionJob compaction) {
-      compactionInputs = compaction.listRemainingInputs();
+    } else if (compactionGrowthBytes <= segmentBytes) {
+      compactionInputs = streamCompactionJobs().flatMap(job -> job.listRemainingInputs().stream()).toList();
     }
     List<Segment> segments = context.segmentSet().getSegments();
     // An output that reaches into the reserve makes the broker refuse writes, so it comes last.
@@ -318,14 +356,15 @@ public final class SegmentCleaner {
         : new SegmentRewrite(context, inputs, getWindow(JobKind.REWRITE));
   }
 
-  private @Nullable CleanerJob startCompaction() {
-    if (currentRequests.isEmpty()) {
-      currentRequests.putAll(nextRequests);
-      nextRequests.clear();
+  private @Nullable CleanerJob startCompaction(JobKind kind) {
+    CompactionQueue queue = compactionQueues.get(kind);
+    if (queue == null) {
+      return null;
     }
-    return currentRequests.isEmpty()
+    NavigableMap<PartitionId, CompactionRequest> requests = queue.openRound(this::isCompacting);
+    return requests.isEmpty()
         ? null
-        : new CompactionJob(context, currentRequests, getWindow(JobKind.COMPACTION));
+        : new CompactionJob(context, requests, getWindow(kind), this::sumKeyMapBytes);
   }
 
   private @Nullable CleanerJob startProducerMerge(long availableBytes) throws IOException {
@@ -361,10 +400,11 @@ public final class SegmentCleaner {
   }
 
   private ByteBuffer getWindow(JobKind kind) {
-    return windows.computeIfAbsent(
-        kind,
-        _ ->
-            UncachedReader.allocateAlignedBuffer(
-                2 * WalSector.getIoBufferBytes(context.settings())));
+    int fullBytes = 2 * WalSector.getIoBufferBytes(context.settings());
+    int sizeBytes =
+        kind != JobKind.COMPACTION && compactionQueues.containsKey(kind)
+            ? Math.min(fullBytes, MAX_OVERDUE_WINDOW_BYTES)
+            : fullBytes;
+    return windows.computeIfAbsent(kind, _ -> UncachedReader.allocateAlignedBuffer(sizeBytes));
   }
 }
