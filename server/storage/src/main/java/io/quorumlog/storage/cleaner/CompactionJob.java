@@ -1,6 +1,5 @@
 package io.quorumlog.storage.cleaner;
 
-import java.util.function.LongSupplier;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.Disk;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +93,8 @@ final class CompactionJob implements CleanerJob {
 
   /** Returns whether a compaction of {@code partitionId} runs or has yet to be committed. */
   boolean isCompacting(PartitionId partitionId) {
-    return compactions.stream().anyMatch(compaction -> compaction.getPartitionId().equals(partitionId));
+    return compactions.stream()
+        .anyMatch(compaction -> compaction.getPartitionId().equals(partitionId));
   }
 
   long getKeyMapBytes() {
@@ -113,7 +114,8 @@ final class CompactionJob implements CleanerJob {
     }
   }
 
-  private void startCompaction(PartitionId partitionId, CompactionRequest request) throws IOException {
+  private void startCompaction(PartitionId partitionId, CompactionRequest request)
+      throws IOException {
     LogState log = context.state().logs.get(partitionId);
     long targetOffset =
         log == null ? 0 : log.findCompactionOffset(request.policy(), request.maxOffset());
@@ -122,7 +124,8 @@ final class CompactionJob implements CleanerJob {
       if (log.getSizeBytes() > maxInputBytes || (writer != null && hasNewerCompactedSegment())) {
         commitSegment();
       }
-      compactions.add(new LogCompaction(context, partitionId, log, request, targetOffset, totalKeyMapBytes));
+      compactions.add(
+          new LogCompaction(context, partitionId, log, request, targetOffset, totalKeyMapBytes));
     }
   }
 

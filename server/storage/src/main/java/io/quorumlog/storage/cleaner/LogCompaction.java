@@ -1,8 +1,5 @@
 package io.quorumlog.storage.cleaner;
 
-import java.util.function.LongSupplier;
-import java.util.function.ObjLongConsumer;
-import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -20,9 +17,12 @@ import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.TailIndex;
 import io.quorumlog.storage.state.TombstoneState;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -280,11 +280,14 @@ final class LogCompaction {
   private boolean isBatchCompacted(long endOffset) {
     return endOffset <= minMappedOffset
         && compactedExtents.stream()
-            .anyMatch(extent -> endOffset > extent.startOffset() && endOffset <= extent.endOffset());
+            .anyMatch(
+                extent -> endOffset > extent.startOffset() && endOffset <= extent.endOffset());
   }
 
   private boolean isKeyMapFull(KeyOffsetMap keys) {
-    return keys.getKeyCount() >= maxKeyCount || (keys.getMemoryBytes() >= maxKeyMapBytes / MIN_KEY_MAP_DIVISOR && totalKeyMapBytes.getAsLong() >= maxKeyMapBytes);
+    return keys.getKeyCount() >= maxKeyCount
+        || (keys.getMemoryBytes() >= maxKeyMapBytes / MIN_KEY_MAP_DIVISOR
+            && totalKeyMapBytes.getAsLong() >= maxKeyMapBytes);
   }
 
   private void copyBatch(ByteBuf batch, KeyOffsetMap keys, Output output) throws IOException {

@@ -1,6 +1,5 @@
 package io.quorumlog.storage.cleaner;
 
-import java.util.stream.Stream;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +64,10 @@ public final class SegmentCleaner {
 
   private static final int PAGE_CACHE_BYTES = 1 << 20;
 
-  /** A small log has at most this fraction of {@code log.segment.bytes}, and a large one more than all. */
+  /**
+   * A small log has at most this fraction of {@code log.segment.bytes}, and a large one more than
+   * all.
+   */
   private static final int SMALL_LOG_DIVISOR = 16;
 
   /** Limits the direct memory that the jobs for overdue logs add. */
@@ -242,7 +245,9 @@ public final class SegmentCleaner {
             queue.removeRequest(partitionId);
           }
         });
-    compactionQueues.computeIfAbsent(kind, _ -> new CompactionQueue()).putRequest(partitionId, request);
+    compactionQueues
+        .computeIfAbsent(kind, _ -> new CompactionQueue())
+        .putRequest(partitionId, request);
   }
 
   private JobKind classifyCompaction(@Nullable LogState log, CompactionRequest request) {
@@ -259,7 +264,9 @@ public final class SegmentCleaner {
   }
 
   private Stream<CompactionJob> streamCompactionJobs() {
-    return jobs.values().stream().filter(CompactionJob.class::isInstance).map(CompactionJob.class::cast);
+    return jobs.values().stream()
+        .filter(CompactionJob.class::isInstance)
+        .map(CompactionJob.class::cast);
   }
 
   private boolean isCompacting(PartitionId partitionId) {
@@ -318,7 +325,11 @@ public final class SegmentCleaner {
     long availableBytes = Math.max(usableBytes - minFreeBytes / 8, usableBytes / 2);
     return switch (kind) {
       case REWRITE -> startRewrite(availableBytes, usableBytes);
-      case COMPACTION, SMALL_OVERDUE_COMPACTION, MEDIUM_OVERDUE_COMPACTION, LARGE_OVERDUE_COMPACTION -> startCompaction(kind);
+      case COMPACTION,
+          SMALL_OVERDUE_COMPACTION,
+          MEDIUM_OVERDUE_COMPACTION,
+          LARGE_OVERDUE_COMPACTION ->
+          startCompaction(kind);
       case PRODUCER_MERGE -> startProducerMerge(availableBytes);
       case PRODUCER_REBUILD -> startProducerRebuild();
     };
@@ -336,7 +347,8 @@ public final class SegmentCleaner {
     if (isCompactionPaused(usableBytes)) {
       urgency = RewritePolicy.Urgency.BLOCKS_COMPACTION;
     } else if (compactionGrowthBytes <= segmentBytes) {
-      compactionInputs = streamCompactionJobs().flatMap(job -> job.listRemainingInputs().stream()).toList();
+      compactionInputs =
+          streamCompactionJobs().flatMap(job -> job.listRemainingInputs().stream()).toList();
     }
     List<Segment> segments = context.segmentSet().getSegments();
     // An output that reaches into the reserve makes the broker refuse writes, so it comes last.

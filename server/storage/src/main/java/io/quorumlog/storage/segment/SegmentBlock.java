@@ -29,7 +29,14 @@ public record SegmentBlock(
 
   SegmentBlock withBoundaries(boolean isFirstBlock, boolean isLastBlock) {
     return new SegmentBlock(
-        partitionId, endOffset, maxTimestampMillis, fileOffset, sizeBytes, checksum, isFirstBlock, isLastBlock);
+        partitionId,
+        endOffset,
+        maxTimestampMillis,
+        fileOffset,
+        sizeBytes,
+        checksum,
+        isFirstBlock,
+        isLastBlock);
   }
 
   void encode(ByteBuffer output) {

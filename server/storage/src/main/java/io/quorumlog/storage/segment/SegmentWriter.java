@@ -225,7 +225,9 @@ public final class SegmentWriter implements Closeable {
             blockMaxTimestampMillis,
             blockFileOffset,
             blockSizeBytes,
-            isBlockDamaged ? ~checksum : checksum, false, false));
+            isBlockDamaged ? ~checksum : checksum,
+            false,
+            false));
     blockChecksum.reset();
     blockPartitionId = null;
     blockFileOffset += blockSizeBytes;
