@@ -59,6 +59,25 @@ class LauncherReportsTest {
   }
 
   @Test
+  void findsProcessAfterItsConfigurationLinkHasChanged() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 1, Map.of())) {
+      Path configFile = cluster.getDirectory().getConfigFile(1);
+      Path target = Files.move(configFile, configFile.resolveSibling("first.properties"));
+      Files.createSymbolicLink(configFile, target);
+      cluster.killNode(1);
+      cluster.startStoppedNodes();
+      Files.delete(configFile);
+      Files.createSymbolicLink(
+          configFile, Files.move(target, target.resolveSibling("second.properties")));
+
+      runQuorumlog("cluster", "stop", "--dir", cluster.getDirectory().path()).getSuccessfulOutput();
+
+      Clients.waitUntil(
+          "broker 1 has exited", () -> !cluster.getProcesses().isRunning(cluster.getNode(1)));
+    }
+  }
+
+  @Test
   void runsNodesWithUntranslatedSystemErrors() throws Exception {
     try (var cluster = TemporaryCluster.start(1, 1, Map.of())) {
       Path environment = Path.of("/proc/%d/environ".formatted(cluster.getNode(1).pid()));

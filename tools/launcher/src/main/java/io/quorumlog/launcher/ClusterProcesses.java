@@ -268,7 +268,8 @@ public final class ClusterProcesses {
 
   /**
    * A pid can be reused, so a process counts only if its arguments name the node's configuration
-   * file. If the directory has been renamed since, its working directory has followed.
+   * file. If the directory has been renamed since, or a symbolic link has changed, the working
+   * directory identifies it.
    */
   private Optional<ProcessHandle> findProcess(NodeEntry node) {
     String configPath;
@@ -291,8 +292,10 @@ public final class ClusterProcesses {
   private boolean runsInNodeDirectory(ProcessHandle process, NodeEntry node) {
     String relativeConfigPath =
         directory.path().relativize(directory.getConfigFile(node.id())).toString();
+    String commandLine = process.info().commandLine().orElse("");
     try {
-      return process.info().commandLine().orElse("").endsWith(relativeConfigPath)
+      return (commandLine.endsWith(relativeConfigPath)
+              || commandLine.contains(" %s --config ".formatted(node.role())))
           && Files.isSameFile(
               Path.of("/proc/" + process.pid() + "/cwd"), directory.getNodeDirectory(node.id()));
     } catch (IOException _) {

@@ -13,6 +13,11 @@ import java.nio.file.StandardCopyOption;
 final class DurableFiles {
   private DurableFiles() {}
 
+  /** Returns the target of {@code file} if it is a symbolic link, which a replacement would break. */
+  static Path resolveLink(Path file) throws IOException {
+    return Files.isSymbolicLink(file) ? file.toRealPath() : file;
+  }
+
   /** Replaces {@code file} atomically, and returns when its contents and its name are durable. */
   static void replaceFile(Path file, String contents) throws IOException {
     Path temporaryFile = Files.writeString(getTemporaryFile(file), contents);

@@ -65,7 +65,7 @@ public final class JsonFiles {
 
   /** Replaces {@code file} atomically, so that a concurrent reader never sees half of it. */
   public static void writeValue(Path file, Object value) throws IOException {
-    DurableFiles.replaceFile(file, formatValue(value) + "\n");
+    DurableFiles.replaceFile(DurableFiles.resolveLink(file), formatValue(value) + "\n");
   }
 
   public static String formatValue(Object value) throws IOException {

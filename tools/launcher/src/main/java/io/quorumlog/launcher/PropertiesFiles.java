@@ -16,6 +16,6 @@ public final class PropertiesFiles {
     properties.putAll(values);
     StringWriter contents = new StringWriter();
     properties.store(contents, null);
-    DurableFiles.replacePrivateFile(file, contents.toString());
+    DurableFiles.replacePrivateFile(DurableFiles.resolveLink(file), contents.toString());
   }
 }

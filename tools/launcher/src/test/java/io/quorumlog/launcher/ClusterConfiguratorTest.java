@@ -50,6 +50,54 @@ class ClusterConfiguratorTest {
     assertThat(dataFile).exists();
   }
 
+  @Test
+  void rewritesTargetsOfSymbolicLinks() throws IOException {
+    Path manifestFile = directory.path().resolve("cluster.json");
+    Path configTarget = replaceWithLink(directory.getConfigFile(9001));
+    replaceWithLink(manifestFile);
+
+    configurator.reconfigureCluster(Map.of("num.partitions", "6"));
+    addBroker();
+
+    assertThat(directory.getConfigFile(9001)).isSymbolicLink();
+    assertThat(manifestFile).isSymbolicLink();
+    assertThat(PropertiesReader.readValues(configTarget)).containsEntry("num.partitions", "6");
+    assertThat(directory.readManifest().nodes()).hasSize(3);
+  }
+
+  @Test
+  void replacesLinkToSecretOnlyWithAnotherSecret() throws IOException {
+    Path secretFile = ClusterSecrets.getSecretFile(directory);
+    Path target = replaceWithLink(secretFile);
+    String secretText = Files.readString(target);
+    Path otherFile = root.resolve("other.secret");
+    ClusterSecrets.createSecretFile(otherFile);
+
+    ClusterSecrets.importSecretFile(directory, target);
+    assertThat(secretFile).isSymbolicLink();
+
+    ClusterSecrets.importSecretFile(directory, otherFile);
+    assertThat(secretFile).hasSameTextualContentAs(otherFile);
+    assertThat(target).hasContent(secretText);
+  }
+
+  @Test
+  void emptiesLinkedDataDirectoryOfDeletedNode() throws IOException {
+    Path volume = replaceWithLink(directory.getDataDirectory(1));
+    Files.createFile(volume.resolve("records"));
+
+    configurator.deleteNode(1);
+
+    assertThat(volume).isEmptyDirectory();
+  }
+
+  /** Moves {@code path} out of the cluster directory, and returns its new location. */
+  private Path replaceWithLink(Path path) throws IOException {
+    Path target = Files.move(path, root.resolve(path.getFileName()));
+    Files.createSymbolicLink(path, target);
+    return target;
+  }
+
   /** A mount point cannot be deleted, and its lost+found belongs to root. */
   @Test
   void emptiesVolumeOfDeletedNode() throws IOException {
