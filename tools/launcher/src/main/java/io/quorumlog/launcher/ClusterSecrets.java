@@ -37,7 +37,8 @@ public final class ClusterSecrets {
    */
   public static void importSecretFile(ClusterDirectory directory, Path source) throws IOException {
     List<String> texts = ClusterSecret.readTexts(source);
-    if (Files.exists(getSecretFile(directory)) && Files.isSameFile(source, getSecretFile(directory))) {
+    if (Files.exists(getSecretFile(directory))
+        && Files.isSameFile(source, getSecretFile(directory))) {
       return;
     }
     // The target of a symbolic link stays unchanged, because another cluster may use it.

@@ -13,7 +13,9 @@ import java.nio.file.StandardCopyOption;
 final class DurableFiles {
   private DurableFiles() {}
 
-  /** Returns the target of {@code file} if it is a symbolic link, which a replacement would break. */
+  /**
+   * Returns the target of {@code file} if it is a symbolic link, which a replacement would break.
+   */
   static Path resolveLink(Path file) throws IOException {
     return Files.isSymbolicLink(file) ? file.toRealPath() : file;
   }

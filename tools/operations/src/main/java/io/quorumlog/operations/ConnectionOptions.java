@@ -97,6 +97,8 @@ public final class ConnectionOptions {
     Map<String, Object> properties = new HashMap<>();
     // A broker that hangs must not use up the client's whole timeout of 60 s.
     properties.put(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, 10_000);
+    // The client checks that timeout only when its thread wakes, as it does to refresh metadata.
+    properties.put(AdminClientConfig.METADATA_MAX_AGE_CONFIG, 2_000);
     if (commandConfigFile != null) {
       properties.putAll(PropertiesReader.readValues(commandConfigFile));
     }

@@ -1,10 +1,11 @@
 package io.quorumlog.operations;
 
 import java.io.IOException;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -39,6 +40,11 @@ public record RollingRestart(
     // This also refuses unknown ids before anything is stopped.
     check.findUnsafeReasons(selectedIds);
     Predicate<Integer> isSelected = nodeId -> selectedIds.isEmpty() || selectedIds.contains(nodeId);
+    ClusterState initialState = ClusterState.readBrokers(admin);
+    Set<Integer> brokerIds =
+        initialState.brokersById().keySet().stream()
+            .filter(selectedIds.isEmpty() ? initialState::isRunning : selectedIds::contains)
+            .collect(Collectors.toCollection(TreeSet::new));
     QuorumInfo quorum = StopCheck.readQuorum(admin);
     for (int voterId :
         quorum.voters().stream()
@@ -49,26 +55,70 @@ public record RollingRestart(
       restartOnceSafe(Set.of(voterId));
       waitForVoter(voterId);
     }
-    ClusterState state = ClusterState.readState(admin);
-    Map<String, List<Integer>> brokerIdsByRack =
-        state.brokersById().values().stream()
-            .filter(
-                broker ->
-                    selectedIds.isEmpty() ? !broker.isFenced() : selectedIds.contains(broker.id()))
-            .collect(
-                Collectors.groupingBy(
-                    broker -> String.valueOf(broker.rack()),
-                    TreeMap::new,
-                    Collectors.mapping(Node::id, Collectors.toList())));
-    for (List<Integer> rackIds : brokerIdsByRack.values()) {
-      while (!rackIds.isEmpty()) {
-        Set<Integer> brokerIds = selectUnrelatedBrokers(state, rackIds);
-        rackIds.removeAll(brokerIds);
-        restartOnceSafe(brokerIds);
-        state = waitForBrokers(brokerIds);
+    restartBrokers(brokerIds, selectedIds);
+    if (selectedIds.isEmpty()) {
+      restartRemainingBrokers(brokerIds);
+    } else {
+      waitForPreferredLeaders();
+    }
+  }
+
+  /** Restarts the brokers that run and are not in {@code restartedIds}, and names the others. */
+  private void restartRemainingBrokers(Set<Integer> restartedIds)
+      throws IOException, InterruptedException {
+    while (true) {
+      waitForPreferredLeaders();
+      ClusterState state = ClusterState.readBrokers(check.admin());
+      Set<Integer> remainingIds = new TreeSet<>(state.brokersById().keySet());
+      remainingIds.removeAll(restartedIds);
+      List<Integer> runningIds = remainingIds.stream().filter(state::isRunning).toList();
+      if (runningIds.isEmpty()) {
+        if (!remainingIds.isEmpty()) {
+          progress.reportStep(
+              "Brokers %s are fenced, and have not been restarted.".formatted(remainingIds));
+        }
+        return;
+      }
+      restartBrokers(runningIds, Set.of());
+      restartedIds.addAll(runningIds);
+    }
+  }
+
+  /**
+   * Restarts those of {@code brokerIds} that stay registered, rack by rack. A fenced broker may be
+   * frozen or stopped on purpose, so it is awaited unless it is in {@code selectedIds}.
+   */
+  private void restartBrokers(Collection<Integer> brokerIds, Set<Integer> selectedIds)
+      throws IOException, InterruptedException {
+    Set<Integer> pendingIds = new TreeSet<>(brokerIds);
+    ClusterState state = ClusterState.readState(check.admin());
+    while (true) {
+      pendingIds.retainAll(state.brokersById().keySet());
+      if (pendingIds.isEmpty()) {
+        return;
+      }
+      NavigableMap<String, List<Integer>> brokerIdsByRack =
+          state.brokersById().values().stream()
+              .filter(broker -> pendingIds.contains(broker.id()))
+              .filter(broker -> !broker.isFenced() || selectedIds.contains(broker.id()))
+              .collect(
+                  Collectors.groupingBy(
+                      broker -> String.valueOf(broker.rack()),
+                      TreeMap::new,
+                      Collectors.mapping(Node::id, Collectors.toList())));
+      if (brokerIdsByRack.isEmpty()) {
+        progress.waitForNextPoll(
+            "brokers %s were fenced before their restart: start or decommission them"
+                .formatted(pendingIds));
+        state = ClusterState.readState(check.admin());
+      } else {
+        Set<Integer> nextIds =
+            selectUnrelatedBrokers(state, brokerIdsByRack.firstEntry().getValue());
+        pendingIds.removeAll(nextIds);
+        restartOnceSafe(nextIds);
+        state = waitForBrokers(nextIds);
       }
     }
-    waitForPreferredLeaders();
   }
 
   /** Returns the first candidate, and others that share no partition with it or each other. */
