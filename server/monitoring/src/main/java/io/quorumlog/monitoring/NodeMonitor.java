@@ -9,9 +9,12 @@ import io.quorumlog.monitoring.http.RequestHandler;
 import io.quorumlog.runtime.Node;
 import io.quorumlog.runtime.system.SystemRuntime;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,14 +49,25 @@ public final class NodeMonitor {
         HttpEndpoints.startServer(settings.get(MonitoringSettings.HTTP_LISTENER), handlersByPath);
     LOG.info("Serving HTTP at {}", url);
     try {
-      Path file = Path.of(settings.get(NodeSettings.LOG_DIRS), URL_FILE_NAME);
+      writeUrlFile(Path.of(settings.get(NodeSettings.LOG_DIRS), URL_FILE_NAME), url);
+    } catch (IOException e) {
+      // A node with a full disk still serves reads.
+      LOG.warn("Cannot write {}: {}", URL_FILE_NAME, e.getMessage());
+    }
+  }
+
+  private static void writeUrlFile(Path file, String url) throws IOException {
+    try {
       Files.move(
           Files.writeString(file.resolveSibling(URL_FILE_NAME + ".tmp"), url),
           file,
           StandardCopyOption.ATOMIC_MOVE);
-    } catch (IOException e) {
-      // A node with a full disk still serves reads.
-      LOG.warn("Cannot write {}: {}", URL_FILE_NAME, e.getMessage());
+    } catch (IOException _) {
+      // Overwriting the previous process's URL needs no free block.
+      try (FileChannel channel =
+          FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        channel.truncate(channel.write(StandardCharsets.UTF_8.encode(url)));
+      }
     }
   }
 }

@@ -283,6 +283,22 @@ class OperationReportsTest {
     }
   }
 
+  @Test
+  void startsSecuredClusterWhoseBrokerCannotCreateUrlFile() throws Exception {
+    Map<String, String> settings = new TreeMap<>(SETTINGS);
+    settings.put(
+        "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer");
+    try (var cluster = TemporaryCluster.start(1, 3, settings)) {
+      cluster.killNode(3);
+      // The write of this file then fails, as it does on a full disk.
+      Files.createDirectory(cluster.getDirectory().getDataDirectory(3).resolve("http-url.tmp"));
+
+      cluster.getProcesses().startCluster(Duration.ofMinutes(1));
+
+      assertThat(cluster.getProcesses().isRunning(cluster.getNode(3))).isTrue();
+    }
+  }
+
   /** Takes effect at the broker's next start. */
   private static void configureFullDisk(TemporaryCluster cluster, int brokerId) throws IOException {
     Path configFile = cluster.getDirectory().getConfigFile(brokerId);

@@ -8,6 +8,7 @@ import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.monitoring.NodeMonitor;
 import io.quorumlog.node.NodeRole;
+import java.io.File;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -23,20 +24,30 @@ import org.apache.kafka.common.protocol.Errors;
 public final class NodeProbe {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+  /** With less, a broker's WAL may be unable to grow. */
+  private static final long MIN_USABLE_DISK_BYTES = 1 << 20;
+
   private NodeProbe() {}
 
   /**
    * A broker must list all local brokers, and a leader for every partition of the offsets topic. A
-   * controller must listen.
+   * controller must listen. So must a broker without free disk space, which may stay fenced:
+   * freeing that space needs a running cluster.
    */
   static boolean isServing(ClusterDirectory directory, NodeEntry node, ClusterManifest manifest) {
+    if (isBrokerWithoutSpace(directory, node)) {
+      return acceptsConnections(node);
+    }
     return isSecuredBroker(directory, node)
         ? reportsReadiness(directory, node)
         : probeNode(
             node,
             metadata ->
                 manifest.listNodes(NodeRole.BROKER).stream()
-                        .allMatch(broker -> metadata.brokers().find(broker.id()) != null)
+                        .allMatch(
+                            broker ->
+                                metadata.brokers().find(broker.id()) != null
+                                    || isBrokerWithoutSpace(directory, broker))
                     && metadata.topics().stream()
                         .allMatch(
                             topic ->
@@ -58,6 +69,22 @@ public final class NodeProbe {
     return (node.role() == NodeRole.CONTROLLER || isSecuredBroker(directory, node))
         ? reportsReadiness(directory, node)
         : isAnswering(node);
+  }
+
+  private static boolean isBrokerWithoutSpace(ClusterDirectory directory, NodeEntry node) {
+    File dataDirectory = directory.getDataDirectory(node.id()).toFile();
+    return node.role() == NodeRole.BROKER
+        && dataDirectory.getTotalSpace() > 0
+        && dataDirectory.getUsableSpace() < MIN_USABLE_DISK_BYTES;
+  }
+
+  private static boolean acceptsConnections(NodeEntry node) {
+    try (BrokerConnection connection = new BrokerConnection(node.getEndpoint(), TIMEOUT)) {
+      connection.connect();
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** The launcher has no client credentials, so it cannot read such a broker's metadata. */
