@@ -232,8 +232,8 @@ public final class KafkaServer {
   }
 
   /**
-   * Closes {@code connection} if its state grows beyond the pool. It grows only until the end of
-   * the TLS handshake, so established connections stay open.
+   * Closes {@code connection} if its state grows beyond the pool. Only TLS handshake messages make
+   * it grow.
    */
   private void chargeState(ClientConnection connection, long tlsStateBytes) {
     long stateBytes = CONNECTION_STATE_BYTES + tlsStateBytes;

@@ -3,13 +3,16 @@ package io.quorumlog.runtime.system;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import io.quorumlog.runtime.Connection;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateEncodingException;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -36,14 +39,57 @@ final class AcceptedTlsHandler extends SslHandler {
   /** The heap per encoded byte of a parsed certificate or handshake message. */
   private static final int PARSED_SIZE_FACTOR = 9;
 
+  /**
+   * The engine keeps at most one incomplete handshake message and one certificate chain, of 32 KiB
+   * each.
+   */
+  private static final int MAX_RETAINED_HANDSHAKE_BYTES = 64 << 10;
+
   private MemoryUsage reportedUsage = MemoryUsage.INITIAL;
   private long receivedBytes;
+  private boolean hasDecodedPlaintext;
+
+  /** The size of the records without application data since the first handshake. */
+  private long laterHandshakeBytes;
 
   /** The encoded size of the peer's certificates, or -1 until the handshake has ended. */
   private long certificateBytes = -1;
 
   AcceptedTlsHandler(SSLEngine engine, Channel channel, Executor handshakeExecutor) {
     super(engine, createCancellingExecutor(channel, handshakeExecutor));
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) throws Exception {
+    context
+        .pipeline()
+        .addAfter(
+            context.name(),
+            null,
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext nextContext, Object plaintext) {
+                hasDecodedPlaintext = true;
+                nextContext.fireChannelRead(plaintext);
+              }
+            });
+    super.handlerAdded(context);
+  }
+
+  /** Each call decodes at most one record. */
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
+      throws SSLException {
+    boolean isEstablished = handshakeFuture().isDone();
+    int readableBytes = input.readableBytes();
+    hasDecodedPlaintext = false;
+    super.decode(context, input, output);
+    if (isEstablished && !hasDecodedPlaintext && !engine().isInboundDone()) {
+      laterHandshakeBytes =
+          Math.min(
+              MAX_RETAINED_HANDSHAKE_BYTES,
+              laterHandshakeBytes + readableBytes - input.readableBytes());
+    }
   }
 
   @Override
@@ -94,7 +140,8 @@ final class AcceptedTlsHandler extends SslHandler {
     if (certificateBytes < 0) {
       certificateBytes = countCertificateBytes();
     }
-    return Connection.MIN_TLS_STATE_BYTES + PARSED_SIZE_FACTOR * certificateBytes;
+    return Connection.MIN_TLS_STATE_BYTES
+        + PARSED_SIZE_FACTOR * (certificateBytes + laterHandshakeBytes);
   }
 
   private long countCertificateBytes() {

@@ -19,10 +19,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.KeyStore;
+import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -34,6 +37,9 @@ import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import javax.crypto.EncryptedPrivateKeyInfo;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -50,6 +56,8 @@ final class TlsContext {
   /** A peer that does not read must not keep a closed connection's buffers. */
   private static final long CLOSE_TIMEOUT_MILLIS = 100;
 
+  private static final Pattern PEM_PRIVATE_KEY =
+      Pattern.compile("-----BEGIN (ENCRYPTED )?PRIVATE KEY-----([^-]+)-----END");
   private static final Pattern PEM_CERTIFICATE =
       Pattern.compile("-----BEGIN [A-Z0-9 ]*CERTIFICATE-----([^-]*)-----END");
 
@@ -232,6 +240,22 @@ final class TlsContext {
               location.isEmpty()
                   ? encodePem(settings.get(TlsSettings.KEYSTORE_CERTIFICATE_CHAIN))
                   : key);
+      List<X509Certificate> certificates =
+          readCertificates(
+              location,
+              TlsSettings.StoreType.PEM,
+              "",
+              settings.get(TlsSettings.KEYSTORE_CERTIFICATE_CHAIN));
+      String algorithm =
+          certificates.isEmpty() ? "" : certificates.getFirst().getPublicKey().getAlgorithm();
+      // Netty's parser tries only RSA, DSA and EC.
+      if (algorithm.startsWith("Ed") || algorithm.equals("RSASSA-PSS")) {
+        PrivateKey privateKey =
+            KeyFactory.getInstance(algorithm).generatePrivate(decodePrivateKey(key, keyPassword));
+        return isServer
+            ? SslContextBuilder.forServer(privateKey, certificates)
+            : SslContextBuilder.forClient().keyManager(privateKey, certificates);
+      }
       String password = keyPassword.isEmpty() ? null : keyPassword;
       return isServer
           ? SslContextBuilder.forServer(chain, new ByteArrayInputStream(key), password)
@@ -246,6 +270,22 @@ final class TlsContext {
     return isServer
         ? SslContextBuilder.forServer(keys)
         : SslContextBuilder.forClient().keyManager(keys);
+  }
+
+  private static PKCS8EncodedKeySpec decodePrivateKey(byte[] pem, String password)
+      throws IOException, GeneralSecurityException {
+    Matcher block = PEM_PRIVATE_KEY.matcher(new String(pem, StandardCharsets.US_ASCII));
+    if (!block.find()) {
+      throw new IllegalArgumentException("the key store holds no PKCS#8 private key");
+    }
+    byte[] encoded = Base64.getMimeDecoder().decode(block.group(2));
+    if (block.group(1) == null) {
+      return new PKCS8EncodedKeySpec(encoded);
+    }
+    var encrypted = new EncryptedPrivateKeyInfo(encoded);
+    return encrypted.getKeySpec(
+        SecretKeyFactory.getInstance(encrypted.getAlgName())
+            .generateSecret(new PBEKeySpec(password.toCharArray())));
   }
 
   private static SslContextBuilder configureBuilder(SslContextBuilder builder, Settings settings)

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,6 +113,26 @@ class TlsMemoryTest {
       established.close();
     }
     exchangeApiVersions(openTlsConnection());
+  }
+
+  @Test
+  void chargesHandshakeMessagesOfEstablishedConnections() throws Exception {
+    assertThatThrownBy(
+            () -> {
+              while (sockets.size() < 60) {
+                var socket = (SSLSocket) openTlsConnection();
+                exchangeApiVersions(socket);
+                for (int index = 0; index < 2000; index++) {
+                  // With TLS 1.3, this sends a KeyUpdate message.
+                  socket.startHandshake();
+                }
+                exchangeApiVersions(socket);
+              }
+            })
+        .isInstanceOf(IOException.class);
+
+    waitUntilLogged("max.connections is lowered to fit the heap");
+    exchangeApiVersions(sockets.getFirst());
   }
 
   private void sendIncompleteRecords(Endpoint endpoint, int sizeBytes) throws IOException {
