@@ -56,9 +56,15 @@ final class BodyDecoder {
 
   /** Throws a {@link RuntimeException} of any type if {@code input} is invalid or too large. */
   Body decodeBody(RequestHeader header, ByteBuf input) {
-    // A member lists all its partitions and cannot split that list, which has no results.
     long bytesPerField =
-        header.apiKey() == ApiKeys.CONSUMER_GROUP_HEARTBEAT ? FIELD_BYTES : fieldBytes;
+        switch (header.apiKey()) {
+          // A member lists all its partitions and cannot split that list, which has no results.
+          case CONSUMER_GROUP_HEARTBEAT -> FIELD_BYTES;
+          // Each result belongs to at least two fields, where a list of names or indexes has one.
+          case INCREMENTAL_ALTER_CONFIGS, LIST_OFFSETS, OFFSET_COMMIT ->
+              Math.max(FIELD_BYTES, fieldBytes / 2);
+          default -> fieldBytes;
+        };
     int fieldLimit = (int) Math.min(maxFieldCount, maxHeapBytes / bytesPerField);
     int bodyIndex = input.readerIndex();
     ByteBufReader reader = new ByteBufReader(input, fieldLimit);

@@ -12,6 +12,7 @@ import io.quorumlog.runtime.Timer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
@@ -229,6 +230,10 @@ final class ClientConnection implements ConnectionHandler {
   void chargeRequest(ClientRequest request, long sizeBytes) {
     request.heapBytes += sizeBytes;
     inFlightRequestBytes += sizeBytes;
+  }
+
+  AtomicLong getEncodingBytes() {
+    return memoryAccount.getEncodingBytes();
   }
 
   int getMaxResponseBytes() {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The broker-wide bound on what client connections hold: request bytes, requests in progress and
@@ -57,7 +58,7 @@ final class ClientMemory {
     /** Records what the connection holds now. This may close any connection. */
     void updateHeldBytes() {
       refreshHeldBytes();
-      if (totalBytes > getLimitBytes()) {
+      if (getUsedBytes() > getLimitBytes()) {
         closeLargestHolders();
       }
       if (isUnderPressure()) {
@@ -96,6 +97,10 @@ final class ClientMemory {
      */
     boolean permitsReading(boolean busy) {
       return (requestBytes == 0 || reserved) && !(busy && isUnderPressure());
+    }
+
+    AtomicLong getEncodingBytes() {
+      return encodingBytes;
     }
 
     int getMaxHeldBytes() {
@@ -142,6 +147,9 @@ final class ClientMemory {
   /** An upper bound, because the transport does not report when a peer has read a response. */
   private long totalBytes;
 
+  /** The responses that workers are encoding, which no connection holds yet. */
+  private final AtomicLong encodingBytes = new AtomicLong();
+
   private long reservedBytes;
   private long nextRequestSequence;
   private boolean sweepScheduled;
@@ -168,6 +176,11 @@ final class ClientMemory {
     return runtime
         .getMemoryBudget()
         .limitBytes(MemoryBudget.Pool.CLIENT_CONNECTIONS, configuredBytes);
+  }
+
+  /** Connections keep half of the limit, so that one large response does not close them all. */
+  private long getUsedBytes() {
+    return totalBytes + Math.min(encodingBytes.get(), getLimitBytes() / 2);
   }
 
   private boolean isUnderPressure() {
@@ -198,7 +211,7 @@ final class ClientMemory {
                     account -> -account.heldBytes * (1 + account.holdingSweepCount)))
             .toList();
     for (int index = 0;
-        index < holders.size() && totalBytes > getLimitBytes() - getLimitBytes() / 4;
+        index < holders.size() && getUsedBytes() > getLimitBytes() - getLimitBytes() / 4;
         index++) {
       Account account = holders.get(index);
       account.connection.abortConnection(
@@ -220,6 +233,9 @@ final class ClientMemory {
     sweepScheduled = false;
     runtime.countEvent("protocol.memory_pressure");
     accounts.forEach(Account::refreshHeldBytes);
+    if (getUsedBytes() > getLimitBytes()) {
+      closeLargestHolders();
+    }
     for (Account account : List.copyOf(accounts)) {
       account.holdingSweepCount += account.heldBytes > 0 ? 1 : 0;
       if (account.reserved

@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.quorumlog.common.InvariantViolationException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -174,6 +175,11 @@ final class ClientRequest implements RequestContext {
   @Override
   public int getMaxResponseBytes() {
     return connection.getMaxResponseBytes();
+  }
+
+  @Override
+  public AtomicLong getEncodingBytes() {
+    return connection.getEncodingBytes();
   }
 
   @Override

@@ -38,10 +38,10 @@ final class KeyCollisionGuard {
   private static final long PROBES_PER_ELEMENT = 15_000;
 
   /**
-   * Numbered names have distinct but adjacent hash codes. Up to 1,000 of them can need 62 million
-   * probes, in a table whose size is near a multiple of 961.
+   * Numbered names have distinct but adjacent hash codes. In base 36, 1,000 of them form one
+   * cluster, and need half as many probes as equal keys do.
    */
-  private static final long PROBES_PER_DISTINCT_HASH_CODE = 70_000;
+  private static final long PROBES_PER_DISTINCT_HASH_CODE = 300_000;
 
   /**
    * A field, with the fields of its structure or the element of its array as children.

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
@@ -20,8 +21,10 @@ import org.jspecify.annotations.Nullable;
  * Encodes a {@link ListResponse} one entry at a time, and stops at {@code maxBytes}.
  *
  * @param errorCounter gets each error code that is encoded
+ * @param memoryCharger gets the size of each encoded entry, and of the envelope
  */
-record ListResponseEncoder(short version, int maxBytes, Consumer<Errors> errorCounter) {
+record ListResponseEncoder(
+    short version, int maxBytes, Consumer<Errors> errorCounter, IntConsumer memoryCharger) {
   /** Below half of a heap region, so that a part needs no contiguous free regions. */
   private static final int PART_BYTES = 64 << 10;
 
@@ -33,6 +36,7 @@ record ListResponseEncoder(short version, int maxBytes, Consumer<Errors> errorCo
     if (emptyBody == null) {
       return null;
     }
+    memoryCharger.accept(emptyBody.length);
     List<byte[]> parts = new ArrayList<>();
     ByteBuf part = Unpooled.buffer();
     int remainingBytes = maxBytes - emptyBody.length - Integer.BYTES;
@@ -49,6 +53,7 @@ record ListResponseEncoder(short version, int maxBytes, Consumer<Errors> errorCo
         return null;
       }
       remainingBytes -= encoded.length;
+      memoryCharger.accept(encoded.length);
       if (part.readableBytes() + encoded.length <= PART_BYTES) {
         part.writeBytes(encoded);
       } else {

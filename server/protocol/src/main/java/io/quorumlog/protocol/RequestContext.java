@@ -2,6 +2,7 @@ package io.quorumlog.protocol;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -159,6 +160,14 @@ public interface RequestContext {
   /** Returns the size of the largest response that the broker's memory can hold. */
   default int getMaxResponseBytes() {
     return Integer.MAX_VALUE;
+  }
+
+  /**
+   * Returns the size of all responses that the broker's workers are encoding. It counts as client
+   * memory.
+   */
+  default AtomicLong getEncodingBytes() {
+    return new AtomicLong();
   }
 
   /**

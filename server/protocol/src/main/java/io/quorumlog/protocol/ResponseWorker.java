@@ -6,6 +6,7 @@ import io.quorumlog.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,6 +25,9 @@ public final class ResponseWorker {
 
   /** This many entries take about a millisecond to build and encode. */
   private static final int MAX_INLINE_ENTRY_COUNT = 3000;
+
+  /** A response below this fraction of the limit never fails because of concurrent ones. */
+  private static final int SMALL_RESPONSE_DIVISOR = 16;
 
   private final Worker worker;
 
@@ -85,17 +89,39 @@ public final class ResponseWorker {
   public void sendList(RequestContext context, Worker.Task<ListResponse<?>> responseBuilder) {
     // The connection is also charged for the chunk that its socket is sending.
     int maxBytes = context.getMaxResponseBytes() / 64 * 63;
-    var encoder = new ListResponseEncoder(context.getApiVersion(), maxBytes, context::countError);
+    AtomicLong totalEncodingBytes = context.getEncodingBytes();
+    AtomicLong chargedBytes = new AtomicLong();
+    var encoder =
+        new ListResponseEncoder(
+            context.getApiVersion(),
+            maxBytes,
+            context::countError,
+            sizeBytes -> {
+              long ownBytes = chargedBytes.addAndGet(sizeBytes);
+              if (totalEncodingBytes.addAndGet(sizeBytes) > maxBytes
+                  && ownBytes > maxBytes / SMALL_RESPONSE_DIVISOR) {
+                throw new WorkLimitException(
+                    "concurrent responses exceed the %d bytes that connections.max.memory.bytes and the heap allow"
+                        .formatted(maxBytes));
+              }
+            });
+    Runnable chargeReleaser = () -> totalEncodingBytes.addAndGet(-chargedBytes.getAndSet(0));
     submitTask(
         context,
-        () -> encodeWithinLimit(responseBuilder.run(), encoder),
+        () -> encodeWithinLimit(responseBuilder.run(), encoder, chargeReleaser),
         parts ->
             context.sendSharedResponse(parts, parts.stream().mapToLong(part -> part.length).sum()));
   }
 
   private static List<byte[]> encodeWithinLimit(
-      ListResponse<?> response, ListResponseEncoder encoder) throws IOException {
-    List<byte[]> parts = encoder.encodeResponse(response);
+      ListResponse<?> response, ListResponseEncoder encoder, Runnable chargeReleaser)
+      throws IOException {
+    List<byte[]> parts;
+    try {
+      parts = encoder.encodeResponse(response);
+    } finally {
+      chargeReleaser.run();
+    }
     if (parts != null) {
       return parts;
     }
@@ -107,7 +133,9 @@ public final class ResponseWorker {
       throw new IOException(reason);
     }
     return encodeWithinLimit(
-        fallbackBuilder.apply(new ApiError(Errors.POLICY_VIOLATION, reason)), encoder);
+        fallbackBuilder.apply(new ApiError(Errors.POLICY_VIOLATION, reason)),
+        encoder,
+        chargeReleaser);
   }
 
   /** Calls {@code onSuccess} on the loop, unless it closes the connection of {@code context}. */

@@ -23,9 +23,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -396,6 +398,31 @@ class KafkaServerTest {
     otherClient.sendHeartbeats(1);
     assertThat(client.closed).isTrue();
     assertThat(otherClient.closed).isFalse();
+  }
+
+  @Test
+  void chargesResponseWhileItIsEncoded() {
+    new Client().sendHeartbeats(1);
+    RequestContext context = contexts.getFirst();
+    List<Long> chargedSizes = new ArrayList<>();
+    new ResponseWorker(loop, "test")
+        .sendList(
+            context,
+            () ->
+                new ListResponse<>(
+                    Stream.generate(
+                            () -> {
+                              chargedSizes.add(context.getEncodingBytes().get());
+                              return new ListGroupsResponseData.ListedGroup()
+                                  .setGroupId("g".repeat(1000));
+                            })
+                        .limit(100),
+                    groups -> new ListGroupsResponseData().setGroups(groups)));
+
+    simulator.waitUntil("the response is encoded", () -> chargedSizes.size() == 100);
+
+    assertThat(chargedSizes.getLast()).isGreaterThan(99_000);
+    assertThat(context.getEncodingBytes()).hasValue(0);
   }
 
   @Test

@@ -40,6 +40,15 @@ class KeyCollisionGuardTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {500, 1_000, 1_296, 2_000, 5_000})
+  void admitsTopicsNumberedInBase36(int topicCount) {
+    for (String prefix : new String[] {"", "t", "topic-", "orders.region-"}) {
+      assertThatCode(() -> checkProduce(topicCount, index -> prefix + Integer.toString(index, 36)))
+          .doesNotThrowAnyException();
+    }
+  }
+
   @Test
   void admitsManyConsecutivePartitionIndexes() {
     var topic =

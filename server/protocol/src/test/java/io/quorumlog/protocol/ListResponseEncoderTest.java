@@ -24,7 +24,7 @@ class ListResponseEncoderTest {
       ByteBufWriter.writeMessage(expected, createResponse(entryCount).buildMessage(), version);
 
       List<byte[]> parts =
-          new ListResponseEncoder(version, Integer.MAX_VALUE, _ -> {})
+          new ListResponseEncoder(version, Integer.MAX_VALUE, _ -> {}, _ -> {})
               .encodeResponse(createResponse(entryCount));
 
       assertThat(Unpooled.copiedBuffer(parts.toArray(byte[][]::new))).isEqualTo(expected);
@@ -33,7 +33,7 @@ class ListResponseEncoderTest {
 
   @Test
   void createsNoEntriesBeyondLimit() {
-    var encoder = new ListResponseEncoder((short) 4, 1000, _ -> {});
+    var encoder = new ListResponseEncoder((short) 4, 1000, _ -> {}, _ -> {});
 
     assertThat(encoder.encodeResponse(createResponse(100_000))).isNull();
     assertThat(createdEntryCount).isLessThan(100);
