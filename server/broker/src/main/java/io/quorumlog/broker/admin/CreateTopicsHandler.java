@@ -56,7 +56,7 @@ final class CreateTopicsHandler {
             creations ->
                 new CreateTopics(
                     creations, request.validateOnly(), context.getSession().getPrincipal()));
-    controller.forwardItems(
+    controller.resolveAndForwardItems(
         context,
         translation,
         request.timeoutMs(),

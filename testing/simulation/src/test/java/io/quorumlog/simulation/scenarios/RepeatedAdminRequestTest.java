@@ -86,6 +86,28 @@ class RepeatedAdminRequestTest {
     assertThat(scenario.cluster.getImage().getTopic("orders")).isNotNull();
   }
 
+  @Test
+  void dropsAbandonedCreation() {
+    scenario.cluster.stopCheckingHistory();
+    var pausedRequests = new AdminRequests(scenario.client, 5);
+    scenario.<String>callClient(callback -> pausedRequests.deleteTopic("absent", callback));
+    scenario.getMachine(5).pause();
+    var topic =
+        new CreatableTopic()
+            .setName("abandoned")
+            .setNumPartitions(1)
+            .setReplicationFactor((short) 3);
+    Outcome<String> abandoned =
+        scenario.callClient(callback -> pausedRequests.createTopic(topic, callback));
+    assertThat(abandoned.isSuccess()).isFalse();
+    scenario.runForMillis(5000);
+
+    scenario.getMachine(5).resume();
+    scenario.runForMillis(5000);
+
+    assertThat(scenario.cluster.getImage().getTopic("abandoned")).isNull();
+  }
+
   private void injectFault(ControllerFault fault) {
     switch (fault) {
       case NONE -> {}
