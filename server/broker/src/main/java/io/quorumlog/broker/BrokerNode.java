@@ -22,6 +22,7 @@ import io.quorumlog.coordinator.CoordinatorSettings;
 import io.quorumlog.coordinator.GroupCoordinator;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.ClusterImages;
+import io.quorumlog.metadata.MetadataFootprint;
 import io.quorumlog.metadata.MetadataLoader;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.protocol.ApiBinding;
@@ -168,6 +169,7 @@ public final class BrokerNode implements Node {
                 new AuthorizationBarrier(session, settings.get(AdminSettings.REQUEST_TIMEOUT))));
     metadata.addListener(
         delta -> {
+          runtime.setMetadataBytes(MetadataFootprint.estimateImage(delta.image()));
           BrokerConfigs configs = delta.image().getBrokerConfigs();
           if (!configs.equals(delta.previousImage().getBrokerConfigs())) {
             server.setConnectionLimits(configs.applyOverrides(brokerId, settings));

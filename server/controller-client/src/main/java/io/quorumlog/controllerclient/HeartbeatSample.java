@@ -9,7 +9,8 @@ import java.util.UUID;
  * The state of a broker's main loop at {@code sampleNanos}. {@link Heartbeat} describes the
  * components that it copies.
  *
- * @param syncStallNanos for how long the unfinished WAL sync has been running, or 0
+ * @param syncStallNanos for how long the unfinished WAL sync, or a write that blocks new metadata,
+ *     has been running, or 0
  * @param delays those of the latest heartbeat interval
  * @param voterIds the committed voters that the broker knows
  */
@@ -26,7 +27,8 @@ record HeartbeatSample(
     boolean isDiskNearlyFull,
     Delays delays,
     List<PeerObservation> peers,
-    List<Integer> voterIds) {
+    List<Integer> voterIds,
+    long maxHeapBytes) {
   /**
    * What the main loop has measured in one heartbeat interval.
    *

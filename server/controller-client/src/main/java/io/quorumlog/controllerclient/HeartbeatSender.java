@@ -211,7 +211,8 @@ final class HeartbeatSender {
             stalls.getWorkDelayNanos(nowNanos),
             latency.getLatencyNanos(),
             latency.getWriteLatencyNanos()),
-        latestSample.peers());
+        latestSample.peers(),
+        latestSample.maxHeapBytes());
   }
 
   private void handleStatus(HeartbeatLink link, @Nullable ControllerStatus status) {

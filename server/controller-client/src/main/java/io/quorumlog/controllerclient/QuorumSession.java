@@ -316,11 +316,12 @@ public final class QuorumSession implements ControllerSession {
         localReplicas.getSyncedWalPosition(),
         reportedState == BrokerRegistration.State.FENCED && !stopping,
         reportedState == null ? 0 : nowNanos - registrationNanos,
-        localReplicas.getSyncStallNanos(),
+        Math.max(localReplicas.getSyncStallNanos(), observer.getStallNanos()),
         localReplicas.isDiskNearlyFull(),
         delays,
         localReplicas.listPeerObservations(),
-        observer.getVoterIds());
+        observer.getVoterIds(),
+        runtime.getMaxHeapBytes());
   }
 
   private void applyView(QuorumView view) {

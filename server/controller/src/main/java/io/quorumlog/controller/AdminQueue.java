@@ -8,6 +8,7 @@ import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,7 @@ import java.util.function.Consumer;
 final class AdminQueue {
   private static final int MAX_PENDING_BATCH_COUNT = 32;
   private static final long MAX_PENDING_BYTES = 1024 * 1024;
-  private static final long MAX_QUEUED_BYTES = 64L * 1024 * 1024;
+  private static final int MAX_QUEUED_BYTES = 64 * 1024 * 1024;
 
   private record QueuedRequest(Administer administer, Consumer<ControllerResponse> responder) {}
 
@@ -32,6 +33,7 @@ final class AdminQueue {
   private final DeletedTopicNames deletedNames;
   private final ReplicaAnswers answers;
   private final int capacity;
+  private final int maxQueuedBytes;
   private final ArrayDeque<QueuedRequest> requests = new ArrayDeque<>();
   private long queuedBytes;
   private boolean drainScheduled;
@@ -42,7 +44,9 @@ final class AdminQueue {
       AdminOperations operations,
       DeletedTopicNames deletedNames,
       ReplicaAnswers answers,
-      int capacity) {
+      int capacity,
+      MemoryBudget budget) {
+    this.maxQueuedBytes = budget.limitBytes(MemoryBudget.Pool.CLIENT_CONNECTIONS, MAX_QUEUED_BYTES);
     this.answers = answers;
     this.loop = loop;
     this.pipeline = pipeline;
@@ -53,7 +57,7 @@ final class AdminQueue {
 
   /** Returns false if the queue is full. */
   boolean offerRequest(Administer administer, Consumer<ControllerResponse> responder) {
-    if (requests.size() >= capacity || queuedBytes >= MAX_QUEUED_BYTES) {
+    if (requests.size() >= capacity || queuedBytes >= maxQueuedBytes) {
       return false;
     }
     requests.add(new QueuedRequest(administer, responder));

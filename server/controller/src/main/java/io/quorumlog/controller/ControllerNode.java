@@ -14,6 +14,7 @@ import io.quorumlog.controller.leadership.PartitionTracker;
 import io.quorumlog.controller.liveness.BrokerContact;
 import io.quorumlog.controller.liveness.FencingDecision;
 import io.quorumlog.controller.liveness.LivenessMonitor;
+import io.quorumlog.controller.liveness.NodeHeaps;
 import io.quorumlog.controller.load.LoadReports;
 import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
@@ -82,7 +83,8 @@ public final class ControllerNode implements Node {
     NodeIdentity identity =
         NodeIdentity.loadOrCreate(
             runtime.getDisk(), NodeIdentity.Role.CONTROLLER, nodeId, loop.getRandom());
-    AdminOperations adminOperations = new TopicAdministration(settings, loop.getRandom());
+    var heaps = new NodeHeaps(nodeId, runtime.getMaxHeapBytes());
+    AdminOperations adminOperations = new TopicAdministration(settings, loop.getRandom(), heaps);
     this.loadReports = new LoadReports(runtime.createEventLoop("balancer"), settings);
     this.balancer =
         new BalancerService(loadReports, settings, TopicSettings.parsePlacement(settings));
@@ -95,6 +97,7 @@ public final class ControllerNode implements Node {
             nodeId,
             config.livenessTimeouts(),
             loader.getImage(),
+            heaps,
             new LivenessEvents());
     Voter voter =
         RaftVoter.start(
@@ -104,7 +107,11 @@ public final class ControllerNode implements Node {
             loop,
             new CommitNotifier(loader, () -> leadership),
             new LeaderEvents());
-    voter.watchVoters(liveness::setVoters);
+    voter.watchVoters(
+        voters -> {
+          liveness.setVoters(voters);
+          heaps.setVoterIds(voters.keySet());
+        });
     this.context =
         new ControllerContext(
             runtime,

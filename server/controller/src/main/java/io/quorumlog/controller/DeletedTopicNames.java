@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -141,7 +140,7 @@ final class DeletedTopicNames {
     for (BrokerRegistration broker : committed.getImage().getBrokers()) {
       BrokerContact contact = contacts.get(broker.brokerId());
       long appliedOffset = contact == null ? 0 : contact.heartbeat().appliedOffset();
-      if (appliedOffset < minAppliedOffset && mayAcknowledgeWrites(broker)) {
+      if (appliedOffset < minAppliedOffset && broker.state() != BrokerRegistration.State.FENCED) {
         minAppliedOffset = appliedOffset;
         laggingBrokerId = broker.brokerId();
       }
@@ -155,16 +154,5 @@ final class DeletedTopicNames {
     checksWithoutReleaseCount = hasReleased ? 0 : checksWithoutReleaseCount + 1;
     checkScheduled = false;
     scheduleCheck();
-  }
-
-  /** A full broker may stop applying metadata for long, but it refuses producers meanwhile. */
-  private boolean mayAcknowledgeWrites(BrokerRegistration broker) {
-    ClusterImage image = committed.getImage();
-    TopicImage offsetsTopic = image.getTopic(TopicImage.OFFSETS_TOPIC_NAME);
-    return broker.state() != BrokerRegistration.State.FENCED
-        && (!image.getFullBrokerIds().contains(broker.brokerId())
-            || (offsetsTopic != null
-                && IntStream.range(0, offsetsTopic.getPartitionCount())
-                    .anyMatch(index -> offsetsTopic.getLeaderId(index) == broker.brokerId())));
   }
 }

@@ -70,7 +70,8 @@ final class Leadership {
             context.adminOperations(),
             context.deletedNames(),
             recovery,
-            context.config().adminQueueSize());
+            context.config().adminQueueSize(),
+            context.runtime().getMemoryBudget());
     pipeline.appendRecords(
         FeatureUpgrades.planInitialLevel(pipeline.getImage(), context.config().supportedLevels()));
     // No broker may become active, and refuse that user, before it exists.

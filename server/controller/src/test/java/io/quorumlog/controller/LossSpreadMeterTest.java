@@ -56,7 +56,16 @@ class LossSpreadMeterTest {
             0);
     var heartbeat =
         new LivenessMessage.Heartbeat(
-            0, new UUID(0, 0), appliedOffset, 0, false, false, false, timing, List.of());
+            0,
+            new UUID(0, 0),
+            appliedOffset,
+            0,
+            false,
+            false,
+            false,
+            timing,
+            List.of(),
+            /* maxHeapBytes= */ Long.MAX_VALUE);
     return new BrokerContact(heartbeat, silenceNanos, 0, true, 0);
   }
 }

@@ -88,18 +88,19 @@ public final class MetadataSnapshots {
 
   private record TopicHeader(UUID topicId, String name, Map<String, String> configOverrides) {}
 
-  private static final int TYPICAL_PARTITION_BYTES = 18;
+  /** Decoded ACLs share their strings only once applied, so this many are applied at a time. */
+  private static final int SECURITY_BATCH_SIZE = 5000;
 
   private static final WireCodec<Header> HEADER_CODEC = WireCodec.forType(Header.class);
   private static final WireCodec<TopicHeader> TOPIC_CODEC = WireCodec.forType(TopicHeader.class);
 
-  private static final WireCodec<SecurityImage.Stored> SECURITY_CODEC =
-      WireCodec.forType(SecurityImage.Stored.class);
-
   private MetadataSnapshots() {}
 
   public static byte[] encode(ClusterImage image) {
-    var output = new PayloadWriter(TYPICAL_PARTITION_BYTES * image.getPartitionCount());
+    return PayloadWriter.encodeWithoutCopy(output -> writeImage(image, output));
+  }
+
+  private static void writeImage(ClusterImage image, PayloadWriter output) {
     output.writeValue(HEADER_CODEC, createHeader(image));
     for (TopicImage topic : image.getTopics()) {
       output.writeValue(
@@ -111,8 +112,7 @@ public final class MetadataSnapshots {
         writePartition(topic.getPartition(index), output);
       }
     }
-    output.writeValue(SECURITY_CODEC, image.getSecurity().convertToStored());
-    return output.copyBytes();
+    writeSecurity(image.getSecurity(), output);
   }
 
   /** Returns whether two images agree in everything that a snapshot stores. */
@@ -159,7 +159,27 @@ public final class MetadataSnapshots {
   }
 
   private static byte[] encodeSecurity(ClusterImage image) {
-    return SECURITY_CODEC.encodeToBytes(image.getSecurity().convertToStored());
+    return PayloadWriter.encodeWithoutCopy(output -> writeSecurity(image.getSecurity(), output));
+  }
+
+  private static void writeSecurity(SecurityImage security, PayloadWriter output) {
+    List<SecurityChange> changes = security.listChanges();
+    output.writeBoolean(security.hasHadCredentials());
+    output.writeLong(changes.size());
+    changes.forEach(change -> output.writeValue(SecurityChange.CODEC, change));
+  }
+
+  private static SecurityImage readSecurity(PayloadReader input) {
+    SecurityImage security = SecurityImage.EMPTY.applyChanges(List.of(), input.readBoolean());
+    List<SecurityChange> changes = new ArrayList<>();
+    for (int remainingCount = input.readLength(); remainingCount > 0; remainingCount--) {
+      changes.add(input.readValue(SecurityChange.CODEC));
+      if (changes.size() == SECURITY_BATCH_SIZE || remainingCount == 1) {
+        security = security.applyChanges(changes);
+        changes.clear();
+      }
+    }
+    return security;
   }
 
   private static Header createHeader(ClusterImage image) {
@@ -208,7 +228,7 @@ public final class MetadataSnapshots {
           TopicTable.NO_SLOT,
           0);
     }
-    SecurityImage security = SecurityImage.convertFromStored(input.readValue(SECURITY_CODEC));
+    SecurityImage security = readSecurity(input);
     if (input.getRemainingByteCount() > 0) {
       throw new MalformedMessageException(
           "%d trailing bytes in the snapshot at endOffset=%d"

@@ -2,23 +2,40 @@ package io.quorumlog.metadata;
 
 import io.quorumlog.common.wire.WireCodec;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /** Writes what {@link PayloadReader} reads, into an array that grows. */
 final class PayloadWriter {
   private static final int MAX_VARINT_BYTES = 10;
+  private static final int COUNTER_BUFFER_BYTES = 4096;
 
   private byte[] bytes;
   private int position;
+
+  /** Whether a full array is reused, so that only the size of the output is kept. */
+  private boolean discardsBytes;
+
+  private int discardedByteCount;
 
   PayloadWriter(int expectedSizeBytes) {
     bytes = new byte[expectedSizeBytes];
   }
 
+  /** Runs {@code encoder} twice, so that its output is the only large array. */
+  static byte[] encodeWithoutCopy(Consumer<PayloadWriter> encoder) {
+    var counter = new PayloadWriter(COUNTER_BUFFER_BYTES);
+    counter.discardsBytes = true;
+    encoder.accept(counter);
+    var output = new PayloadWriter(Math.addExact(counter.discardedByteCount, counter.position));
+    encoder.accept(output);
+    return output.bytes;
+  }
+
   void writeLong(long value) {
-    if (bytes.length - position < MAX_VARINT_BYTES) {
-      ensureRemaining(MAX_VARINT_BYTES);
-    }
     long remaining = (value << 1) ^ (value >> 63);
+    if (bytes.length - position < MAX_VARINT_BYTES) {
+      ensureRemaining(Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(remaining | 1), 7));
+    }
     for (; (remaining & ~0x7fL) != 0; remaining >>>= 7) {
       bytes[position++] = (byte) (remaining | 0x80);
     }
@@ -56,6 +73,10 @@ final class PayloadWriter {
   }
 
   private void ensureRemaining(int byteCount) {
+    if (discardsBytes) {
+      discardedByteCount = Math.addExact(discardedByteCount, position);
+      position = 0;
+    }
     if (bytes.length - position < byteCount) {
       bytes = Arrays.copyOf(bytes, position + Math.max(byteCount, position / 2));
     }

@@ -29,11 +29,13 @@ public final class PrincipalAcls {
   private final String principal;
   private final List<Acl> acls;
   private final long nameCharacterCount;
+  private final long footprintBytes;
   private final List<NameGroup> groups = new ArrayList<>();
 
   PrincipalAcls(String principal, java.util.SortedSet<Acl> sortedAcls) {
     this.principal = principal;
-    acls = List.copyOf(sortedAcls);
+    acls = sortedAcls.stream().map(acl -> deduplicateStrings(acl, principal)).toList();
+    footprintBytes = MetadataFootprint.estimateAcls(principal, acls);
     nameCharacterCount =
         acls.stream()
             .mapToLong(acl -> acl.principal().length() + acl.resourceName().length())
@@ -53,6 +55,22 @@ public final class PrincipalAcls {
               endIndex,
               findLongestPrefix(first.resourceTypeCode(), first.resourceName())));
     }
+  }
+
+  /** Each decoded ACL has its own copies of the principal and of the wildcard host. */
+  private static Acl deduplicateStrings(Acl acl, String principal) {
+    return new Acl(
+        principal,
+        acl.host().equals(Acl.WILDCARD) ? Acl.WILDCARD : acl.host(),
+        acl.resourceTypeCode(),
+        acl.resourceName(),
+        acl.isPrefixed(),
+        acl.operationCode(),
+        acl.isAllow());
+  }
+
+  long getFootprintBytes() {
+    return footprintBytes;
   }
 
   public String getPrincipal() {

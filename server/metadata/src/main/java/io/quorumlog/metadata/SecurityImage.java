@@ -29,15 +29,14 @@ public final class SecurityImage {
           new HashTrie<>(PrincipalAcls::getPrincipal),
           new HashTrie<>(ClientQuota::key),
           0,
+          0,
           false);
-
-  /** The image as a snapshot stores it. */
-  record Stored(boolean hasHadCredentials, List<SecurityChange> changes) {}
 
   private final HashTrie<String, ScramCredential> credentials;
   private final HashTrie<String, PrincipalAcls> acls;
   private final HashTrie<ClientQuota.Key, ClientQuota> quotas;
   private final int aclCount;
+  private final long footprintBytes;
   private final boolean hasHadCredentials;
 
   private SecurityImage(
@@ -45,11 +44,13 @@ public final class SecurityImage {
       HashTrie<String, PrincipalAcls> acls,
       HashTrie<ClientQuota.Key, ClientQuota> quotas,
       int aclCount,
+      long footprintBytes,
       boolean hasHadCredentials) {
     this.credentials = credentials;
     this.acls = acls;
     this.quotas = quotas;
     this.aclCount = aclCount;
+    this.footprintBytes = footprintBytes;
     this.hasHadCredentials = hasHadCredentials;
   }
 
@@ -89,6 +90,11 @@ public final class SecurityImage {
     return credentials.size() + aclCount + quotas.size();
   }
 
+  /** Returns this image's part of the {@link MetadataFootprint}. */
+  long getFootprintBytes() {
+    return footprintBytes;
+  }
+
   /** Returns the total length of each entry's user name, client id and resource name. */
   public long countNameCharacters() {
     return credentials.stream().mapToLong(credential -> credential.userName().length()).sum()
@@ -103,41 +109,58 @@ public final class SecurityImage {
     return applyChanges(changes, hasHadCredentials);
   }
 
-  private SecurityImage applyChanges(List<SecurityChange> changes, boolean hadCredentials) {
+  SecurityImage applyChanges(List<SecurityChange> changes, boolean hadCredentials) {
     HashTrie<String, ScramCredential> newCredentials = credentials;
     HashTrie<ClientQuota.Key, ClientQuota> newQuotas = quotas;
     Map<String, SortedSet<Acl>> editedAcls = new TreeMap<>();
+    long newFootprintBytes = footprintBytes;
     for (SecurityChange change : changes) {
       switch (change) {
-        case SetCredential(ScramCredential credential) ->
-            newCredentials = newCredentials.withValue(credential);
-        case RemoveCredential(String userName, ScramMechanism mechanism) ->
-            newCredentials = newCredentials.withoutKey(getCredentialKey(userName, mechanism));
+        case SetCredential(ScramCredential credential) -> {
+          newFootprintBytes +=
+              MetadataFootprint.estimateCredential(credential)
+                  - MetadataFootprint.estimateCredential(
+                      newCredentials.get(
+                          getCredentialKey(credential.userName(), credential.mechanism())));
+          newCredentials = newCredentials.withValue(credential);
+        }
+        case RemoveCredential(String userName, ScramMechanism mechanism) -> {
+          String key = getCredentialKey(userName, mechanism);
+          newFootprintBytes -= MetadataFootprint.estimateCredential(newCredentials.get(key));
+          newCredentials = newCredentials.withoutKey(key);
+        }
         case AddAcl(Acl acl) -> editAcls(editedAcls, acl.principal()).add(acl);
         case RemoveAcl(Acl acl) -> editAcls(editedAcls, acl.principal()).remove(acl);
-        case SetQuota(ClientQuota quota) -> newQuotas = newQuotas.withValue(quota);
-        case RemoveQuota(ClientQuota.Key key) -> newQuotas = newQuotas.withoutKey(key);
+        case SetQuota(ClientQuota quota) -> {
+          newFootprintBytes +=
+              MetadataFootprint.estimateQuota(quota)
+                  - MetadataFootprint.estimateQuota(newQuotas.get(quota.key()));
+          newQuotas = newQuotas.withValue(quota);
+        }
+        case RemoveQuota(ClientQuota.Key key) -> {
+          newFootprintBytes -= MetadataFootprint.estimateQuota(newQuotas.get(key));
+          newQuotas = newQuotas.withoutKey(key);
+        }
       }
     }
     HashTrie<String, PrincipalAcls> newAcls = acls;
     int newAclCount = aclCount;
     for (Map.Entry<String, SortedSet<Acl>> entry : editedAcls.entrySet()) {
+      var edited = new PrincipalAcls(entry.getKey(), entry.getValue());
+      newFootprintBytes += edited.getFootprintBytes() - getAcls(entry.getKey()).getFootprintBytes();
       newAclCount += entry.getValue().size() - getAcls(entry.getKey()).getAcls().size();
       newAcls =
           entry.getValue().isEmpty()
               ? newAcls.withoutKey(entry.getKey())
-              : newAcls.withValue(new PrincipalAcls(entry.getKey(), entry.getValue()));
+              : newAcls.withValue(edited);
     }
     return new SecurityImage(
         newCredentials,
         newAcls,
         newQuotas,
         newAclCount,
+        newFootprintBytes,
         hadCredentials || !newCredentials.isEmpty());
-  }
-
-  Stored convertToStored() {
-    return new Stored(hasHadCredentials, listChanges());
   }
 
   /** Returns the changes that add every credential, ACL and quota to an empty image. */
@@ -147,10 +170,6 @@ public final class SecurityImage {
     listAcls().forEach(acl -> changes.add(new AddAcl(acl)));
     quotas.forEach(quota -> changes.add(new SetQuota(quota)));
     return changes;
-  }
-
-  static SecurityImage convertFromStored(Stored stored) {
-    return EMPTY.applyChanges(stored.changes, stored.hasHadCredentials);
   }
 
   private SortedSet<Acl> editAcls(Map<String, SortedSet<Acl>> editedAcls, String principal) {

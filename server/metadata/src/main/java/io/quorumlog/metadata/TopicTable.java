@@ -21,7 +21,8 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
           new HashTrie<>(TopicSlot::topicId),
           new HashTrie<>(TopicSlot::name),
           new ColumnarTopic[0][],
-          null);
+          null,
+          0);
 
   private static final int SLOTS_PER_PAGE = 64;
 
@@ -36,16 +37,24 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
   private final HashTrie<String, TopicSlot> slotsByName;
   private final @Nullable ColumnarTopic[][] pages;
   private final @Nullable FreeSlot freeSlots;
+  private final long footprintBytes;
 
   private TopicTable(
       HashTrie<UUID, TopicSlot> slotsById,
       HashTrie<String, TopicSlot> slotsByName,
       @Nullable ColumnarTopic[][] pages,
-      @Nullable FreeSlot freeSlots) {
+      @Nullable FreeSlot freeSlots,
+      long footprintBytes) {
     this.slotsById = slotsById;
     this.slotsByName = slotsByName;
     this.pages = pages;
     this.freeSlots = freeSlots;
+    this.footprintBytes = footprintBytes;
+  }
+
+  /** Returns the topics' part of the {@link MetadataFootprint}. */
+  long getFootprintBytes() {
+    return footprintBytes;
   }
 
   @Nullable ColumnarTopic getTopic(UUID topicId) {
@@ -87,6 +96,7 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
     private HashTrie<String, TopicSlot> slotsByName;
     private @Nullable ColumnarTopic[][] pages;
     private @Nullable FreeSlot freeSlots;
+    private long footprintBytes;
     private final BitSet copiedPages = new BitSet();
 
     Editor(TopicTable previous) {
@@ -95,6 +105,7 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
       slotsByName = previous.slotsByName;
       pages = previous.pages;
       freeSlots = previous.freeSlots;
+      footprintBytes = previous.footprintBytes;
     }
 
     /** Adds {@code topic} or replaces its version in {@code previousSlot}, and returns its slot. */
@@ -115,7 +126,7 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
     TopicTable buildTable() {
       return copiedPages.isEmpty()
           ? previous
-          : new TopicTable(slotsById, slotsByName, pages, freeSlots);
+          : new TopicTable(slotsById, slotsByName, pages, freeSlots, footprintBytes);
     }
 
     private int allocateSlot(ColumnarTopic topic) {
@@ -148,6 +159,8 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
                 : new ColumnarTopic[SLOTS_PER_PAGE];
         copiedPages.set(pageIndex);
       }
+      footprintBytes +=
+          MetadataFootprint.estimateTopicChange(pages[pageIndex][slot % SLOTS_PER_PAGE], topic);
       pages[pageIndex][slot % SLOTS_PER_PAGE] = topic;
     }
   }

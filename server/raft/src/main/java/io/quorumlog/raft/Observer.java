@@ -19,6 +19,9 @@ public interface Observer {
   /** Returns the voters in this log, or the configured ones while it is empty. */
   List<Integer> getVoterIds();
 
+  /** Returns the age of the disk write that keeps the local metadata from advancing, or 0. */
+  long getStallNanos();
+
   /** Asks for the next entries before the other observers, because writes wait for them. */
   void prioritizeFetch();
 

@@ -37,7 +37,7 @@ class SlicedWorkTest {
     cluster.waitForLeader(partitions.getLast(), 1);
 
     assertThat(cluster.getBroker(1).runtime().getMemoryBudget())
-        .isEqualTo(MemoryBudget.LARGE.subtractReplicas(PARTITION_COUNT))
+        .isEqualTo(MemoryBudget.LARGE.subtractStoredState(PARTITION_COUNT, 0))
         .isNotEqualTo(MemoryBudget.LARGE);
   }
 

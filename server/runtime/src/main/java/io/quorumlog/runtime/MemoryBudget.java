@@ -5,7 +5,7 @@ package io.quorumlog.runtime;
  * use within its pool, and past it pushes back or spills. Pools do not borrow from each other, so
  * one kind of load cannot starve another.
  *
- * @param heapBytes the JVM's heap limit, less what {@link #subtractReplicas} has charged
+ * @param heapBytes the JVM's heap limit, less what {@link #subtractStoredState} has charged
  * @param directBytes the JVM's limit on direct buffers
  */
 public record MemoryBudget(long heapBytes, long directBytes) {
@@ -15,28 +15,28 @@ public record MemoryBudget(long heapBytes, long directBytes) {
   /** The young generation and the cluster image at the design size. */
   private static final long BASE_HEAP_BYTES = 48L << 20;
 
+  /** This much of the metadata's peak footprint fits in the base and in the collector's margin. */
+  private static final long UNCHARGED_METADATA_BYTES = 32L << 20;
+
   /** The heap of one replica with its log and sessions (journal/long-tasks.md). */
   private static final long REPLICA_HEAP_BYTES = 2000;
 
   /**
-   * The percentages leave a fifth of the heap to the collector, and a quarter of the direct memory
-   * to node-to-node connections.
+   * The heap percentages divide what the base leaves. A quarter of the direct memory remains for
+   * node-to-node connections.
    */
   public enum Pool {
     /** Requests and unsent responses, which may be in either kind of memory. */
     CLIENT_CONNECTIONS(25, 25),
-    /**
-     * What idle client connections take, TLS included. This pool is in addition to the others' four
-     * fifths, and shrinks the young generation if all are full.
-     */
+    /** What idle client connections take, TLS included. */
     CONNECTION_STATE(25, 0),
     DEFERRED_BATCHES(4, 0),
     FETCH_SESSIONS(5, 0),
-    METADATA_RESPONSES(14, 0),
+    METADATA_RESPONSES(13, 0),
     GROUPS(12, 0),
-    PRODUCER_STATE(10, 0),
+    PRODUCER_STATE(8, 0),
     /** Segment indexes and the key maps of compaction. */
-    STORAGE_INDEXES(10, 0),
+    STORAGE_INDEXES(8, 0),
     /** Recent batches in the WAL's buffers. */
     RECORD_CACHE(0, 25),
     /** The buffers of disk reads, checkpoints and the cleaner. */
@@ -54,12 +54,27 @@ public record MemoryBudget(long heapBytes, long directBytes) {
   }
 
   /**
-   * Returns the budget that remains beside {@code replicaCount} replicas. They are charged at most
-   * half of the heap, so that a broker with too many of them still serves clients.
+   * Returns the heap that a node needs for its replicas and for metadata of {@code metadataBytes}.
    */
-  public MemoryBudget subtractReplicas(int replicaCount) {
+  public static long computeStoredStateBytes(int replicaCount, long metadataBytes) {
+    return replicaCount * REPLICA_HEAP_BYTES + metadataBytes;
+  }
+
+  /** Returns the limit on {@link #computeStoredStateBytes} for a node with {@code maxHeapBytes}. */
+  public static long computeStoredStateLimit(long maxHeapBytes) {
+    return maxHeapBytes / 2;
+  }
+
+  /**
+   * Returns the budget that remains beside the replicas and the metadata. They are charged at most
+   * their limit, so that a broker above it still serves clients.
+   */
+  public MemoryBudget subtractStoredState(int replicaCount, long metadataBytes) {
+    long chargedBytes =
+        computeStoredStateBytes(
+            replicaCount, Math.max(0, metadataBytes - UNCHARGED_METADATA_BYTES));
     return new MemoryBudget(
-        heapBytes - Math.min(replicaCount * REPLICA_HEAP_BYTES, heapBytes / 2), directBytes);
+        heapBytes - Math.min(chargedBytes, computeStoredStateLimit(heapBytes)), directBytes);
   }
 
   public long getLimitBytes(Pool pool) {

@@ -15,13 +15,24 @@ public interface NodeRuntime {
     return null;
   }
 
-  /** Returns the current budget, which changes with {@link #setReplicaCount}. */
+  /**
+   * Returns the current budget, which changes with {@link #setReplicaCount} and {@link
+   * #setMetadataBytes}.
+   */
   default MemoryBudget getMemoryBudget() {
     return MemoryBudget.LARGE;
   }
 
   /** Charges the heap of this node's {@code replicaCount} replicas to the memory budget. */
   default void setReplicaCount(int replicaCount) {}
+
+  /** Charges the estimated peak heap of the cluster's metadata to the memory budget. */
+  default void setMetadataBytes(long metadataBytes) {}
+
+  /** Returns the heap limit of this process, before any charge. */
+  default long getMaxHeapBytes() {
+    return getMemoryBudget().heapBytes();
+  }
 
   /** Returns the memory that persists after this process exits, until the machine reboots. */
   SharedMemory getSharedMemory();

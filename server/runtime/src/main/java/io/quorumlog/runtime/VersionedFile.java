@@ -17,9 +17,36 @@ import org.jspecify.annotations.Nullable;
  * a CRC-32C of both (int32).
  */
 public record VersionedFile<T>(String name, int formatVersion, WireCodec<T> codec) {
+  private static final int WRITE_CHUNK_BYTES = 256 << 10;
+
   /** Replaces the file durably. Blocks. */
   public void write(Disk disk, T value) throws IOException {
     writeContents(disk, encodeContents(value, Unpooled.buffer()));
+  }
+
+  /**
+   * Like {@link #write}, for the value whose encoding is {@code prefix} and then {@code suffix},
+   * which is copied in chunks.
+   */
+  public void writeEncodedValue(Disk disk, ByteBuf prefix, byte[] suffix) throws IOException {
+    ByteBuf chunk = Unpooled.buffer().writeInt(formatVersion).writeBytes(prefix);
+    CRC32C checksum = new CRC32C();
+    checksum.update(chunk.nioBuffer());
+    checksum.update(suffix);
+    try (DiskFile file = disk.openFile(getTemporaryName())) {
+      file.truncate(0);
+      long position = 0;
+      int index = 0;
+      for (; suffix.length - index > WRITE_CHUNK_BYTES; index += WRITE_CHUNK_BYTES) {
+        file.write(position, chunk.writeBytes(suffix, index, WRITE_CHUNK_BYTES).nioBuffer());
+        position += chunk.readableBytes();
+        chunk.clear();
+      }
+      chunk.writeBytes(suffix, index, suffix.length - index).writeInt((int) checksum.getValue());
+      file.write(position, chunk.nioBuffer());
+      file.sync();
+    }
+    commitTemporaryFile(disk);
   }
 
   /** Fills the empty buffer {@code contents}, and returns it. */

@@ -39,6 +39,7 @@ public final class SimulatedProcess implements NodeRuntime {
   private boolean alive = true;
   private boolean paused;
   private int replicaCount;
+  private long metadataBytes;
 
   SimulatedProcess(Simulator simulator, SimulatedMachine machine, SplittableRandom random) {
     this.simulator = simulator;
@@ -55,7 +56,17 @@ public final class SimulatedProcess implements NodeRuntime {
 
   @Override
   public MemoryBudget getMemoryBudget() {
-    return machine.getMemoryBudget().subtractReplicas(replicaCount);
+    return machine.getMemoryBudget().subtractStoredState(replicaCount, metadataBytes);
+  }
+
+  @Override
+  public long getMaxHeapBytes() {
+    return machine.getMemoryBudget().heapBytes();
+  }
+
+  @Override
+  public void setMetadataBytes(long metadataBytes) {
+    this.metadataBytes = metadataBytes;
   }
 
   @Override

@@ -44,6 +44,9 @@ final class AdminForwarder {
 
   private static final int SLICE_TOPIC_COUNT = 200;
 
+  /** The controller holds several copies of a slice while it decides. */
+  private static final int SLICE_BYTES = 1 << 20;
+
   private static final TopicResult TIMED_OUT =
       TopicResult.createFailure(
           Errors.REQUEST_TIMED_OUT,
@@ -301,6 +304,11 @@ final class AdminForwarder {
       }
     }
     List<F> slice = items.subList(results.size(), endIndex);
+    while (slice.size() > 1
+        && AdminRequest.CODEC.encodeToBytes(translation.requestFactory.apply(slice)).length
+            > SLICE_BYTES) {
+      slice = slice.subList(0, slice.size() / 2);
+    }
     sendRequest(
         translation.requestFactory.apply(slice),
         slice.size(),

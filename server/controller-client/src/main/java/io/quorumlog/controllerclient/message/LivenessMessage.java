@@ -29,7 +29,8 @@ public sealed interface LivenessMessage {
       boolean stalled,
       boolean isDiskNearlyFull,
       Timing timing,
-      List<PeerObservation> peers)
+      List<PeerObservation> peers,
+      long maxHeapBytes)
       implements LivenessMessage {}
 
   /**

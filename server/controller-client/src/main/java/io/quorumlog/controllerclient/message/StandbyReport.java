@@ -13,8 +13,12 @@ import java.util.UUID;
  * @param queryNanos copied from the query
  * @param observations one for each queried incarnation id
  * @param heartbeats the latest heartbeat of each queried process that the standby observes alive
+ * @param maxHeapBytes the standby's own heap limit
  */
 public record StandbyReport(
-    long queryNanos, Map<UUID, Observation> observations, List<Heartbeat> heartbeats) {
+    long queryNanos,
+    Map<UUID, Observation> observations,
+    List<Heartbeat> heartbeats,
+    long maxHeapBytes) {
   public static final WireCodec<StandbyReport> CODEC = WireCodec.forType(StandbyReport.class);
 }

@@ -8,6 +8,7 @@ import io.quorumlog.controller.Decision;
 import io.quorumlog.controller.ReplicaAnswers;
 import io.quorumlog.controller.balancer.MoveStarts;
 import io.quorumlog.controller.balancer.QueuedMove;
+import io.quorumlog.controller.liveness.NodeHeaps;
 import io.quorumlog.controller.placement.PlacementHints;
 import io.quorumlog.controller.placement.ReplicaPlacer;
 import io.quorumlog.metadata.ClusterImage;
@@ -72,8 +73,9 @@ public final class TopicAdministration implements AdminOperations {
   private final ConfiguredTopicDefaults configuredDefaults;
   private final SecurityAdministration security;
   private final ReplicaRepair repair;
+  private final HeapAdmission heapAdmission;
 
-  public TopicAdministration(Settings settings, RandomGenerator random) {
+  public TopicAdministration(Settings settings, RandomGenerator random, NodeHeaps heaps) {
     this.random = random;
     placer = new ReplicaPlacer(TopicSettings.parsePlacement(settings));
     limits =
@@ -87,6 +89,7 @@ public final class TopicAdministration implements AdminOperations {
     offsetsTopic = new OffsetsTopic(settings);
     security = new SecurityAdministration(settings);
     repair = new ReplicaRepair(settings);
+    heapAdmission = new HeapAdmission(heaps, placer);
   }
 
   @Override
@@ -99,6 +102,7 @@ public final class TopicAdministration implements AdminOperations {
           case GrowTopics(List<TopicGrowth> topics, boolean validateOnly) -> {
             var allocator = new PartitionAllocator(image, placer, limits, 0);
             yield finishAllocation(
+                image,
                 validateOnly,
                 allocator,
                 decideEach(
@@ -110,11 +114,14 @@ public final class TopicAdministration implements AdminOperations {
           case ConfigureResources(List<ResourceConfiguration> resources, boolean validateOnly) ->
               discardIfValidating(
                   validateOnly,
-                  decideEach(
-                      resources,
-                      TopicAdministration::getResourceId,
-                      changes ->
-                          new Decision<>(planConfiguration(image, changes), TopicResult.SUCCESS)));
+                  heapAdmission.admitDecision(
+                      image,
+                      decideEach(
+                          resources,
+                          TopicAdministration::getResourceId,
+                          changes ->
+                              new Decision<>(
+                                  planConfiguration(image, changes), TopicResult.SUCCESS))));
           case AdminRequest.ReassignPartitions(
                   List<PartitionReassignment> partitions,
                   boolean pinsTopics) ->
@@ -125,7 +132,8 @@ public final class TopicAdministration implements AdminOperations {
                       ReassignmentAdministration.reassignPartition(
                           image, placer, partition, pinsTopics));
           case AdminRequest.ChangeSecurity change ->
-              security.decideChanges(image.getSecurity(), change);
+              heapAdmission.admitDecision(
+                  image, security.decideChanges(image.getSecurity(), change));
           case AdminRequest.ElectLeaders election ->
               ElectionAdministration.logUncleanElections(
                   decideEach(
@@ -235,9 +243,13 @@ public final class TopicAdministration implements AdminOperations {
     return validateOnly ? new Decision<>(List.of(), decision.response()) : decision;
   }
 
-  private static <T> Decision<T> finishAllocation(
-      boolean validateOnly, PartitionAllocator allocator, Decision<T> decision) {
-    if (validateOnly) {
+  private Decision<List<TopicResult>> finishAllocation(
+      ClusterImage image,
+      boolean validateOnly,
+      PartitionAllocator allocator,
+      Decision<List<TopicResult>> proposal) {
+    Decision<List<TopicResult>> decision = heapAdmission.admitDecision(image, proposal);
+    if (validateOnly || decision.records().isEmpty()) {
       allocator.releasePartitions();
     }
     return discardIfValidating(
@@ -251,6 +263,7 @@ public final class TopicAdministration implements AdminOperations {
     var allocator = new PartitionAllocator(image, placer, limits, partitionCount);
     var names = new NewTopicNames(image);
     return finishAllocation(
+        image,
         request.validateOnly(),
         allocator,
         decideEach(

@@ -42,6 +42,7 @@ final class HeartbeatServer {
   private final LivenessTimeouts timeouts;
   private final HeartbeatTable table;
   private final Listener listener;
+  private final long maxHeapBytes;
   private final Set<InboundLink> links = new LinkedHashSet<>();
 
   /**
@@ -58,7 +59,12 @@ final class HeartbeatServer {
   private boolean isSoleVoter;
 
   HeartbeatServer(
-      EventLoop loop, LivenessTimeouts timeouts, HeartbeatTable table, Listener listener) {
+      EventLoop loop,
+      LivenessTimeouts timeouts,
+      HeartbeatTable table,
+      long maxHeapBytes,
+      Listener listener) {
+    this.maxHeapBytes = maxHeapBytes;
     this.loop = loop;
     this.timeouts = timeouts;
     this.table = table;
@@ -200,7 +206,8 @@ final class HeartbeatServer {
       }
       if (connection.isWritable()) {
         connection.sendMessage(
-            StandbyReport.CODEC, new StandbyReport(query.queryNanos(), observations, heartbeats));
+            StandbyReport.CODEC,
+            new StandbyReport(query.queryNanos(), observations, heartbeats, maxHeapBytes));
       }
     }
 

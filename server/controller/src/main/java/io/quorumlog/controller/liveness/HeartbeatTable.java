@@ -49,9 +49,11 @@ final class HeartbeatTable {
 
   private final PauseAwareClock clock;
   private final LivenessTimeouts timeouts;
+  private final NodeHeaps heaps;
   private final Map<UUID, Entry> entries = new LinkedHashMap<>();
 
-  HeartbeatTable(PauseAwareClock clock, LivenessTimeouts timeouts) {
+  HeartbeatTable(PauseAwareClock clock, LivenessTimeouts timeouts, NodeHeaps heaps) {
+    this.heaps = heaps;
     this.clock = clock;
     this.timeouts = timeouts;
   }
@@ -202,6 +204,7 @@ final class HeartbeatTable {
   }
 
   private Entry getOrCreateEntry(Heartbeat heartbeat) {
+    heaps.recordBroker(heartbeat.brokerId(), heartbeat.maxHeapBytes());
     return entries.computeIfAbsent(heartbeat.incarnationId(), _ -> new Entry(heartbeat));
   }
 

@@ -79,6 +79,7 @@ public final class LivenessMonitor {
       int nodeId,
       LivenessTimeouts timeouts,
       ClusterImage image,
+      NodeHeaps heaps,
       Listener listener) {
     this.loop = loop;
     this.controllerLoop = controllerLoop;
@@ -87,9 +88,10 @@ public final class LivenessMonitor {
     this.listener = listener;
     Network network = loop.getNetwork();
     this.clock = new PauseAwareClock(loop, timeouts.getTickNanos());
-    this.table = new HeartbeatTable(clock, timeouts);
-    this.server = new HeartbeatServer(loop, timeouts, table, new HeartbeatEvents());
-    this.standbys = new Standbys(network, clock, timeouts, table, this::scheduleEvaluation);
+    this.table = new HeartbeatTable(clock, timeouts, heaps);
+    this.server =
+        new HeartbeatServer(loop, timeouts, table, heaps.getOwnHeapBytes(), new HeartbeatEvents());
+    this.standbys = new Standbys(network, clock, timeouts, table, heaps, this::scheduleEvaluation);
     this.crashDetector = new CrashDetector(loop, timeouts, this::scheduleEvaluation);
     this.detector = new FailureDetector(clock, timeouts, table, standbys, crashDetector, image);
     this.probeRouter = new ProbeRouter(loop, table, standbys);

@@ -26,6 +26,7 @@ final class Standbys {
   private final PauseAwareClock clock;
   private final LivenessTimeouts timeouts;
   private final HeartbeatTable table;
+  private final NodeHeaps heaps;
   private final Runnable reportListener;
   private List<StandbyLink> links = List.of();
 
@@ -34,7 +35,9 @@ final class Standbys {
       PauseAwareClock clock,
       LivenessTimeouts timeouts,
       HeartbeatTable table,
+      NodeHeaps heaps,
       Runnable reportListener) {
+    this.heaps = heaps;
     this.network = network;
     this.clock = clock;
     this.timeouts = timeouts;
@@ -54,7 +57,7 @@ final class Standbys {
                         voter.getKey(),
                         voter.getValue(),
                         timeouts,
-                        this::applyReport))
+                        report -> applyReport(voter.getKey(), report)))
             .toList();
   }
 
@@ -116,7 +119,8 @@ final class Standbys {
     return links.stream().filter(StandbyLink::isResponsive).toList();
   }
 
-  private void applyReport(StandbyReport report) {
+  private void applyReport(int voterId, StandbyReport report) {
+    heaps.recordController(voterId, report.maxHeapBytes());
     for (Heartbeat heartbeat : report.heartbeats()) {
       Observation observation = report.observations().get(heartbeat.incarnationId());
       if (observation != null) {

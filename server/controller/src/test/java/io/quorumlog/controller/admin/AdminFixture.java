@@ -6,6 +6,7 @@ import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.Decision;
 import io.quorumlog.controller.balancer.QueuedMove;
+import io.quorumlog.controller.liveness.NodeHeaps;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
 import io.quorumlog.metadata.ClusterImage;
@@ -34,7 +35,7 @@ public final class AdminFixture {
 
   public AdminFixture(Map<String, String> settingValues) {
     settings = new Settings(settingValues);
-    administration = new TopicAdministration(settings, random);
+    administration = new TopicAdministration(settings, random, new NodeHeaps(0, Long.MAX_VALUE));
   }
 
   /** Adds an active broker on its own host for each element, which is the broker's rack. */
@@ -70,7 +71,7 @@ public final class AdminFixture {
 
   /** Replaces the administration with one that knows only the image. */
   void failOverController() {
-    administration = new TopicAdministration(settings, random);
+    administration = new TopicAdministration(settings, random, new NodeHeaps(0, Long.MAX_VALUE));
   }
 
   public void applyRecords(List<MetadataRecord> records) {

@@ -278,7 +278,8 @@ final class PartitionModel {
                             false,
                             false,
                             new LivenessMessage.Timing(0, 0, 0, 0, 0, 0, 0, 0),
-                            List.of())));
+                            List.of(),
+                            /* maxHeapBytes= */ Long.MAX_VALUE)));
     applyRecords(PositionCheckpoint.planBatch(image, heartbeats));
   }
 

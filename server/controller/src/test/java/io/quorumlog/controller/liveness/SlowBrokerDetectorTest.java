@@ -88,6 +88,7 @@ class SlowBrokerDetectorTest {
         /* isDiskNearlyFull= */ false,
         new LivenessMessage.Timing(
             nowNanos, 0, 0, nowNanos, 0, 0, MILLISECONDS.toNanos(latencyMillis), 0),
-        peers);
+        peers,
+        /* maxHeapBytes= */ Long.MAX_VALUE);
   }
 }

@@ -5,6 +5,7 @@ import io.quorumlog.common.StartupException;
 import io.quorumlog.raft.cluster.ActiveClock;
 import io.quorumlog.raft.cluster.VoterSet;
 import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.DiskFullException;
 import io.quorumlog.runtime.DiskFullRetry;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
@@ -55,6 +56,9 @@ public final class MetadataLog {
   private boolean isMarkerSyncDue;
   private boolean isWriteRequested;
   private boolean waitsForDiskSpace;
+
+  /** Whether the outstanding write has found the disk full. Set by the worker. */
+  private volatile boolean isWriteAwaitingSpace;
 
   /** When the outstanding write was submitted, or 0. */
   private long writeStartNanos;
@@ -114,6 +118,11 @@ public final class MetadataLog {
    */
   public void waitForDiskSpace() {
     waitsForDiskSpace = true;
+  }
+
+  /** Returns whether the outstanding write waits for disk space. Any thread may call it. */
+  public boolean isWriteAwaitingSpace() {
+    return isWriteAwaitingSpace;
   }
 
   /** Returns the entries for reading. Only this class changes them. */
@@ -296,10 +305,24 @@ public final class MetadataLog {
     }
   }
 
-  /** Removes the synced entries that the snapshot covers from memory. */
+  /** Like {@link #compactLog}, for an own snapshot that the next write must store first. */
+  void compactLogInMemory(Snapshot unwritten) {
+    if (unwritten.getEndOffset() > snapshot.getEndOffset()) {
+      replaceSnapshot(unwritten, true);
+      releaseCompactedEntries();
+    }
+  }
+
+  /**
+   * Removes the entries that the snapshot covers from memory: the synced ones, or all while the
+   * disk is full.
+   */
   public void releaseCompactedEntries() {
-    entries.removeEntriesBefore(
-        Math.max(entries.getStartOffset(), Math.min(syncedEndOffset, snapshot.getEndOffset())));
+    long endOffset =
+        isWriteAwaitingSpace
+            ? snapshot.getEndOffset()
+            : Math.min(syncedEndOffset, snapshot.getEndOffset());
+    entries.removeEntriesBefore(Math.max(entries.getStartOffset(), endOffset));
   }
 
   /** Checks for a position of an authoritative log, which must not contradict committed entries. */
@@ -345,7 +368,12 @@ public final class MetadataLog {
     writeStartNanos = clock.getNanos();
     Worker.Task<QuorumState> write =
         () -> {
-          writer.writeBatch(batch);
+          try {
+            writer.writeBatch(batch);
+          } catch (DiskFullException e) {
+            isWriteAwaitingSpace = waitsForDiskSpace;
+            throw e;
+          }
           return writtenState;
         };
     submitTask(write, durableState -> completeWrite(durableState, callbacks));
@@ -372,6 +400,7 @@ public final class MetadataLog {
 
   private void completeWrite(QuorumState durableState, List<Runnable> callbacks) {
     writeStartNanos = 0;
+    isWriteAwaitingSpace = false;
     syncedState = durableState;
     syncedEndOffset = submittedEndOffset;
     submitWrite();

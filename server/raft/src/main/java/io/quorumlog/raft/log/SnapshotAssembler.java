@@ -1,6 +1,8 @@
 package io.quorumlog.raft.log;
 
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,35 +11,40 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SnapshotAssembler {
   private LogPosition position = LogPosition.EMPTY;
-  private ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+  private final List<byte[]> parts = new ArrayList<>();
+  private int receivedByteCount;
 
   public int getReceivedByteCount() {
-    return bytes.size();
+    return receivedByteCount;
   }
 
   /**
    * Returns the snapshot if {@code chunk} completes it. A chunk out of sequence ends the transfer.
    */
   public @Nullable Snapshot addChunk(SnapshotChunk chunk) {
-    if (chunk.startIndex() != bytes.size() || !chunk.position().equals(position)) {
+    if (chunk.startIndex() != receivedByteCount || !chunk.position().equals(position)) {
       discardChunks();
       if (chunk.startIndex() != 0) {
         return null;
       }
       position = chunk.position();
     }
-    bytes.writeBytes(chunk.bytes());
+    parts.add(chunk.bytes());
+    receivedByteCount += chunk.bytes().length;
     EpochHistory history = chunk.history();
     if (history == null) {
       return null;
     }
-    Snapshot snapshot = new Snapshot(position, history, chunk.voters(), bytes.toByteArray());
+    ByteBuffer bytes = ByteBuffer.allocate(receivedByteCount);
+    parts.forEach(bytes::put);
+    Snapshot snapshot = new Snapshot(position, history, chunk.voters(), bytes.array());
     discardChunks();
     return snapshot;
   }
 
   public void discardChunks() {
     position = LogPosition.EMPTY;
-    bytes = new ByteArrayOutputStream();
+    parts.clear();
+    receivedByteCount = 0;
   }
 }

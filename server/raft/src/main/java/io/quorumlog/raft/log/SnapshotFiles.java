@@ -1,10 +1,13 @@
 package io.quorumlog.raft.log;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.Varints;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.raft.cluster.VoterSet;
 import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.DiskFullException;
 import io.quorumlog.runtime.VersionedFile;
 import java.io.IOException;
 import java.util.Locale;
@@ -43,7 +46,22 @@ record SnapshotFiles(Disk disk) {
   }
 
   void writeSnapshot(Snapshot snapshot) throws IOException {
-    createFile(snapshot.getEndOffset()).write(disk, snapshot);
+    VersionedFile<Snapshot> file = createFile(snapshot.getEndOffset());
+    // The state is the last component. It can take a fifth of the heap, so it is not copied.
+    ByteBuf prefix = Unpooled.buffer();
+    CODEC.encode(
+        new Snapshot(snapshot.position(), snapshot.history(), snapshot.voters(), new byte[0]),
+        prefix);
+    Varints.writeLong(prefix.writerIndex(prefix.writerIndex() - 1), snapshot.bytes().length);
+    try {
+      file.writeEncodedValue(disk, prefix, snapshot.bytes());
+    } catch (DiskFullException e) {
+      // A later snapshot has another name, so nothing would reuse this space.
+      if (disk.containsFile(file.getTemporaryName())) {
+        disk.deleteFile(file.getTemporaryName());
+      }
+      throw e;
+    }
   }
 
   /** Returns null if the file is missing or damaged. */

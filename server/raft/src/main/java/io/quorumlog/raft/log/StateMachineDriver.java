@@ -4,10 +4,12 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.raft.RaftSettings;
 import io.quorumlog.raft.StateMachine;
 import io.quorumlog.raft.cluster.VoterSet;
+import io.quorumlog.runtime.DiskFullException;
 import io.quorumlog.runtime.DiskFullRetry;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Worker;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.UUID;
@@ -28,7 +30,10 @@ public final class StateMachineDriver implements CommitListener {
   /** A task that runs once the entries below {@code endOffset} are applied, and before the next. */
   private record OrderedTask(long endOffset, Runnable task) {}
 
+  private record SnapshotResult(Snapshot snapshot, boolean isWritten) {}
+
   private final NodeRuntime runtime;
+  private final MetadataLog log;
   private final EventLoop loop;
   private final StateMachine stateMachine;
   private final SnapshotFiles snapshotFiles;
@@ -62,6 +67,7 @@ public final class StateMachineDriver implements CommitListener {
       Consumer<Snapshot> onSnapshotWritten) {
 
     this.runtime = runtime;
+    this.log = log;
     this.loop = loop;
     this.stateMachine = stateMachine;
     this.snapshotFiles = log.getSnapshotFiles();
@@ -183,17 +189,37 @@ public final class StateMachineDriver implements CommitListener {
             () -> {
               Snapshot snapshot =
                   new Snapshot(position, capturedHistory, capturedVoters, encoder.get());
-              snapshotFiles.writeSnapshot(snapshot);
-              return snapshot;
+              return new SnapshotResult(snapshot, tryWriteSnapshot(snapshot));
             },
             this::completeSnapshot);
   }
 
-  private void completeSnapshot(Snapshot snapshot) {
-    runtime.countEvent("raft.snapshot_written");
+  /**
+   * Returns false if the disk is too full even for the log. Only an observer runs in that state,
+   * and its log shares {@link #loop}.
+   */
+  private boolean tryWriteSnapshot(Snapshot snapshot) throws IOException {
+    try {
+      snapshotFiles.writeSnapshot(snapshot);
+      return true;
+    } catch (DiskFullException e) {
+      if (log.isWriteAwaitingSpace()) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private void completeSnapshot(SnapshotResult result) {
+    Snapshot snapshot = result.snapshot();
     isSnapshotInProgress = false;
     lastSnapshotSizeBytes = snapshot.bytes().length;
-    onSnapshotWritten.accept(snapshot);
+    if (result.isWritten()) {
+      runtime.countEvent("raft.snapshot_written");
+      onSnapshotWritten.accept(snapshot);
+    } else {
+      log.compactLogInMemory(snapshot);
+    }
     startSnapshotIfDue();
   }
 }

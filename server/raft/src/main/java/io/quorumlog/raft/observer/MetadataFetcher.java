@@ -35,7 +35,9 @@ final class MetadataFetcher {
 
   /**
    * Fetching pauses while this much is waiting to be synced or applied. An observer that cannot
-   * keep up thus skips entries by way of a snapshot, instead of buffering them.
+   * keep up thus skips entries by way of a snapshot, instead of buffering them. A full disk does
+   * not pause it: the broker would serve by stale metadata, and miss the deletions that free space.
+   * Snapshots in memory bound the backlog then.
    */
   private static final long MAX_BACKLOG_BYTES = 2 * 1024 * 1024;
 
@@ -132,12 +134,28 @@ final class MetadataFetcher {
     sendFetch();
   }
 
-  /** A received snapshot is synced first, so that it is never written beside an own one. */
+  /** Returns the age of the write that keeps this observer from applying more metadata, or 0. */
+  long getStallNanos() {
+    return isBacklogAwaitingSync() || isSnapshotAwaitingSync() ? log.getWriteAgeNanos() : 0;
+  }
+
   private void deliverEntries() {
-    if (log.getSnapshot().getEndOffset()
-        <= Math.max(log.getSyncedEndOffset(), feed.getDeliveredEndOffset())) {
+    if (!isSnapshotAwaitingSync()) {
       feed.deliverUpTo(log.getCommitOffset());
     }
+  }
+
+  /** A received snapshot is synced first, so that it is not written beside an own one. */
+  private boolean isSnapshotAwaitingSync() {
+    return !log.isWriteAwaitingSpace()
+        && log.getSnapshot().getEndOffset()
+            > Math.max(log.getSyncedEndOffset(), feed.getDeliveredEndOffset());
+  }
+
+  private boolean isBacklogAwaitingSync() {
+    return !log.isWriteAwaitingSpace()
+        && log.getEntries().getSizeBytes(log.getSyncedEndOffset(), log.getEntries().getEndOffset())
+            >= MAX_BACKLOG_BYTES;
   }
 
   /** A source that has committed nothing in this log's last epoch has nothing to add to it. */
@@ -165,7 +183,7 @@ final class MetadataFetcher {
     int sourceId = selector.getSourceId();
     VoterLink<FetchMessage> link = links.findLink(sourceId);
     long endOffset = log.getEntries().getEndOffset();
-    if (log.getEntries().getSizeBytes(log.getSyncedEndOffset(), endOffset) >= MAX_BACKLOG_BYTES) {
+    if (isBacklogAwaitingSync()) {
       // The end of the sync sends the fetch.
       log.requestWrite();
     } else if (log.getEntries()

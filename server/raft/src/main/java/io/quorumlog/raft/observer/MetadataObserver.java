@@ -129,6 +129,11 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
   }
 
   @Override
+  public long getStallNanos() {
+    return fetcher.getStallNanos();
+  }
+
+  @Override
   public void prioritizeFetch() {
     sendMessage(fetcher.getSelector().getSourceId(), new FetchMessage.PrioritizeFetch());
   }
@@ -210,6 +215,10 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
       updateLinks();
     }
     links.handleTick();
+    if (log.isWriteAwaitingSpace()) {
+      // No sync ends, which would otherwise resume a paused fetcher.
+      fetcher.handleSync();
+    }
   }
 
   private void handleSync() {

@@ -59,6 +59,10 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
       new MemoryBudget(Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory());
   private volatile MemoryBudget memoryBudget = totalMemoryBudget;
 
+  // Confined to the broker's main loop.
+  private int replicaCount;
+  private long metadataBytes;
+
   private final DataDirectoryLock lock;
   private final Disk disk;
   private final SharedMemory sharedMemory;
@@ -204,7 +208,19 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
 
   @Override
   public void setReplicaCount(int replicaCount) {
-    memoryBudget = totalMemoryBudget.subtractReplicas(replicaCount);
+    this.replicaCount = replicaCount;
+    memoryBudget = totalMemoryBudget.subtractStoredState(replicaCount, metadataBytes);
+  }
+
+  @Override
+  public void setMetadataBytes(long metadataBytes) {
+    this.metadataBytes = metadataBytes;
+    memoryBudget = totalMemoryBudget.subtractStoredState(replicaCount, metadataBytes);
+  }
+
+  @Override
+  public long getMaxHeapBytes() {
+    return totalMemoryBudget.heapBytes();
   }
 
   /** Returns the duration of each event loop's longest recent task, by the loop's name. */

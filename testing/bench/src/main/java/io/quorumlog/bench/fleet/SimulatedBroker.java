@@ -114,7 +114,8 @@ final class SimulatedBroker {
               /* stalled= */ false,
               /* isDiskNearlyFull= */ false,
               TIMING,
-              List.of());
+              List.of(),
+              /* maxHeapBytes= */ Long.MAX_VALUE);
       heartbeats.sendMessage(LivenessMessage.CODEC, heartbeat);
     }
 

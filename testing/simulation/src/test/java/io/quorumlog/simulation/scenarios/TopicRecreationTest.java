@@ -88,7 +88,7 @@ class TopicRecreationTest {
   }
 
   @Test
-  void createsTopicWhileAFullBrokerAppliesNoMetadata() {
+  void reservesDeletedNameWhileAFullBrokerAppliesNoMetadata() {
     var disk = scenario.getDisk(coordinatorId);
     disk.setCapacityBytes(
         disk.listPaths().stream().mapToLong(disk::getSizeBytes).sum() + RESERVE_BYTES * 9 / 10);
@@ -99,7 +99,10 @@ class TopicRecreationTest {
     stopMetadata(coordinatorId);
     deleteTopic();
 
-    assertThat(createTopic("orders")).isEqualTo(Errors.NONE);
+    // The broker would acknowledge writes to the deleted topic as soon as space returns.
+    assertThat(createTopic("orders")).isNotEqualTo(Errors.NONE);
+    assertThat(scenario.cluster.getImage().getTopic("orders")).isNull();
+    assertThat(createTopic("unused")).isEqualTo(Errors.NONE);
     assertLagsUnfenced(coordinatorId);
     assertThat(commitOffset(50).isSuccess()).isFalse();
   }

@@ -1,0 +1,74 @@
+package io.quorumlog.controller.admin;
+
+import io.quorumlog.controller.Decision;
+import io.quorumlog.controller.liveness.NodeHeaps;
+import io.quorumlog.controller.placement.ReplicaPlacer;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataFootprint;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.protocol.admin.TopicResult;
+import io.quorumlog.runtime.MemoryBudget;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a change that would raise some node's metadata and replicas above their share of its
+ * heap. That node would otherwise exit, and again after each restart.
+ */
+record HeapAdmission(NodeHeaps heaps, ReplicaPlacer placer) {
+  /**
+   * Returns {@code decision}, or one without records in which its successful items have failed. The
+   * placer must have counted its partitions.
+   */
+  Decision<List<TopicResult>> admitDecision(
+      ClusterImage image, Decision<List<TopicResult>> decision) {
+    String violation = findViolation(image, decision.records());
+    if (violation == null) {
+      return decision;
+    }
+    TopicResult failure = TopicResult.createFailure(Errors.POLICY_VIOLATION, violation);
+    return new Decision<>(
+        List.of(),
+        decision.response().stream()
+            .map(result -> result.errorCode() == Errors.NONE.code() ? failure : result)
+            .toList());
+  }
+
+  private @Nullable String findViolation(ClusterImage image, List<MetadataRecord> records) {
+    long growthBytes = 0;
+    boolean addsPartitions = false;
+    for (MetadataRecord record : records) {
+      growthBytes += MetadataFootprint.estimateGrowth(image, record);
+      addsPartitions |= record instanceof MetadataRecord.AddPartitions;
+    }
+    if (growthBytes <= 0) {
+      return null;
+    }
+    if (!addsPartitions) {
+      // Only a request that places partitions has made the placer's counts current.
+      placer.startRequest(image, 0);
+    }
+    long metadataBytes = MetadataFootprint.estimateImage(image) + growthBytes;
+    Map<Integer, Long> heapBytesByNodeId = new TreeMap<>(heaps.getHeapBytesByBrokerId());
+    heapBytesByNodeId.keySet().removeIf(brokerId -> image.getBroker(brokerId) == null);
+    heaps
+        .getHeapBytesByControllerId()
+        .forEach((nodeId, heapBytes) -> heapBytesByNodeId.merge(nodeId, heapBytes, Math::min));
+    for (Map.Entry<Integer, Long> node : heapBytesByNodeId.entrySet()) {
+      int replicaCount =
+          image.getBroker(node.getKey()) == null ? 0 : placer.getReplicaCount(node.getKey());
+      long requiredBytes = MemoryBudget.computeStoredStateBytes(replicaCount, metadataBytes);
+      long limitBytes = MemoryBudget.computeStoredStateLimit(node.getValue());
+      // New partitions leave room for the throttles and ACLs that operating a full cluster needs.
+      limitBytes -= addsPartitions ? limitBytes / 32 : 0;
+      if (requiredBytes > limitBytes) {
+        return "Node %d would need %d bytes for the cluster's metadata and its %d replicas, and its heap of %d bytes allows %d. Give it more memory, or delete topics, settings or ACLs."
+            .formatted(node.getKey(), requiredBytes, replicaCount, node.getValue(), limitBytes);
+      }
+    }
+    return null;
+  }
+}

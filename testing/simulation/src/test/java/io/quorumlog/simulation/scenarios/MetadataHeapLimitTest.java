@@ -1,0 +1,125 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.metadata.MetadataFootprint;
+import io.quorumlog.runtime.MemoryBudget;
+import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.client.AdminRequests;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.AlterClientQuotasRequestData;
+import org.apache.kafka.common.message.AlterClientQuotasResponseData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** The node with the smallest heap limits the metadata that clients can create. */
+class MetadataHeapLimitTest {
+  private static final long HEAP_BYTES = 8L << 20;
+
+  private final Scenario scenario = new Scenario();
+
+  @Test
+  void refusesReplicasBeyondHeapOfTheirBroker() {
+    restartWithSmallHeap(scenario.cluster.getBroker(4));
+
+    assertThat(createTopic("wide", 3000, "")).isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(createTopic("narrow", 10, "")).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void refusesTopicSettingsBeyondHeapOfStandbyController() {
+    ClusterNode active = scenario.waitForActiveController();
+    restartWithSmallHeap(
+        scenario.cluster.getVoters().stream()
+            .filter(node -> node.getId() != active.getId())
+            .findFirst()
+            .orElseThrow());
+    String replicas =
+        IntStream.range(0, 4000).mapToObj(index -> index + ":1").collect(Collectors.joining(","));
+
+    assertRefusedAtLimit(index -> createTopic("topic-" + index, 1, replicas));
+
+    scenario.cluster.stopCheckingHistory();
+    scenario.<String>callClient(
+        callback -> new AdminRequests(scenario.client, 1).deleteTopic("topic-0", callback));
+    assertThat(createTopic("replacement", 1, replicas)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void refusesQuotasBeyondHeapOfFencedBroker() {
+    restartWithSmallHeap(scenario.cluster.getBroker(4));
+    scenario.crashAndFence(4);
+
+    assertRefusedAtLimit(this::createQuotas);
+  }
+
+  private void restartWithSmallHeap(ClusterNode node) {
+    node.getMachine().crash();
+    node.getMachine().setMemoryBudget(new MemoryBudget(HEAP_BYTES, 128L << 20));
+    node.start();
+    scenario.runForMillis(5000);
+  }
+
+  private void assertRefusedAtLimit(IntFunction<Errors> request) {
+    Errors error = Errors.NONE;
+    for (int index = 0; index < 30 && error == Errors.NONE; index++) {
+      error = request.apply(index);
+    }
+    assertThat(error).isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(MetadataFootprint.estimateImage(scenario.cluster.getImage()))
+        .isBetween(HEAP_BYTES * 3 / 8, HEAP_BYTES * 5 / 8);
+  }
+
+  private Errors createTopic(String name, int partitionCount, String throttledReplicas) {
+    var topic =
+        new CreateTopicsRequestData.CreatableTopic()
+            .setName(name)
+            .setNumPartitions(partitionCount)
+            .setReplicationFactor((short) 5);
+    topic
+        .configs()
+        .add(
+            new CreateTopicsRequestData.CreatableTopicConfig()
+                .setName("leader.replication.throttled.replicas")
+                .setValue(throttledReplicas));
+    var request = new CreateTopicsRequestData();
+    request.topics().add(topic);
+    var outcome =
+        scenario.<CreateTopicsResponseData>callClient(
+            callback ->
+                scenario.client.sendRequest(
+                    1, request, 7, CreateTopicsResponseData.class, callback));
+    return Errors.forCode(outcome.getResult().topics().find(name).errorCode());
+  }
+
+  private Errors createQuotas(int requestIndex) {
+    var request = new AlterClientQuotasRequestData();
+    for (int index = 0; index < 200; index++) {
+      request
+          .entries()
+          .add(
+              new AlterClientQuotasRequestData.EntryData()
+                  .setEntity(
+                      List.of(
+                          new AlterClientQuotasRequestData.EntityData()
+                              .setEntityType("client-id")
+                              .setEntityName(requestIndex + "x".repeat(200) + index)))
+                  .setOps(
+                      List.of(
+                          new AlterClientQuotasRequestData.OpData()
+                              .setKey("producer_byte_rate")
+                              .setValue(1000))));
+    }
+    var outcome =
+        scenario.<AlterClientQuotasResponseData>callClient(
+            callback ->
+                scenario.client.sendRequest(
+                    1, request, 1, AlterClientQuotasResponseData.class, callback));
+    return Errors.forCode(outcome.getResult().entries().getLast().errorCode());
+  }
+}
