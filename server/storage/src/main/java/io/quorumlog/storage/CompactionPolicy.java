@@ -11,6 +11,8 @@ package io.quorumlog.storage;
  * @param maxOffset a batch end. Later records are not removed, and supersede no others
  * @param tailCutoffMillis the newest records stay uncompacted while they have a later timestamp,
  *     fit into {@code maxTailBytes}, and no record is overdue
+ * @param agreedOffset every replica serves only compacted records below it, so the tombstones there
+ *     may start to age
  */
 public record CompactionPolicy(
     long maxNowMillis,
@@ -20,10 +22,11 @@ public record CompactionPolicy(
     double minDirtyRatio,
     long maxOffset,
     long tailCutoffMillis,
-    long maxTailBytes) {
+    long maxTailBytes,
+    long agreedOffset) {
   /** Never due. */
   public static final CompactionPolicy DISABLED =
-      new CompactionPolicy(0, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 1, 0, 0, 0);
+      new CompactionPolicy(0, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 1, 0, 0, 0, 0);
 
   /** A log merges its extents, so it cannot keep many more than this within the minimum lag. */
   private static final int MAX_EXTENTS_PER_MIN_LAG = 64;
@@ -43,7 +46,8 @@ public record CompactionPolicy(
         minDirtyRatio,
         Long.MAX_VALUE,
         Long.MAX_VALUE,
-        0);
+        0,
+        Long.MAX_VALUE);
   }
 
   /**
@@ -69,6 +73,21 @@ public record CompactionPolicy(
         Math.min(minDirtyRatio, dirtyRatioLimit),
         maxOffset,
         tailCutoffMillis,
-        Math.min(maxTailBytes, tailLimitBytes));
+        Math.min(maxTailBytes, tailLimitBytes),
+        agreedOffset);
+  }
+
+  /** Returns this policy for the records below {@code endOffset}, however few are uncompacted. */
+  public CompactionPolicy requireCompactionBelow(long endOffset) {
+    return new CompactionPolicy(
+        maxNowMillis,
+        recordCutoffMillis,
+        overdueCutoffMillis,
+        tombstoneCutoffMillis,
+        0,
+        Math.min(maxOffset, endOffset),
+        tailCutoffMillis,
+        0,
+        agreedOffset);
   }
 }

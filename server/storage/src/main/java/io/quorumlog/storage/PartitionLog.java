@@ -61,6 +61,12 @@ public interface PartitionLog extends ReadableLog {
    */
   long findOldestUncompactedTimestamp();
 
+  /** Returns the offset below which readers see no record that another one there supersedes. */
+  long getCompactedOffset();
+
+  /** Returns the offset below which compacted tombstones have yet to start aging, or 0. */
+  long getUndatedTombstoneOffset();
+
   /** Records the {@link #getTombstoneHorizon} of the batches that are copied from a leader. */
   void inheritTombstoneHorizon(long horizonOffset);
 

@@ -83,6 +83,36 @@ class CompactionScenarioTest {
     assertThat(cluster.getSimulator().getEventCount("replication.missed_tombstones")).isZero();
   }
 
+  /** The wiped follower compacts its whole copy, while the others stay below the dirty ratio. */
+  @Test
+  void agesTombstoneOnlyOnceNoReplicaServesItsValue() {
+    int retentionSeconds = 20;
+    createPartition(
+        Map.of("cleanup.policy", "compact", "segment.ms", 1, "delete.retention.ms", 1000 * retentionSeconds));
+    for (int index = 0; index < 10; index++) {
+      produceRecord("key" + index, "value");
+    }
+    waitForCompaction();
+    produceRecord("key0", null);
+    cluster.getBroker(3).getMachine().losePower();
+    cluster.getBroker(3).getMachine().getDisk().wipe();
+    restartBroker(3);
+
+    int lastValueSecond = -retentionSeconds;
+    for (int second = 0; second < 3 * retentionSeconds; second++) {
+      List<List<String>> logs = List.of(readRecords(1), readRecords(2), readRecords(3));
+      if (logs.stream().anyMatch(records -> records.contains("0:key0=value"))) {
+        lastValueSecond = second;
+      }
+      if (second < lastValueSecond + retentionSeconds) {
+        assertThat(logs).allMatch(records -> records.contains("10:key0=null"));
+      }
+      cluster.getSimulator().runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(List.of(1, 2, 3)).allMatch(id -> getLog(id).getTombstoneHorizon() == 11);
+  }
+
   @Test
   void doesNotResurrectKeyFromRestoredDisk() {
     createPartition("compact", 1, 0);

@@ -159,6 +159,14 @@ public sealed interface ControlMessage {
   @WireTag(21)
   record DeletionNotice(List<UUID> topicIds) implements ControlMessage {}
 
+  /** From any replica, outside a session: asks the receiver to compact below {@code offset}. */
+  @WireTag(30)
+  record CompactionQuery(PartitionId partitionId, long offset) implements ControlMessage {}
+
+  /** The answer to a {@link CompactionQuery}, if the sender has compacted below {@code offset}. */
+  @WireTag(31)
+  record CompactionAck(PartitionId partitionId, long offset) implements ControlMessage {}
+
   /** What is known about the follower's log below the offset of a {@link Start}. */
   enum Prefix {
     /** It equals the leader's. */

@@ -11,6 +11,10 @@ public interface LinkListener {
 
   void handleRangeData(Peer peer, ControlMessage.RangeData data);
 
+  void handleCompactionQuery(PeerLink link, ControlMessage.CompactionQuery query);
+
+  void handleCompactionAck(Peer peer, ControlMessage.CompactionAck ack);
+
   /** Called when a peer reports a fencing of this broker that is later than the image. */
   void handleOwnFencing();
 

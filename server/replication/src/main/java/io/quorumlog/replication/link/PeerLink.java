@@ -287,6 +287,8 @@ public final class PeerLink {
       case ControlMessage.ProducerBatchesAck ack -> producerTransfers.handleAck(ack);
       case ControlMessage.ReadRange request -> listener.handleReadRange(this, request);
       case ControlMessage.RangeData data -> listener.handleRangeData(peer, data);
+      case ControlMessage.CompactionQuery query -> listener.handleCompactionQuery(this, query);
+      case ControlMessage.CompactionAck ack -> listener.handleCompactionAck(peer, ack);
       case ControlMessage.ShutdownNotice _ -> peer.handleShutdownNotice();
       case ControlMessage.FencingNotice notice -> peer.handleFencingNotice(notice);
       case ControlMessage.DeletionNotice notice -> listener.handleDeletionNotice(notice);

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.manager;
 
+import io.quorumlog.replication.retention.CompactionAgreement;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.replication.ReplicationEnvironment;
@@ -21,6 +22,7 @@ record LinkDispatcher(
     ReplicationEnvironment environment,
     Map<PartitionId, PartitionReplica> replicas,
     RetentionClock retentionClock,
+    CompactionAgreement compactionAgreement,
     LeadershipConfirmations confirmations,
     RepairBudgets repairBudgets)
     implements LinkListener {
@@ -55,6 +57,16 @@ record LinkDispatcher(
     if (replica != null) {
       replica.handleRangeData(peer.getBrokerId(), data);
     }
+  }
+
+  @Override
+  public void handleCompactionQuery(PeerLink link, ControlMessage.CompactionQuery query) {
+    compactionAgreement.handleQuery(link, query);
+  }
+
+  @Override
+  public void handleCompactionAck(Peer peer, ControlMessage.CompactionAck ack) {
+    compactionAgreement.handleAck(peer.getBrokerId(), ack);
   }
 
   @Override

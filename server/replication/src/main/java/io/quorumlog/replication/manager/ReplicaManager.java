@@ -1,5 +1,6 @@
 package io.quorumlog.replication.manager;
 
+import io.quorumlog.replication.retention.CompactionAgreement;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -88,13 +89,14 @@ public final class ReplicaManager implements Replicas {
     var confirmations = new LeadershipConfirmations(environment);
     retentionClock = new RetentionClock(loop, session);
     var repairBudgets = new RepairBudgets(loop);
+    var compactionAgreement = new CompactionAgreement(environment.brokerId(), replicas);
     peers =
         new Peers(
             environment,
             scheduler,
             tickClock,
             new LinkDispatcher(
-                environment, replicas, retentionClock, confirmations, repairBudgets));
+                environment, replicas, retentionClock, compactionAgreement, confirmations, repairBudgets));
     var catchUp = new CatchUpService(environment, scheduler, peers);
     isolation = new IsolationDetector(environment, peers, replicas.values());
     services =
@@ -115,7 +117,7 @@ public final class ReplicaManager implements Replicas {
     lifecycle = new ReplicaLifecycle(services, replicas);
     metadata.addListener(ListenerStage.REPLICA_ROLES, this::applyDelta);
     new RetentionSweep(environment, settings, peers, replicas, retentionClock).scheduleSweep();
-    compactionSweep = new CompactionSweep(environment, settings, peers, replicas, retentionClock);
+    compactionSweep = new CompactionSweep(environment, settings, peers, replicas, retentionClock, compactionAgreement);
     compactionSweep.startSweeps();
     store.addSyncListener(this::handleSync);
     store.addDamageListener(partitionId -> loop.execute(() -> handleDamage(partitionId)));

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.retention;
 
+import java.util.function.Function;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.Settings;
@@ -39,6 +40,7 @@ public final class CompactionSweep {
   private final ReplicaTraversal traversal;
   private final PendingRemovals removals;
   private final RetentionClock retentionClock;
+  private final CompactionAgreement agreement;
   private final long maxIntervalNanos;
   private long earliestStartNanos;
   private long nextStartNanos = Long.MAX_VALUE;
@@ -52,7 +54,8 @@ public final class CompactionSweep {
       Settings settings,
       Peers peers,
       Map<PartitionId, PartitionReplica> replicas,
-      RetentionClock retentionClock) {
+      RetentionClock retentionClock,
+      CompactionAgreement agreement) {
     this.environment = environment;
     this.peers = peers;
     this.replicas = replicas;
@@ -60,10 +63,12 @@ public final class CompactionSweep {
         new ReplicaTraversal(environment, replicas, this::createVisitor, this::finishTraversal);
     this.removals = new PendingRemovals(environment, traversal);
     this.retentionClock = retentionClock;
+    this.agreement = agreement;
     this.maxIntervalNanos = settings.get(ReplicationSettings.RETENTION_CHECK_INTERVAL).toNanos();
   }
 
   public void startSweeps() {
+    agreement.setSweepListener(() -> requestSweep(0));
     environment.store().addCheckpointListener(() -> requestSweep(0));
     environment
         .metadata()
@@ -136,6 +141,7 @@ public final class CompactionSweep {
   }
 
   private void finishTraversal() {
+    agreement.removeDeletedReplicas();
     removals.applyRemovals(this::finishSweep);
   }
 
@@ -160,16 +166,15 @@ public final class CompactionSweep {
   private void checkReplica(PartitionReplica replica, TopicConfig config, ClockRange now) {
     PartitionLog log = replica.getLog();
     long maxOffset = log.getHighWatermark();
-    CompactionPolicy policy = createPolicy(config, isIsrComplete(replica), now, maxOffset);
+    long agreedOffset = findAgreedOffset(replica);
+    Function<TopicConfig, CompactionPolicy> policyFactory =
+        topicConfig -> createPolicy(topicConfig, isIsrComplete(replica), now, maxOffset, agreedOffset);
+    CompactionPolicy policy = policyFactory.apply(config);
+    long requiredOffset = agreement.takeRequiredOffset(replica.getPartitionId());
     if (log.isCompactionDue(policy)) {
-      removals.addRemoval(
-          replica,
-          replica.getLeaderEpoch(),
-          currentConfig -> {
-            mayHaveRequests = true;
-            log.requestCompaction(
-                createPolicy(currentConfig, isIsrComplete(replica), now, maxOffset));
-          });
+      addRequest(replica, policyFactory);
+    } else if (requiredOffset > 0 && log.isCompactionDue(policy.requireCompactionBelow(requiredOffset))) {
+      addRequest(replica, policyFactory.andThen(base -> base.requireCompactionBelow(requiredOffset)));
     }
     // A record that arrives after this sweep is not overdue before the whole lag has passed.
     long delayMillis = config.maxCompactionLagMillis();
@@ -181,6 +186,29 @@ public final class CompactionSweep {
     requestSweep(Math.min(maxIntervalNanos, TimeUnit.MILLISECONDS.toNanos(delayMillis)));
   }
 
+  private void addRequest(PartitionReplica replica, Function<TopicConfig, CompactionPolicy> policyFactory) {
+    removals.addRemoval(
+        replica,
+        replica.getLeaderEpoch(),
+        currentConfig -> {
+          mayHaveRequests = true;
+          replica.getLog().requestCompaction(policyFactory.apply(currentConfig));
+        });
+  }
+
+  /** See {@link CompactionPolicy#agreedOffset}. Returns 0 while no tombstone can start to age. */
+  private long findAgreedOffset(PartitionReplica replica) {
+    long offset = replica.getLog().getUndatedTombstoneOffset();
+    if (offset == 0 || !isIsrComplete(replica)) {
+      return 0;
+    }
+    if (agreement.pollAgreement(replica, offset, peers)) {
+      return offset;
+    }
+    requestSweep(Timing.POLL_INTERVAL_NANOS);
+    return 0;
+  }
+
   private static boolean isIsrComplete(PartitionReplica replica) {
     PartitionState state = replica.getState();
     return Arrays.stream(state.replicas()).allMatch(state::isInSync);
@@ -188,7 +216,7 @@ public final class CompactionSweep {
 
   private static boolean hasSamePolicy(TopicConfig first, TopicConfig second) {
     var now = new ClockRange(0, 0);
-    return createPolicy(first, true, now, 0).equals(createPolicy(second, true, now, 0));
+    return createPolicy(first, true, now, 0, 0).equals(createPolicy(second, true, now, 0, 0));
   }
 
   /**
@@ -196,7 +224,7 @@ public final class CompactionSweep {
    * whole log again.
    */
   private static CompactionPolicy createPolicy(
-      TopicConfig config, boolean isIsrComplete, ClockRange now, long maxOffset) {
+      TopicConfig config, boolean isIsrComplete, ClockRange now, long maxOffset, long agreedOffset) {
     if (!config.compactionEnabled() || now.equals(ClockRange.UNKNOWN)) {
       return CompactionPolicy.DISABLED;
     }
@@ -211,6 +239,7 @@ public final class CompactionSweep {
         config.minDirtyRatio(),
         maxOffset,
         nowMillis - config.segmentMillis(),
-        config.segmentBytes());
+        config.segmentBytes(),
+        agreedOffset);
   }
 }

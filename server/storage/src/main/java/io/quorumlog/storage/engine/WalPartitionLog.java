@@ -267,6 +267,16 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   @Override
+  public long getCompactedOffset() {
+    return Math.max(state.startOffset, state.getCompactedOffset());
+  }
+
+  @Override
+  public long getUndatedTombstoneOffset() {
+    return state.tombstones.isUndated() ? state.tombstones.pendingOffset() : 0;
+  }
+
+  @Override
   public void appendBatches(ByteBuf batches) {
     checkBatches(batches);
     for (int index = batches.readerIndex(); index < batches.writerIndex(); ) {
@@ -486,7 +496,7 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   private boolean canDateTombstones(CompactionPolicy topicPolicy) {
-    return state.tombstones.isUndated() && !topicPolicy.equals(CompactionPolicy.DISABLED);
+    return state.tombstones.isUndated() && state.tombstones.pendingOffset() <= topicPolicy.agreedOffset();
   }
 
   private void markUnreadable(String cause) {
