@@ -1,13 +1,14 @@
-# Open: a damaged sole replica is not compacted
+# A damaged sole replica was not compacted
 
 **Found by** a model-run test of deletion.
 
 **Symptom.** After one wrong byte, 1,000 later records of one key all remained.
 
-**Cause.** A compaction replaces a log from its start, so it cannot pass an unreadable range, and no peer repairs that range.
+**Cause.** A compaction replaced a log from its start, so it could not pass an unreadable range, and no peer repairs that range.
 
-**Fix.** None; two designs were considered and not built. Dropping the range would turn a read error into a silent gap, and bring back the keys whose tombstones it held. Compacting only what follows needs compacted extents that are no prefix of the log, which the key map, the cache and the tombstone horizon all assume.
+**Fix.** A sole replica compacts what follows its damaged and its compacted extents, and keeps each key's last tombstone. The result counts as a patch, so if the range becomes readable again,
+the next compaction maps those keys and removes the earlier values before any tombstone.
 
-**Cost.** None.
+**Cost.** While the range is unreadable, the records up to the end of those extents stay, and tombstones do not expire.
 
-**Test.** `CompactionTest.compactsRecordsAfterUnreadableRange`, which is expected to fail.
+**Test.** `CompactionTest.compactsRecordsAfterUnreadableRange`, `CompactionIsolationTest.keepsTombstoneAfterUnreadableRangeUntilItsValueIsRemoved`.

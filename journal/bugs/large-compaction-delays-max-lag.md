@@ -8,6 +8,6 @@
 
 **Fix.** Overdue logs have three jobs of their own, by size, which take turns with the other jobs. A log is in one job at a time. Each committed segment counts as a change for the next checkpoint.
 
-**Cost.** Concurrent jobs share the cleaner's rate and the key map limit, which they can exceed by 3/16. They need up to 3 MiB more direct memory. An overdue log still waits for overdue logs of its own size class.
+**Cost.** Concurrent jobs share the cleaner's rate and the key map limit, which they can exceed by 1/16 each. Each needs up to 1 MiB of direct memory. An overdue log still waits for overdue logs of its own size class.
 
 **Test.** `CompactionIsolationTest.compactsOverdueLogDuringLargeCompaction`.

@@ -13,6 +13,8 @@ package io.quorumlog.storage;
  *     fit into {@code maxTailBytes}, and no record is overdue
  * @param agreedOffset every replica serves only compacted records below it, so the tombstones there
  *     may start to age
+ * @param skipsUnreadableRanges whether a damaged log is compacted after its unreadable ranges,
+ *     because no other replica can repair them
  */
 public record CompactionPolicy(
     long maxNowMillis,
@@ -23,10 +25,11 @@ public record CompactionPolicy(
     long maxOffset,
     long tailCutoffMillis,
     long maxTailBytes,
-    long agreedOffset) {
+    long agreedOffset,
+    boolean skipsUnreadableRanges) {
   /** Never due. */
   public static final CompactionPolicy DISABLED =
-      new CompactionPolicy(0, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 1, 0, 0, 0, 0);
+      new CompactionPolicy(0, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 1, 0, 0, 0, 0, false);
 
   /** A log merges its extents, so it cannot keep many more than this within the minimum lag. */
   private static final int MAX_EXTENTS_PER_MIN_LAG = 64;
@@ -47,7 +50,8 @@ public record CompactionPolicy(
         Long.MAX_VALUE,
         Long.MAX_VALUE,
         0,
-        Long.MAX_VALUE);
+        Long.MAX_VALUE,
+        true);
   }
 
   /**
@@ -74,7 +78,8 @@ public record CompactionPolicy(
         maxOffset,
         tailCutoffMillis,
         Math.min(maxTailBytes, tailLimitBytes),
-        agreedOffset);
+        agreedOffset,
+        skipsUnreadableRanges);
   }
 
   /** Returns this policy for the records below {@code endOffset}, however few are uncompacted. */
@@ -88,6 +93,7 @@ public record CompactionPolicy(
         Math.min(maxOffset, endOffset),
         tailCutoffMillis,
         0,
-        agreedOffset);
+        agreedOffset,
+        skipsUnreadableRanges);
   }
 }

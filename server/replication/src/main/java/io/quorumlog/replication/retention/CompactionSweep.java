@@ -168,7 +168,7 @@ public final class CompactionSweep {
     long maxOffset = log.getHighWatermark();
     long agreedOffset = findAgreedOffset(replica);
     Function<TopicConfig, CompactionPolicy> policyFactory =
-        topicConfig -> createPolicy(topicConfig, isIsrComplete(replica), now, maxOffset, agreedOffset);
+        topicConfig -> createPolicy(topicConfig, isIsrComplete(replica), replica.getState().replicas().length, now, maxOffset, agreedOffset);
     CompactionPolicy policy = policyFactory.apply(config);
     long requiredOffset = agreement.takeRequiredOffset(replica.getPartitionId());
     if (log.isCompactionDue(policy)) {
@@ -216,7 +216,7 @@ public final class CompactionSweep {
 
   private static boolean hasSamePolicy(TopicConfig first, TopicConfig second) {
     var now = new ClockRange(0, 0);
-    return createPolicy(first, true, now, 0, 0).equals(createPolicy(second, true, now, 0, 0));
+    return createPolicy(first, true, 1, now, 0, 0).equals(createPolicy(second, true, 1, now, 0, 0));
   }
 
   /**
@@ -224,7 +224,7 @@ public final class CompactionSweep {
    * whole log again.
    */
   private static CompactionPolicy createPolicy(
-      TopicConfig config, boolean isIsrComplete, ClockRange now, long maxOffset, long agreedOffset) {
+      TopicConfig config, boolean isIsrComplete, int replicaCount, ClockRange now, long maxOffset, long agreedOffset) {
     if (!config.compactionEnabled() || now.equals(ClockRange.UNKNOWN)) {
       return CompactionPolicy.DISABLED;
     }
@@ -240,6 +240,7 @@ public final class CompactionSweep {
         maxOffset,
         nowMillis - config.segmentMillis(),
         config.segmentBytes(),
-        agreedOffset);
+        agreedOffset,
+        replicaCount == 1);
   }
 }

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.cleaner;
 
+import java.util.function.BiConsumer;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.Disk;
@@ -26,6 +27,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Each segment takes effect when it is complete, so that its input is freed while the job runs.
  */
 final class CompactionJob implements CleanerJob {
+  /**
+   * What compactions need from the cleaner.
+   *
+   * @param totalKeyMapBytes returns the size of the key maps of all jobs
+   * @param requestHandler queues a request again for a later job
+   */
+  record Owner(LongSupplier totalKeyMapBytes, BiConsumer<PartitionId, CompactionRequest> requestHandler) {}
+
   /** A segment holds what remains of this fraction of {@code log.segment.bytes}. */
   private static final int SEGMENT_INPUT_DIVISOR = 4;
 
@@ -36,7 +45,8 @@ final class CompactionJob implements CleanerJob {
   private final NavigableMap<PartitionId, CompactionRequest> requests;
   private final ByteBuffer window;
   private final int maxInputBytes;
-  private final LongSupplier totalKeyMapBytes;
+  private final boolean compactsUnreadableLogs;
+  private final Owner owner;
 
   /** The compactions that may have written to the open segment. Only the last can be unfinished. */
   private final List<LogCompaction> compactions = new ArrayList<>();
@@ -49,17 +59,19 @@ final class CompactionJob implements CleanerJob {
 
   /**
    * @param requests the job removes those that it starts. No other job may be compacting their logs
-   * @param totalKeyMapBytes returns the size of the key maps of all jobs
+   * @param compactsUnreadableLogs whether the job takes only unreadable logs, or only intact ones
    */
   CompactionJob(
       CleanerContext context,
       NavigableMap<PartitionId, CompactionRequest> requests,
       ByteBuffer window,
-      LongSupplier totalKeyMapBytes) {
-    this.totalKeyMapBytes = totalKeyMapBytes;
+      boolean compactsUnreadableLogs,
+      Owner owner) {
     this.context = context;
     this.requests = requests;
     this.window = window;
+    this.compactsUnreadableLogs = compactsUnreadableLogs;
+    this.owner = owner;
     this.maxInputBytes =
         context.settings().get(StorageSettings.SEGMENT_BYTES) / SEGMENT_INPUT_DIVISOR;
   }
@@ -119,13 +131,15 @@ final class CompactionJob implements CleanerJob {
     LogState log = context.state().logs.get(partitionId);
     long targetOffset =
         log == null ? 0 : log.findCompactionOffset(request.policy(), request.maxOffset());
-    if (log != null && targetOffset > 0) {
+    if (log != null && log.hasUnreadableRange != compactsUnreadableLogs) {
+      owner.requestHandler().accept(partitionId, request);
+    } else if (log != null && targetOffset > 0) {
       // The finished compactions must not wait while the keys of a large log are mapped.
       if (log.getSizeBytes() > maxInputBytes || (writer != null && hasNewerCompactedSegment())) {
         commitSegment();
       }
       compactions.add(
-          new LogCompaction(context, partitionId, log, request, targetOffset, totalKeyMapBytes));
+          new LogCompaction(context, partitionId, log, request, targetOffset, owner));
     }
   }
 
@@ -158,7 +172,7 @@ final class CompactionJob implements CleanerJob {
 
   /** Negative, so that compacted segments sort before all others and in order of creation. */
   private int getRangeNumber() {
-    return Integer.MIN_VALUE + fileNumber;
+    return (compactsUnreadableLogs ? Extent.FIRST_PATCH_NUMBER : Integer.MIN_VALUE) + fileNumber;
   }
 
   private void commitSegment() throws IOException {

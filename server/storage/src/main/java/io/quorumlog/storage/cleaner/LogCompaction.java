@@ -7,7 +7,6 @@ import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.CompactionPolicy;
 import io.quorumlog.storage.LogSlice;
-import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.segment.CopiedSlice;
@@ -21,7 +20,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +35,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>No record of a compacted extent supersedes another one of a compacted extent. The compacted
  * extents after a patch therefore add no keys, but are all searched for those of the patch.
+ *
+ * <p>In an unreadable log the copy starts after the damage, and keeps each key's last tombstone.
  */
 final class LogCompaction {
   /** Receives a retained batch, and returns the range number of the segment that holds it. */
@@ -63,21 +63,23 @@ final class LogCompaction {
   private final TailIndex tail;
 
   private final CompactionPolicy policy;
-  private final CompactionPermit permit;
+  private final CompactionRequest request;
   private final long expiredOffset;
 
   /** After a loss of producers, even a repaired one, needed headers may have been dropped. */
   private final int lostSpillNumber;
 
-  private final List<Extent> compactedExtents;
+  private final boolean isLogUnreadable;
+  private final long firstOffset;
+  private final List<Extent> cleanExtents;
 
-  /** The end of {@link #compactedExtents}. Mapping reaches it even if the copy ends earlier. */
+  /** The end of {@link #cleanExtents}. Mapping reaches it even if the copy ends earlier. */
   private final long minMappedOffset;
 
   private final List<Extent> extents = new ArrayList<>();
   private final int maxKeyCount;
   private final long maxKeyMapBytes;
-  private final LongSupplier totalKeyMapBytes;
+  private final CompactionJob.Owner owner;
   private final RecentBatches recentBatches;
   private @Nullable KeyOffsetMap offsetsByKey;
   private long targetOffset;
@@ -86,6 +88,7 @@ final class LogCompaction {
   private long committedOffset;
   private long removedTombstoneOffset;
   private boolean hasRetainedTombstones;
+  private boolean hasMetDamage;
 
   /** Whether a batch could not be encoded, so that the copy ends before it. */
   private boolean isBlocked;
@@ -96,24 +99,28 @@ final class LogCompaction {
       LogState log,
       CompactionRequest request,
       long targetOffset,
-      LongSupplier totalKeyMapBytes) {
+      CompactionJob.Owner owner) {
     this.context = context;
     this.partitionId = partitionId;
     this.log = log;
     this.tail = log.tail;
     this.lostSpillNumber = log.lostSpillNumber;
     this.policy = request.policy();
-    this.permit = request.permit();
-    this.compactedExtents = log.extents.stream().filter(Extent::isCompacted).toList();
-    this.minMappedOffset = compactedExtents.isEmpty() ? 0 : compactedExtents.getLast().endOffset();
+    this.request = request;
+    this.isLogUnreadable = log.hasUnreadableRange;
+    this.firstOffset = log.findCompactionStartOffset();
+    this.cleanExtents = log.listCompactableExtents().stream().filter(log::isExtentClean).toList();
+    this.minMappedOffset = cleanExtents.isEmpty() ? 0 : cleanExtents.getLast().endOffset();
     this.targetOffset = Math.max(targetOffset, minMappedOffset);
-    this.expiredOffset = log.tombstones.findExpiredOffset(policy);
-    this.mappedOffset = log.getCompactedOffset();
+    this.expiredOffset = isLogUnreadable ? 0 : log.tombstones.findExpiredOffset(policy);
+    this.mappedOffset = log.listCompactableExtents().stream().takeWhile(log::isExtentClean).mapToLong(Extent::endOffset).reduce(firstOffset, Math::max);
+    this.copiedOffset = firstOffset;
+    this.committedOffset = firstOffset;
     this.offsetsByKey = new KeyOffsetMap(Math.max(log.startOffset, mappedOffset));
     this.maxKeyCount = context.settings().get(StorageSettings.CLEANER_MAX_KEYS);
     this.maxKeyMapBytes =
         context.runtime().getMemoryBudget().getLimitBytes(MemoryBudget.Pool.STORAGE_INDEXES);
-    this.totalKeyMapBytes = totalKeyMapBytes;
+    this.owner = owner;
     this.recentBatches = new RecentBatches(context, partitionId, log);
     this.removedTombstoneOffset = log.tombstones.removedOffset();
   }
@@ -148,9 +155,10 @@ final class LogCompaction {
     KeyOffsetMap keys = Objects.requireNonNull(offsetsByKey);
     boolean isMapping = !isCopying();
     ByteBuf batches = Unpooled.buffer();
+    long fromOffset = Math.max(log.startOffset, isMapping ? mappedOffset : copiedOffset);
     try {
       readBatches(
-              Math.max(log.startOffset, isMapping ? mappedOffset : copiedOffset),
+              fromOffset,
               isMapping ? log.getCheckpointedOffset() : targetOffset,
               Math.min(maxBytes, MAX_READ_BYTES))
           .writeTo(batches);
@@ -164,7 +172,7 @@ final class LogCompaction {
         }
       }
     } catch (DamagedDataException e) {
-      log.markUnreadable(partitionId, e);
+      handleDamage(fromOffset, e);
     }
     if (copiedOffset == targetOffset || isBlocked) {
       recentBatches.clear();
@@ -183,7 +191,13 @@ final class LogCompaction {
       return;
     }
     extents.removeIf(extent -> extent.endOffset() <= log.startOffset);
-    List<Extent> newExtents = new ArrayList<>(extents);
+    List<Extent> newExtents = new ArrayList<>();
+    for (Extent extent : log.extents) {
+      if (Math.max(log.startOffset, extent.startOffset()) < firstOffset) {
+        newExtents.add(ExtentSlicer.sliceExtent(context, partitionId, extent, 0, firstOffset));
+      }
+    }
+    newExtents.addAll(extents);
     for (Extent extent : log.extents) {
       if (extent.startOffset() < replacedOffset && extent.endOffset() > committedOffset) {
         context
@@ -197,6 +211,9 @@ final class LogCompaction {
     }
     log.extents = List.copyOf(newExtents);
     committedOffset = replacedOffset;
+    if (isLogUnreadable) {
+      return;
+    }
     TombstoneState previous = log.tombstones;
     if (replacedOffset < Math.max(targetOffset, minMappedOffset)) {
       log.tombstones =
@@ -220,13 +237,22 @@ final class LogCompaction {
     context.runtime().countEvent("storage.log_compacted");
   }
 
+  /** Repeats the request, which may then compact the extents after that of {@code offset}. */
+  private void handleDamage(long offset, DamagedDataException cause) {
+    hasMetDamage = true;
+    log.markUnreadable(partitionId, cause);
+    log.unreadableEndOffset =
+        log.extents.stream().mapToLong(Extent::endOffset).filter(endOffset -> endOffset > offset).findFirst().orElse(offset);
+    owner.requestHandler().accept(partitionId, request);
+  }
+
   /** Returns the end of the last batch that was written. */
   private long getReplacedOffset() {
     return extents.isEmpty() ? 0 : extents.getLast().endOffset();
   }
 
   private boolean isAbandoned() {
-    return permit.isRevoked() || !isLogUnchanged();
+    return request.permit().isRevoked() || hasMetDamage || !isLogUnchanged();
   }
 
   private boolean isLogUnchanged() {
@@ -235,7 +261,8 @@ final class LogCompaction {
         && current.tail == tail
         && log.lostSpillNumber == lostSpillNumber
         && log.startOffset < targetOffset
-        && log.getDamage() != PartitionLog.Damage.UNREADABLE_RANGE;
+        && !log.hasLostProducers()
+        && log.hasUnreadableRange == isLogUnreadable;
   }
 
   private LogSlice readBatches(long fromOffset, long toOffset, int maxBytes) throws IOException {
@@ -258,7 +285,7 @@ final class LogCompaction {
 
   private void mapBatch(ByteBuf batch, KeyOffsetMap keys) throws IOException {
     long endOffset = BatchHeader.getEndOffset(batch, 0);
-    boolean addsKeys = mappedOffset < targetOffset && !isBatchCompacted(endOffset);
+    boolean addsKeys = mappedOffset < targetOffset && !isBatchClean(endOffset);
     ObjLongConsumer<ByteBuffer> mapper = addsKeys ? keys::putOffset : keys::replaceOffset;
     new BatchRecords(batch)
         .visitRecords(
@@ -277,9 +304,9 @@ final class LogCompaction {
     }
   }
 
-  private boolean isBatchCompacted(long endOffset) {
+  private boolean isBatchClean(long endOffset) {
     return endOffset <= minMappedOffset
-        && compactedExtents.stream()
+        && cleanExtents.stream()
             .anyMatch(
                 extent -> endOffset > extent.startOffset() && endOffset <= extent.endOffset());
   }
@@ -287,7 +314,7 @@ final class LogCompaction {
   private boolean isKeyMapFull(KeyOffsetMap keys) {
     return keys.getKeyCount() >= maxKeyCount
         || (keys.getMemoryBytes() >= maxKeyMapBytes / MIN_KEY_MAP_DIVISOR
-            && totalKeyMapBytes.getAsLong() >= maxKeyMapBytes);
+            && owner.totalKeyMapBytes().getAsLong() >= maxKeyMapBytes);
   }
 
   private void copyBatch(ByteBuf batch, KeyOffsetMap keys, Output output) throws IOException {
@@ -316,7 +343,7 @@ final class LogCompaction {
       recentBatches.writeFirstSequence(filtered);
     }
     int rangeNumber = output.writeBatch(partitionId, filtered);
-    long startOffset = extents.isEmpty() ? log.startOffset : extents.getLast().endOffset();
+    long startOffset = extents.isEmpty() ? Math.max(log.startOffset, firstOffset) : extents.getLast().endOffset();
     extents.add(
         new Extent(
             startOffset,

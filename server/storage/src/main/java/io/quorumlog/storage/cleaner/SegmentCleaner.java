@@ -53,6 +53,7 @@ public final class SegmentCleaner {
     SMALL_OVERDUE_COMPACTION,
     MEDIUM_OVERDUE_COMPACTION,
     LARGE_OVERDUE_COMPACTION,
+    UNREADABLE_LOG_COMPACTION,
     PRODUCER_MERGE,
     PRODUCER_REBUILD
   }
@@ -70,7 +71,7 @@ public final class SegmentCleaner {
    */
   private static final int SMALL_LOG_DIVISOR = 16;
 
-  /** Limits the direct memory that the jobs for overdue logs add. */
+  /** Limits the direct memory that the jobs for overdue and unreadable logs add. */
   private static final int MAX_OVERDUE_WINDOW_BYTES = 1 << 20;
 
   /**
@@ -251,6 +252,9 @@ public final class SegmentCleaner {
   }
 
   private JobKind classifyCompaction(@Nullable LogState log, CompactionRequest request) {
+    if (log != null && log.hasUnreadableRange) {
+      return JobKind.UNREADABLE_LOG_COMPACTION;
+    }
     if (log == null || !log.isCompactionOverdue(request.policy())) {
       return JobKind.COMPACTION;
     }
@@ -328,7 +332,7 @@ public final class SegmentCleaner {
       case COMPACTION,
           SMALL_OVERDUE_COMPACTION,
           MEDIUM_OVERDUE_COMPACTION,
-          LARGE_OVERDUE_COMPACTION ->
+          LARGE_OVERDUE_COMPACTION, UNREADABLE_LOG_COMPACTION ->
           startCompaction(kind);
       case PRODUCER_MERGE -> startProducerMerge(availableBytes);
       case PRODUCER_REBUILD -> startProducerRebuild();
@@ -376,7 +380,7 @@ public final class SegmentCleaner {
     NavigableMap<PartitionId, CompactionRequest> requests = queue.openRound(this::isCompacting);
     return requests.isEmpty()
         ? null
-        : new CompactionJob(context, requests, getWindow(kind), this::sumKeyMapBytes);
+        : new CompactionJob(context, requests, getWindow(kind), kind == JobKind.UNREADABLE_LOG_COMPACTION, new CompactionJob.Owner(this::sumKeyMapBytes, this::enqueueCompaction));
   }
 
   private @Nullable CleanerJob startProducerMerge(long availableBytes) throws IOException {

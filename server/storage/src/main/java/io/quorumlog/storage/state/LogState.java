@@ -52,6 +52,9 @@ public final class LogState {
   /** See {@link PartitionLog#hasUnreadableRange}. */
   public boolean hasUnreadableRange;
 
+  /** The end of the last extent in which a compaction has met damage. It is not stored. */
+  public long unreadableEndOffset;
+
   /**
    * The {@link SpillState#firstFileNumber} at the last loss of producer state, or 0. File numbers
    * only grow, so the loss ends exactly when the log no longer depends on those files.
@@ -210,7 +213,10 @@ public final class LogState {
       }
       case LOST_TAIL -> hasLostTail = true;
       case UNREADABLE_RANGE -> hasUnreadableRange = true;
-      case REPAIRED -> hasUnreadableRange = false;
+      case REPAIRED -> {
+        hasUnreadableRange = false;
+        unreadableEndOffset = 0;
+      }
       case LOST_PRODUCERS -> lostSpillNumber = Math.max(lostSpillNumber, (int) value);
       case DELETED_BATCH -> {}
       case DELETE, LOSS_ACKNOWLEDGED ->
@@ -233,6 +239,30 @@ public final class LogState {
     return sizeBytes;
   }
 
+  /** Returns where a compaction starts: at 0, or in an unreadable log after the known damage and the compacted extents. */
+  public long findCompactionStartOffset() {
+    return hasUnreadableRange
+        ? extents.stream()
+            .filter(Extent::isCompacted)
+            .mapToLong(Extent::endOffset)
+            .reduce(unreadableEndOffset, Math::max)
+        : 0;
+  }
+
+  /** Returns the extents that end above {@link #findCompactionStartOffset}. */
+  public List<Extent> listCompactableExtents() {
+    long offset = findCompactionStartOffset();
+    return offset == 0 ? extents : extents.stream().filter(extent -> extent.endOffset() > offset).toList();
+  }
+
+  /**
+   * Returns whether a compaction need not map the keys of {@code extent}. In an unreadable log it
+   * writes patch extents, so their keys are mapped for the earlier records once those are readable.
+   */
+  public boolean isExtentClean(Extent extent) {
+    return hasUnreadableRange ? extent.firstCheckpoint() < 0 : extent.isCompacted();
+  }
+
   /**
    * Returns the end of the extents to compact now, at most {@code maxOffset}, or 0 if no compaction
    * is due.
@@ -242,13 +272,14 @@ public final class LogState {
     long cleanBytes = 0;
     long dirtyBytes = 0;
     boolean isOverdue = isCompactionOverdue(policy);
-    long extentBytes = extents.stream().mapToLong(Extent::sizeBytes).sum();
-    for (Extent extent : extents) {
+    List<Extent> inputs = listCompactableExtents();
+    long extentBytes = inputs.stream().mapToLong(Extent::sizeBytes).sum();
+    for (Extent extent : inputs) {
       boolean isInTail =
           !isOverdue
               && extent.maxTimestampMillis() > policy.tailCutoffMillis()
               && extentBytes - cleanBytes - dirtyBytes <= policy.maxTailBytes();
-      if (extent.isCompacted()) {
+      if (isExtentClean(extent)) {
         cleanBytes += extent.sizeBytes();
       } else if (extent.maxTimestampMillis() <= policy.recordCutoffMillis()
           && extent.startOffset() < maxOffset
@@ -258,15 +289,14 @@ public final class LogState {
         break;
       }
       targetOffset =
-          extent.isCompacted() ? extent.endOffset() : Math.min(maxOffset, extent.endOffset());
+          isExtentClean(extent) ? extent.endOffset() : Math.min(maxOffset, extent.endOffset());
     }
     boolean isDue =
         (dirtyBytes > 0 && dirtyBytes >= policy.minDirtyRatio() * (cleanBytes + dirtyBytes))
             || (dirtyBytes > 0 && isOverdue)
-            || tombstones.findExpiredOffset(policy) > 0;
-    return isDue && targetOffset > startOffset && getDamage() != Damage.UNREADABLE_RANGE
-        ? targetOffset
-        : 0;
+            || (!hasUnreadableRange && tombstones.findExpiredOffset(policy) > 0);
+    boolean awaitsRepair = hasLostProducers() || (hasUnreadableRange && !policy.skipsUnreadableRanges());
+    return isDue && !awaitsRepair && targetOffset > Math.max(startOffset, findCompactionStartOffset()) ? targetOffset : 0;
   }
 
   /**
@@ -290,8 +320,8 @@ public final class LogState {
    */
   private long estimateOldestDirtyTimestamp() {
     long previousMillis = -1;
-    for (Extent extent : extents) {
-      if (!extent.isCompacted()) {
+    for (Extent extent : listCompactableExtents()) {
+      if (!isExtentClean(extent)) {
         return Math.min(previousMillis, extent.maxTimestampMillis());
       }
       previousMillis = extent.maxTimestampMillis();
@@ -323,6 +353,7 @@ public final class LogState {
     caughtUpEpoch = ReadableLog.NO_EPOCH;
     hasLostTail = getDamage() != Damage.NONE;
     hasUnreadableRange = false;
+    unreadableEndOffset = 0;
     epochs = new EpochHistory(List.of());
     producers = new ProducerTable(List.of());
     spill = SpillState.NONE;

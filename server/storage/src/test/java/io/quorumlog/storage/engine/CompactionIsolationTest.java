@@ -109,6 +109,35 @@ class CompactionIsolationTest {
     assertThat(readOffsets(0)).isEqualTo(LongStream.range(0, 2_000).boxed().toList());
   }
 
+  /** The damaged extent is a compacted one, and later becomes readable again. */
+  @Test
+  void keepsTombstoneAfterUnreadableRangeUntilItsValueIsRemoved() {
+    harness.startStore();
+    appendRecords(0, true, 0, 1);
+    harness.waitForCheckpoint();
+    compactLog(0);
+    String damagedPath = harness.listPaths(FileNames.SEGMENT_PREFIX).getLast();
+    harness.disk.markBadSector(damagedPath, 100);
+    harness.restartAfterPowerLoss();
+    appendRecords(0, false, 0);
+    for (int round = 0; round < 5; round++) {
+      appendRecords(0, true, 2, 2);
+      harness.waitForCheckpoint();
+      compactLog(0);
+    }
+    assertThat(harness.openLog(0).hasUnreadableRange()).isTrue();
+    assertThat(harness.openLog(0).getTombstoneHorizon()).isZero();
+
+    harness.disk.clearBadSectors(damagedPath);
+    harness.restartAfterPowerLoss();
+    harness.openLog(0).markReadable();
+    harness.waitForCheckpoint();
+
+    assertThat(readOffsets(0)).containsExactly(0L, 1L, 2L, 12L);
+    compactLog(0);
+    assertThat(readOffsets(0)).containsExactly(1L, 2L, 12L);
+  }
+
   private void compactLog(int partitionIndex) {
     harness.openLog(partitionIndex).requestCompaction(DIRTY_POLICY);
     harness.waitForCheckpoint();

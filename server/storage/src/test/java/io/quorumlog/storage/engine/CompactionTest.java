@@ -28,7 +28,6 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random keyed writes in every codec, with retention and with compactions that power losses
@@ -173,7 +172,6 @@ class CompactionTest {
   }
 
   @Test
-  @ExpectedToFail("a compaction copies the log from its start, and so cannot pass damage")
   void compactsRecordsAfterUnreadableRange() {
     StoreHarness harness = new StoreHarness(1);
     harness.startStore();
