@@ -1,5 +1,6 @@
 package io.quorumlog.storage;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -144,9 +145,9 @@ public interface PartitionLog extends ReadableLog {
 
   /**
    * Encodes the headers of the latest producers' recent batches that end at or below {@code
-   * endOffset}. The callback may run at once.
+   * endOffset}. The callback may run at once. It gets null after an I/O error that is not damage.
    */
-  void encodeProducerBatches(long endOffset, Consumer<byte[]> callback);
+  void encodeProducerBatches(long endOffset, Consumer<byte @Nullable []> callback);
 
   /**
    * Adds a result of {@link #encodeProducerBatches} to the producer state, so that a log that was

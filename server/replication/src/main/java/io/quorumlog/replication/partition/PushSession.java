@@ -412,13 +412,13 @@ final class PushSession implements SendSession, CatchUpSession {
 
   private void sendProducers(
       ControlMessage.Start start,
-      byte[] headers,
+      byte @Nullable [] headers,
       ProducerTransfers.Permit permit,
       boolean wasDamaged) {
     if (!isReadingProducers()) {
       permit.release();
-    } else if (leader.isDamaged() && !wasDamaged) {
-      // The follower must not discard its log on the strength of an outdated verification.
+    } else if (headers == null || (leader.isDamaged() && !wasDamaged)) {
+      // The follower must not start without the producers, nor discard its log on the strength of an outdated verification.
       permit.release();
       abort();
     } else {

@@ -111,7 +111,7 @@ final class PartitionProducers {
         });
   }
 
-  void encodeHeaders(long endOffset, Consumer<byte[]> callback) {
+  void encodeHeaders(long endOffset, Consumer<byte @Nullable []> callback) {
     byte[] recentHeaders = state.producers.encodeHeaders(endOffset);
     if (state.spill.isEmpty()) {
       callback.accept(recentHeaders);
@@ -127,7 +127,7 @@ final class PartitionProducers {
                 ByteBufUtil.getBytes(Unpooled.wrappedBuffer(spilledHeaders, recentHeaders))),
         error -> {
           logReadFailure(error);
-          callback.accept(recentHeaders);
+          callback.accept(null);
         });
   }
 

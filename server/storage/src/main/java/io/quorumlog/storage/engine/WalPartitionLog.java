@@ -384,7 +384,7 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   @Override
-  public void encodeProducerBatches(long endOffset, Consumer<byte[]> callback) {
+  public void encodeProducerBatches(long endOffset, Consumer<byte @Nullable []> callback) {
     producers.encodeHeaders(endOffset, callback);
   }
 

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.simulated.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -140,6 +141,21 @@ class ProducerSpillTest {
       assertThat(checkSequence(0, 1, 0)).isEqualTo(new SequenceCheck.Duplicate(0, 1, 5));
       runProducers(50);
     }
+  }
+
+  @Test
+  void encodesNoPartialProducerStateIfAFileCannotBeOpened() {
+    appendBatch(0, 1, 0);
+    runProducers(100);
+    harness.waitForCheckpoint();
+    harness.restartAfterPowerLoss();
+    PartitionLog log = harness.openLog(0);
+    harness.disk.failNext(SimulatedDisk.Operation.READ, 1);
+
+    assertThat(harness.<byte[]>waitForResult(callback -> log.encodeProducerBatches(log.getEndOffset(), callback))).isNull();
+
+    assertThat(log.hasLostProducers()).isFalse();
+    assertThat(harness.<byte[]>waitForResult(callback -> log.encodeProducerBatches(log.getEndOffset(), callback))).isNotEmpty();
   }
 
   @Test
