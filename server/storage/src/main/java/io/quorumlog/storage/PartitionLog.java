@@ -1,9 +1,9 @@
 package io.quorumlog.storage;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The write side of one partition's log, which only its replica uses. A mutation is all or nothing.

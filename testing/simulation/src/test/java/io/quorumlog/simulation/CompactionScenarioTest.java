@@ -88,7 +88,13 @@ class CompactionScenarioTest {
   void agesTombstoneOnlyOnceNoReplicaServesItsValue() {
     int retentionSeconds = 20;
     createPartition(
-        Map.of("cleanup.policy", "compact", "segment.ms", 1, "delete.retention.ms", 1000 * retentionSeconds));
+        Map.of(
+            "cleanup.policy",
+            "compact",
+            "segment.ms",
+            1,
+            "delete.retention.ms",
+            1000 * retentionSeconds));
     for (int index = 0; index < 10; index++) {
       produceRecord("key" + index, "value");
     }

@@ -1,6 +1,5 @@
 package io.quorumlog.replication.manager;
 
-import io.quorumlog.replication.retention.CompactionAgreement;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.replication.ReplicationEnvironment;
@@ -13,6 +12,7 @@ import io.quorumlog.replication.partition.FencedLeaders;
 import io.quorumlog.replication.partition.PartitionReplica;
 import io.quorumlog.replication.partition.RangeRepair;
 import io.quorumlog.replication.partition.RepairBudgets;
+import io.quorumlog.replication.retention.CompactionAgreement;
 import io.quorumlog.replication.retention.RetentionClock;
 import java.util.Map;
 import java.util.UUID;

@@ -1,6 +1,5 @@
 package io.quorumlog.replication.manager;
 
-import io.quorumlog.replication.retention.CompactionAgreement;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -25,6 +24,7 @@ import io.quorumlog.replication.partition.PartitionReplica;
 import io.quorumlog.replication.partition.PartitionServices;
 import io.quorumlog.replication.partition.RepairBudgets;
 import io.quorumlog.replication.partition.TakeoverLog;
+import io.quorumlog.replication.retention.CompactionAgreement;
 import io.quorumlog.replication.retention.CompactionSweep;
 import io.quorumlog.replication.retention.RetentionClock;
 import io.quorumlog.replication.retention.RetentionSweep;
@@ -96,7 +96,12 @@ public final class ReplicaManager implements Replicas {
             scheduler,
             tickClock,
             new LinkDispatcher(
-                environment, replicas, retentionClock, compactionAgreement, confirmations, repairBudgets));
+                environment,
+                replicas,
+                retentionClock,
+                compactionAgreement,
+                confirmations,
+                repairBudgets));
     var catchUp = new CatchUpService(environment, scheduler, peers);
     isolation = new IsolationDetector(environment, peers, replicas.values());
     services =
@@ -117,7 +122,9 @@ public final class ReplicaManager implements Replicas {
     lifecycle = new ReplicaLifecycle(services, replicas);
     metadata.addListener(ListenerStage.REPLICA_ROLES, this::applyDelta);
     new RetentionSweep(environment, settings, peers, replicas, retentionClock).scheduleSweep();
-    compactionSweep = new CompactionSweep(environment, settings, peers, replicas, retentionClock, compactionAgreement);
+    compactionSweep =
+        new CompactionSweep(
+            environment, settings, peers, replicas, retentionClock, compactionAgreement);
     compactionSweep.startSweeps();
     store.addSyncListener(this::handleSync);
     store.addDamageListener(partitionId -> loop.execute(() -> handleDamage(partitionId)));

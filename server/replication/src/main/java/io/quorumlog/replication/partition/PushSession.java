@@ -418,7 +418,8 @@ final class PushSession implements SendSession, CatchUpSession {
     if (!isReadingProducers()) {
       permit.release();
     } else if (headers == null || (leader.isDamaged() && !wasDamaged)) {
-      // The follower must not start without the producers, nor discard its log on the strength of an outdated verification.
+      // The follower must not start without the producers, nor discard its log on the strength of
+      // an outdated verification.
       permit.release();
       abort();
     } else {

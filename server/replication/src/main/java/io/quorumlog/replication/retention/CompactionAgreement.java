@@ -1,11 +1,11 @@
 package io.quorumlog.replication.retention;
 
-import java.util.Arrays;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.replication.link.ControlMessage;
 import io.quorumlog.replication.link.PeerLink;
 import io.quorumlog.replication.link.Peers;
 import io.quorumlog.replication.partition.PartitionReplica;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

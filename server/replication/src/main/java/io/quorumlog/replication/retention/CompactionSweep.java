@@ -1,6 +1,5 @@
 package io.quorumlog.replication.retention;
 
-import java.util.function.Function;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.Settings;
@@ -20,6 +19,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,13 +168,22 @@ public final class CompactionSweep {
     long maxOffset = log.getHighWatermark();
     long agreedOffset = findAgreedOffset(replica);
     Function<TopicConfig, CompactionPolicy> policyFactory =
-        topicConfig -> createPolicy(topicConfig, isIsrComplete(replica), replica.getState().replicas().length, now, maxOffset, agreedOffset);
+        topicConfig ->
+            createPolicy(
+                topicConfig,
+                isIsrComplete(replica),
+                replica.getState().replicas().length,
+                now,
+                maxOffset,
+                agreedOffset);
     CompactionPolicy policy = policyFactory.apply(config);
     long requiredOffset = agreement.takeRequiredOffset(replica.getPartitionId());
     if (log.isCompactionDue(policy)) {
       addRequest(replica, policyFactory);
-    } else if (requiredOffset > 0 && log.isCompactionDue(policy.requireCompactionBelow(requiredOffset))) {
-      addRequest(replica, policyFactory.andThen(base -> base.requireCompactionBelow(requiredOffset)));
+    } else if (requiredOffset > 0
+        && log.isCompactionDue(policy.requireCompactionBelow(requiredOffset))) {
+      addRequest(
+          replica, policyFactory.andThen(base -> base.requireCompactionBelow(requiredOffset)));
     }
     // A record that arrives after this sweep is not overdue before the whole lag has passed.
     long delayMillis = config.maxCompactionLagMillis();
@@ -186,7 +195,8 @@ public final class CompactionSweep {
     requestSweep(Math.min(maxIntervalNanos, TimeUnit.MILLISECONDS.toNanos(delayMillis)));
   }
 
-  private void addRequest(PartitionReplica replica, Function<TopicConfig, CompactionPolicy> policyFactory) {
+  private void addRequest(
+      PartitionReplica replica, Function<TopicConfig, CompactionPolicy> policyFactory) {
     removals.addRemoval(
         replica,
         replica.getLeaderEpoch(),
@@ -224,7 +234,12 @@ public final class CompactionSweep {
    * whole log again.
    */
   private static CompactionPolicy createPolicy(
-      TopicConfig config, boolean isIsrComplete, int replicaCount, ClockRange now, long maxOffset, long agreedOffset) {
+      TopicConfig config,
+      boolean isIsrComplete,
+      int replicaCount,
+      ClockRange now,
+      long maxOffset,
+      long agreedOffset) {
     if (!config.compactionEnabled() || now.equals(ClockRange.UNKNOWN)) {
       return CompactionPolicy.DISABLED;
     }

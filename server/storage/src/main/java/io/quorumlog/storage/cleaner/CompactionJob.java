@@ -1,6 +1,5 @@
 package io.quorumlog.storage.cleaner;
 
-import java.util.function.BiConsumer;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.Disk;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,8 @@ final class CompactionJob implements CleanerJob {
    * @param totalKeyMapBytes returns the size of the key maps of all jobs
    * @param requestHandler queues a request again for a later job
    */
-  record Owner(LongSupplier totalKeyMapBytes, BiConsumer<PartitionId, CompactionRequest> requestHandler) {}
+  record Owner(
+      LongSupplier totalKeyMapBytes, BiConsumer<PartitionId, CompactionRequest> requestHandler) {}
 
   /** A segment holds what remains of this fraction of {@code log.segment.bytes}. */
   private static final int SEGMENT_INPUT_DIVISOR = 4;
@@ -138,8 +139,7 @@ final class CompactionJob implements CleanerJob {
       if (log.getSizeBytes() > maxInputBytes || (writer != null && hasNewerCompactedSegment())) {
         commitSegment();
       }
-      compactions.add(
-          new LogCompaction(context, partitionId, log, request, targetOffset, owner));
+      compactions.add(new LogCompaction(context, partitionId, log, request, targetOffset, owner));
     }
   }
 

@@ -9,6 +9,7 @@ import io.quorumlog.storage.segment.SegmentBlock;
 import io.quorumlog.storage.segment.SegmentReader;
 import io.quorumlog.storage.state.Extent;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a part out of an extent and measures it on disk. An estimate of its size would let retention
@@ -18,7 +19,8 @@ final class ExtentSlicer implements SegmentReader.BlockVisitor {
   private final SegmentReader reader;
   private final long fromOffset;
   private final long toOffset;
-  private boolean isFirstBlock = true;
+  private @Nullable Segment firstSegment;
+  private @Nullable Segment lastSegment;
   private long sizeBytes;
   private long maxTimestampMillis = -1;
 
@@ -30,7 +32,8 @@ final class ExtentSlicer implements SegmentReader.BlockVisitor {
 
   /**
    * Returns the part of {@code extent} from {@code fromOffset} to {@code toOffset}. Its size
-   * excludes what follows an unreadable block.
+   * excludes what follows an unreadable block. Its checkpoint range leaves out the segments that
+   * are known to hold none of its batches, which may be missing.
    */
   static Extent sliceExtent(
       CleanerContext context,
@@ -57,25 +60,33 @@ final class ExtentSlicer implements SegmentReader.BlockVisitor {
               slicer);
     } catch (DamagedDataException e) {
       slicer.maxTimestampMillis = extent.maxTimestampMillis();
+      slicer.lastSegment = null;
     }
     return new Extent(
         slicer.fromOffset,
         slicer.toOffset,
-        extent.firstCheckpoint(),
-        extent.lastCheckpoint(),
+        slicer.firstSegment == null
+            ? extent.firstCheckpoint()
+            : Math.max(extent.firstCheckpoint(), slicer.firstSegment.firstCheckpoint()),
+        slicer.lastSegment == null
+            ? extent.lastCheckpoint()
+            : Math.min(extent.lastCheckpoint(), slicer.lastSegment.lastCheckpoint()),
         Math.max(1, slicer.sizeBytes),
         slicer.maxTimestampMillis);
   }
 
   @Override
   public boolean visitBlock(Segment segment, SegmentBlock block) throws IOException {
-    if (isFirstBlock || block.endOffset() > toOffset) {
+    if (firstSegment == null || block.endOffset() > toOffset) {
       measureBatches(reader.readBlock(segment, block));
     } else {
       sizeBytes += block.sizeBytes();
       maxTimestampMillis = Math.max(maxTimestampMillis, block.maxTimestampMillis());
     }
-    isFirstBlock = false;
+    if (firstSegment == null) {
+      firstSegment = segment;
+    }
+    lastSegment = segment;
     return block.endOffset() < toOffset;
   }
 

@@ -113,7 +113,11 @@ final class LogCompaction {
     this.minMappedOffset = cleanExtents.isEmpty() ? 0 : cleanExtents.getLast().endOffset();
     this.targetOffset = Math.max(targetOffset, minMappedOffset);
     this.expiredOffset = isLogUnreadable ? 0 : log.tombstones.findExpiredOffset(policy);
-    this.mappedOffset = log.listCompactableExtents().stream().takeWhile(log::isExtentClean).mapToLong(Extent::endOffset).reduce(firstOffset, Math::max);
+    this.mappedOffset =
+        log.listCompactableExtents().stream()
+            .takeWhile(log::isExtentClean)
+            .mapToLong(Extent::endOffset)
+            .reduce(firstOffset, Math::max);
     this.copiedOffset = firstOffset;
     this.committedOffset = firstOffset;
     this.offsetsByKey = new KeyOffsetMap(Math.max(log.startOffset, mappedOffset));
@@ -242,7 +246,11 @@ final class LogCompaction {
     hasMetDamage = true;
     log.markUnreadable(partitionId, cause);
     log.unreadableEndOffset =
-        log.extents.stream().mapToLong(Extent::endOffset).filter(endOffset -> endOffset > offset).findFirst().orElse(offset);
+        log.extents.stream()
+            .mapToLong(Extent::endOffset)
+            .filter(endOffset -> endOffset > offset)
+            .findFirst()
+            .orElse(offset);
     owner.requestHandler().accept(partitionId, request);
   }
 
@@ -343,7 +351,8 @@ final class LogCompaction {
       recentBatches.writeFirstSequence(filtered);
     }
     int rangeNumber = output.writeBatch(partitionId, filtered);
-    long startOffset = extents.isEmpty() ? Math.max(log.startOffset, firstOffset) : extents.getLast().endOffset();
+    long startOffset =
+        extents.isEmpty() ? Math.max(log.startOffset, firstOffset) : extents.getLast().endOffset();
     extents.add(
         new Extent(
             startOffset,

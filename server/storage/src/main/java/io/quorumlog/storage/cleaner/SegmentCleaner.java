@@ -332,7 +332,8 @@ public final class SegmentCleaner {
       case COMPACTION,
           SMALL_OVERDUE_COMPACTION,
           MEDIUM_OVERDUE_COMPACTION,
-          LARGE_OVERDUE_COMPACTION, UNREADABLE_LOG_COMPACTION ->
+          LARGE_OVERDUE_COMPACTION,
+          UNREADABLE_LOG_COMPACTION ->
           startCompaction(kind);
       case PRODUCER_MERGE -> startProducerMerge(availableBytes);
       case PRODUCER_REBUILD -> startProducerRebuild();
@@ -380,7 +381,12 @@ public final class SegmentCleaner {
     NavigableMap<PartitionId, CompactionRequest> requests = queue.openRound(this::isCompacting);
     return requests.isEmpty()
         ? null
-        : new CompactionJob(context, requests, getWindow(kind), kind == JobKind.UNREADABLE_LOG_COMPACTION, new CompactionJob.Owner(this::sumKeyMapBytes, this::enqueueCompaction));
+        : new CompactionJob(
+            context,
+            requests,
+            getWindow(kind),
+            kind == JobKind.UNREADABLE_LOG_COMPACTION,
+            new CompactionJob.Owner(this::sumKeyMapBytes, this::enqueueCompaction));
   }
 
   private @Nullable CleanerJob startProducerMerge(long availableBytes) throws IOException {

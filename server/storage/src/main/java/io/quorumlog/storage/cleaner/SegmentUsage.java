@@ -192,7 +192,7 @@ final class SegmentUsage {
       unreadableSegments.remove(segment);
     }
     List<SegmentBlock> liveBlocks = new ArrayList<>();
-    PartitionId previousId = null;
+    SegmentBlock previous = null;
     boolean followsDamage = false;
     long liveBytes = 0;
     for (SegmentBlock block : reader.readIndex(segment)) {
@@ -201,17 +201,17 @@ final class SegmentUsage {
         continue;
       }
       if (followsDamage) {
-        checkDamagedEntries(segment, previousId, block.partitionId());
+        checkDamagedEntries(segment, previous, block);
         followsDamage = false;
       }
-      previousId = block.partitionId();
-      if (isBlockLive(state.logs.get(previousId), segment, block.endOffset())) {
+      previous = block;
+      if (isBlockLive(state.logs.get(block.partitionId()), segment, block.endOffset())) {
         liveBlocks.add(block);
         liveBytes += block.sizeBytes();
       }
     }
     if (followsDamage) {
-      checkDamagedEntries(segment, previousId, null);
+      checkDamagedEntries(segment, previous, null);
     }
     if (isRewritable(segment) && liveBytes < segment.indexFileOffset()) {
       deadBytesBySegment.put(segment, segment.indexFileOffset() - liveBytes);
@@ -222,15 +222,15 @@ final class SegmentUsage {
   }
 
   /**
-   * Damaged entries belong to partitions from {@code firstId} to {@code lastId}, where null is
+   * Damaged entries lie between the entries {@code previous} and {@code next}, where null is
    * unbounded. Dropping them would turn a failed read into a silent offset gap.
    */
   private void checkDamagedEntries(
-      Segment segment, @Nullable PartitionId firstId, @Nullable PartitionId lastId) {
+      Segment segment, @Nullable SegmentBlock previous, @Nullable SegmentBlock next) {
     state.logs.forEach(
         (partitionId, log) -> {
-          if ((firstId == null || partitionId.compareTo(firstId) >= 0)
-              && (lastId == null || partitionId.compareTo(lastId) <= 0)
+          if ((previous == null || previous.mayPrecedeBlockOf(partitionId))
+              && (next == null || next.mayFollowBlockOf(partitionId))
               && isBlockLive(log, segment, log.endOffset)) {
             unreadableSegments.add(segment);
           }

@@ -496,7 +496,8 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   private boolean canDateTombstones(CompactionPolicy topicPolicy) {
-    return state.tombstones.isUndated() && state.tombstones.pendingOffset() <= topicPolicy.agreedOffset();
+    return state.tombstones.isUndated()
+        && state.tombstones.pendingOffset() <= topicPolicy.agreedOffset();
   }
 
   private void markUnreadable(String cause) {

@@ -27,6 +27,16 @@ public record SegmentBlock(
   static final int ENCODED_BYTES = 56;
   private static final int CHECKED_BYTES = ENCODED_BYTES - Integer.BYTES;
 
+  /** Returns whether a later entry of the segment may belong to {@code otherId}. */
+  public boolean mayPrecedeBlockOf(PartitionId otherId) {
+    return partitionId.equals(otherId) ? !isLast : partitionId.compareTo(otherId) < 0;
+  }
+
+  /** Returns whether an earlier entry of the segment may belong to {@code otherId}. */
+  public boolean mayFollowBlockOf(PartitionId otherId) {
+    return partitionId.equals(otherId) ? !isFirst : partitionId.compareTo(otherId) > 0;
+  }
+
   SegmentBlock withBoundaries(boolean isFirstBlock, boolean isLastBlock) {
     return new SegmentBlock(
         partitionId,

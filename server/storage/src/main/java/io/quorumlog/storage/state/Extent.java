@@ -16,8 +16,8 @@ public record Extent(
     long sizeBytes,
     long maxTimestampMillis) {
   /**
-   * The range numbers from here up to 0 belong to the segments of {@code RangePatch}es and of compactions of unreadable logs, and all
-   * lower ones to compacted segments.
+   * The range numbers from here up to 0 belong to the segments of {@code RangePatch}es and of
+   * compactions of unreadable logs, and all lower ones to compacted segments.
    */
   public static final int FIRST_PATCH_NUMBER = Integer.MIN_VALUE / 2;
 

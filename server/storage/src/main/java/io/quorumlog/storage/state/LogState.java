@@ -239,7 +239,10 @@ public final class LogState {
     return sizeBytes;
   }
 
-  /** Returns where a compaction starts: at 0, or in an unreadable log after the known damage and the compacted extents. */
+  /**
+   * Returns where a compaction starts: at 0, or in an unreadable log after the known damage and the
+   * compacted extents.
+   */
   public long findCompactionStartOffset() {
     return hasUnreadableRange
         ? extents.stream()
@@ -252,7 +255,9 @@ public final class LogState {
   /** Returns the extents that end above {@link #findCompactionStartOffset}. */
   public List<Extent> listCompactableExtents() {
     long offset = findCompactionStartOffset();
-    return offset == 0 ? extents : extents.stream().filter(extent -> extent.endOffset() > offset).toList();
+    return offset == 0
+        ? extents
+        : extents.stream().filter(extent -> extent.endOffset() > offset).toList();
   }
 
   /**
@@ -295,8 +300,13 @@ public final class LogState {
         (dirtyBytes > 0 && dirtyBytes >= policy.minDirtyRatio() * (cleanBytes + dirtyBytes))
             || (dirtyBytes > 0 && isOverdue)
             || (!hasUnreadableRange && tombstones.findExpiredOffset(policy) > 0);
-    boolean awaitsRepair = hasLostProducers() || (hasUnreadableRange && !policy.skipsUnreadableRanges());
-    return isDue && !awaitsRepair && targetOffset > Math.max(startOffset, findCompactionStartOffset()) ? targetOffset : 0;
+    boolean awaitsRepair =
+        hasLostProducers() || (hasUnreadableRange && !policy.skipsUnreadableRanges());
+    return isDue
+            && !awaitsRepair
+            && targetOffset > Math.max(startOffset, findCompactionStartOffset())
+        ? targetOffset
+        : 0;
   }
 
   /**

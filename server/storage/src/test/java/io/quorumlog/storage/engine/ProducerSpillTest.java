@@ -1,9 +1,9 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.simulated.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.CompactionPolicy;
 import io.quorumlog.storage.PartitionLog;
@@ -152,10 +152,16 @@ class ProducerSpillTest {
     PartitionLog log = harness.openLog(0);
     harness.disk.failNext(SimulatedDisk.Operation.READ, 1);
 
-    assertThat(harness.<byte[]>waitForResult(callback -> log.encodeProducerBatches(log.getEndOffset(), callback))).isNull();
+    assertThat(
+            harness.<byte[]>waitForResult(
+                callback -> log.encodeProducerBatches(log.getEndOffset(), callback)))
+        .isNull();
 
     assertThat(log.hasLostProducers()).isFalse();
-    assertThat(harness.<byte[]>waitForResult(callback -> log.encodeProducerBatches(log.getEndOffset(), callback))).isNotEmpty();
+    assertThat(
+            harness.<byte[]>waitForResult(
+                callback -> log.encodeProducerBatches(log.getEndOffset(), callback)))
+        .isNotEmpty();
   }
 
   @Test
