@@ -162,6 +162,67 @@ class AddressChangeTest {
     quorum.waitForConvergence();
   }
 
+  /** After the first move, the observers' configuration differs from the log, as an alias does. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followsSecondMoveByConfiguration(boolean restartsObserversDuringMove) {
+    SimulatedQuorum quorum = startQuorum(1, 3, 3);
+    quorum.commitEntries(1);
+    moveTwoVoters(quorum, "first");
+    restartNodes(quorum, quorum.getNodes());
+    quorum.commitEntries(1);
+    if (restartsObserversDuringMove) {
+      quorum.voters.forEach(node -> node.machine.crash());
+      restartNodes(quorum, quorum.observers);
+    }
+
+    moveTwoVoters(quorum, "second");
+    restartNodes(quorum, quorum.voters);
+    quorum.voters.getFirst().machine.crash();
+
+    quorum.commitEntries(1);
+    quorum.waitForConvergence();
+  }
+
+  @Test
+  void followsSecondMoveOnVoterThatHasNotRestarted() {
+    SimulatedQuorum quorum = startQuorum(1, 3, 3);
+    quorum.commitEntries(1);
+    moveVoter(quorum, 2, "first");
+    restartNodes(quorum, quorum.getNodes());
+
+    moveVoter(quorum, 2, "second");
+    restartNodes(quorum, quorum.voters.subList(1, 3));
+    quorum.voters.get(1).machine.crash();
+
+    quorum.commitEntries(1);
+    quorum.waitForConvergence();
+  }
+
+  private static void moveTwoVoters(SimulatedQuorum quorum, String hostPrefix) {
+    moveVoter(quorum, 1, hostPrefix + "-a");
+    moveVoter(quorum, 2, hostPrefix + "-b");
+  }
+
+  /** Leaves the voter at {@code index} stopped, with its data on another machine. */
+  private static void moveVoter(SimulatedQuorum quorum, int index, String hostPrefix) {
+    quorum.runForMillis(1000);
+    quorum.voters.get(index).machine.crash();
+    SimulatedNode moved = copyDisks(quorum, hostPrefix).voters.get(index);
+    moved.checker = quorum.checker;
+    moved.quorum = quorum;
+    quorum.voters.set(index, moved);
+  }
+
+  /** Restarts {@code nodes} with the present addresses of all voters. */
+  private static void restartNodes(SimulatedQuorum quorum, List<SimulatedNode> nodes) {
+    for (SimulatedNode node : nodes) {
+      node.settings = createSettings(quorum.voters);
+      node.restartProcess();
+    }
+    quorum.runForMillis(10_000);
+  }
+
   private static SimulatedQuorum startQuorumWithAddedVoters() {
     SimulatedQuorum quorum = startQuorum(1, 3, 3);
     for (SimulatedNode former : List.copyOf(quorum.voters.subList(0, 2))) {
@@ -177,10 +238,14 @@ class AddressChangeTest {
 
   /** Returns stopped nodes on other machines with images of the disks of {@code original}. */
   private static SimulatedQuorum copyDisks(SimulatedQuorum original) {
+    return copyDisks(original, "copy");
+  }
+
+  private static SimulatedQuorum copyDisks(SimulatedQuorum original, String hostPrefix) {
     var copy =
         new SimulatedQuorum(
             original.simulator,
-            "copy",
+            hostPrefix,
             original.voters.size(),
             original.observers.size(),
             Map.of());

@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 final class SimulatedNode {
   final int nodeId;
   final SimulatedMachine machine;
-  private final SimulatedQuorum quorum;
+  SimulatedQuorum quorum;
   private final boolean isVoter;
   private final ArrayDeque<byte[]> outstandingPayloads = new ArrayDeque<>();
 

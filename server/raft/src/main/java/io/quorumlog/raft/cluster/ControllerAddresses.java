@@ -21,6 +21,9 @@ final class ControllerAddresses {
   /** The addresses at which controllers have been seen to run. They outlast the connections. */
   private final Map<Integer, Endpoint> confirmedEndpoints = new TreeMap<>();
 
+  /** Reported addresses that this node has yet to reach, and for which it may need an alias. */
+  private final Map<Integer, Endpoint> candidateEndpoints = new TreeMap<>();
+
   /** What the process at each dialed address advertises. It differs under an alias or a proxy. */
   private final Map<Endpoint, Endpoint> advertisedEndpoints = new HashMap<>();
 
@@ -58,18 +61,40 @@ final class ControllerAddresses {
   }
 
   /**
-   * Returns whether {@code endpoint} may replace the configured address of {@code member}. It may
-   * not where the configuration names an alias that only this node needs.
+   * Records that a running controller reaches {@code member} at {@code endpoint}. That replaces the
+   * configured address at once, unless the latter may be an alias that only this node needs.
    */
-  boolean mayReplaceConfiguredEndpoint(VoterSet.Member member, Endpoint endpoint) {
+  void recordReportedEndpoint(VoterSet.Member member, Endpoint endpoint) {
     Endpoint configured = configuredEndpoints.get(member.id());
-    return configured == null
+    if (configured == null
         || configured.equals(endpoint)
         || configured.equals(member.endpoint())
-        || member.wasAddedAt(endpoint);
+        || configured.equals(advertisedEndpoints.get(configured))
+        || member.wasAddedAt(endpoint)) {
+      confirmEndpoint(member.id(), endpoint);
+    } else if (!isConfirmed(member.id(), endpoint)) {
+      candidateEndpoints.put(member.id(), endpoint);
+    }
+  }
+
+  /** Alternates between the configured address and the candidate. Returns whether there is one. */
+  boolean recordConnectFailure(int controllerId, Endpoint failedEndpoint) {
+    Endpoint candidate = candidateEndpoints.get(controllerId);
+    if (failedEndpoint.equals(candidate)) {
+      confirmedEndpoints.remove(controllerId);
+    } else if (candidate != null) {
+      confirmedEndpoints.put(controllerId, candidate);
+    }
+    return candidate != null;
+  }
+
+  /** Ends the alternation if {@code controllerId} has answered at the candidate address. */
+  void recordAnswer(int controllerId) {
+    candidateEndpoints.remove(controllerId, confirmedEndpoints.get(controllerId));
   }
 
   void confirmEndpoint(int controllerId, Endpoint endpoint) {
+    candidateEndpoints.remove(controllerId);
     confirmedEndpoints.put(controllerId, endpoint);
   }
 

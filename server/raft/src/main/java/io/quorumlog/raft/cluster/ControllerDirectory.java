@@ -157,6 +157,9 @@ public final class ControllerDirectory {
   /** Records the report of {@code controllerId}; null withdraws it. */
   public void recordClusterId(int controllerId, @Nullable UUID clusterId) {
     clusterIds.compute(controllerId, (_, _) -> clusterId);
+    if (clusterId != null && isOwnCluster(controllerId)) {
+      addresses.recordAnswer(controllerId);
+    }
     adoptReportedEndpoints(controllerId);
   }
 
@@ -164,6 +167,14 @@ public final class ControllerDirectory {
   public void recordVoters(int controllerId, @Nullable VoterReport report) {
     reports.compute(controllerId, (_, _) -> report);
     adoptReportedEndpoints(controllerId);
+  }
+
+  /**
+   * Selects another address of {@code controllerId} than {@code failedEndpoint}, if one is known.
+   * It then returns true, and the caller must apply {@link #collectEndpoints} at once.
+   */
+  public boolean recordConnectFailure(int controllerId, Endpoint failedEndpoint) {
+    return addresses.recordConnectFailure(controllerId, failedEndpoint);
   }
 
   public void removeReports(int controllerId) {
@@ -310,9 +321,8 @@ public final class ControllerDirectory {
       if (endpoint != null
           && member.id() != nodeId
           && (!clusterIds.containsKey(member.id())
-              || endpoint.equals(dialedEndpoints.get(member.id())))
-          && addresses.mayReplaceConfiguredEndpoint(member, endpoint)) {
-        addresses.confirmEndpoint(member.id(), endpoint);
+              || endpoint.equals(dialedEndpoints.get(member.id())))) {
+        addresses.recordReportedEndpoint(member, endpoint);
       }
     }
   }

@@ -40,6 +40,12 @@ public final class VoterLink<M> {
       return false;
     }
 
+    /**
+     * Called before the link dials {@code endpoint} again after an attempt without an answer. The
+     * listener may close the link instead.
+     */
+    default void handleConnectFailure(int voterId, Endpoint endpoint) {}
+
     /** Called when a connection or an attempt to connect ends. */
     void handleDisconnect(int voterId);
   }
@@ -62,6 +68,7 @@ public final class VoterLink<M> {
   private boolean isConnected;
   private boolean isClosedByVoter;
   private boolean isClosed;
+  private boolean wasLastAttemptUnanswered;
   private int failureCount;
 
   /** The time of the last input, attempt to connect or disconnect. */
@@ -115,6 +122,10 @@ public final class VoterLink<M> {
 
   /** Connects without waiting for the backoff, unless a connection exists. */
   public void openConnection() {
+    if (connection == null && !isClosed && wasLastAttemptUnanswered) {
+      wasLastAttemptUnanswered = false;
+      listener.handleConnectFailure(voterId, endpoint);
+    }
     if (connection == null && !isClosed) {
 
       lastEventNanos = clock.getNanos();
@@ -167,6 +178,7 @@ public final class VoterLink<M> {
 
   private void discardConnection() {
     connection = null;
+    wasLastAttemptUnanswered = !isConnected;
     isConnected = false;
     lastEventNanos = clock.getNanos();
     listener.handleDisconnect(voterId);

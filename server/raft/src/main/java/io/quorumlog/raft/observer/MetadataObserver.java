@@ -202,6 +202,13 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
   }
 
   @Override
+  public void handleConnectFailure(int voterId, Endpoint endpoint) {
+    if (directory.recordConnectFailure(voterId, endpoint)) {
+      updateLinks();
+    }
+  }
+
+  @Override
   public void handleDisconnect(int voterId) {
     mayLinksBeOutdated = true;
     fetcher.handleDisconnect(voterId);
