@@ -84,6 +84,13 @@ class PartitionOwnershipTest {
     }
 
     first.owned = adopted;
+    var revocation = first.startHeartbeat().waitForResponse();
+    assertThat(revocation.assignment().topicPartitions().getFirst().partitions()).hasSize(3);
+    fixture.failOver();
+    first.startHeartbeat().waitForResponse();
+    second.sendHeartbeat();
+    assertThat(second.countPartitions()).as("partitions during the revocation").isZero();
+
     ConsumerClient.convergeGroup(List.of(first, second));
     assertThat(List.of(first.countPartitions(), second.countPartitions())).containsOnly(3L);
   }

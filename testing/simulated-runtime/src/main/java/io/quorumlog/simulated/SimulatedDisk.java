@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,8 @@ public final class SimulatedDisk {
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private long minSyncNanos = 150_000;
   private long maxSyncNanos = 1_000_000;
+  private @Nullable FileContents readOutageTrigger;
+  private boolean hasReadOutage;
   private long busyNanos;
   private long syncCount;
   private long readCount;
@@ -230,6 +233,19 @@ public final class SimulatedDisk {
     getFile(path).clearBadSectors();
   }
 
+  /** Makes all reads of all files fail, from the next read of {@code path} on. */
+  public void startReadOutageAt(String path) {
+    readOutageTrigger = getFile(path);
+  }
+
+  /** Undoes {@link #startReadOutageAt}, and returns whether it has failed a read. */
+  public boolean endReadOutage() {
+    boolean hasFailedRead = hasReadOutage;
+    readOutageTrigger = null;
+    hasReadOutage = false;
+    return hasFailedRead;
+  }
+
   /** Durably cuts a file to {@code sizeBytes}. */
   public void truncateFile(String path, long sizeBytes) {
     corrupted = true;
@@ -262,6 +278,18 @@ public final class SimulatedDisk {
       throw new IOException(
           "Input/output error (injected into a %s on %s)".formatted(operation, host));
     }
+  }
+
+  void beginRead(FileContents file, BooleanSupplier ownerAlive) throws IOException {
+    beginOperation(Operation.READ, ownerAlive);
+    hasReadOutage |= file.equals(readOutageTrigger);
+    if (hasReadOutage) {
+      throw new IOException("Input/output error (injected into all reads on %s)".formatted(host));
+    }
+  }
+
+  void addBusyMillis(long durationMillis) {
+    busyNanos += TimeUnit.MILLISECONDS.toNanos(durationMillis);
   }
 
   void requireSpace(long growthBytes) throws IOException {

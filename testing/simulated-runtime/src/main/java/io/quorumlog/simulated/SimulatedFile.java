@@ -1,5 +1,6 @@
 package io.quorumlog.simulated;
 
+import io.quorumlog.runtime.DeviceFailureException;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.simulated.SimulatedDisk.Operation;
 import java.io.EOFException;
@@ -24,7 +25,7 @@ final class SimulatedFile implements DiskFile {
   @Override
   public void read(long position, ByteBuffer target) throws IOException {
     requireOpen();
-    disk.beginOperation(Operation.READ, ownerAlive);
+    disk.beginRead(contents, ownerAlive);
     if (target.hasRemaining() && position + target.remaining() > contents.getSizeBytes()) {
       throw new EOFException(
           "cannot read %d bytes at position %d of a file of %d bytes"
@@ -35,6 +36,20 @@ final class SimulatedFile implements DiskFile {
     }
     disk.countTransfer(target.remaining(), 0);
     contents.read(position, target);
+  }
+
+  @Override
+  public void delayRetry(long delayMillis) {
+    disk.addBusyMillis(delayMillis);
+  }
+
+  @Override
+  public void checkDevice() throws DeviceFailureException {
+    try {
+      disk.beginRead(contents, ownerAlive);
+    } catch (IOException e) {
+      throw new DeviceFailureException("the device probe has failed: " + e.getMessage(), e);
+    }
   }
 
   @Override

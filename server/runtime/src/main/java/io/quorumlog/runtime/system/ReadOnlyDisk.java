@@ -20,8 +20,9 @@ public record ReadOnlyDisk(Path directory) implements Disk {
   @Override
   public DiskFile openFile(String name) throws IOException {
     Path path = directory.resolve(name);
+    // A device probe would write, and a reader that deletes nothing needs none.
     return new SystemFile(
-        path, FileChannel.open(path, StandardOpenOption.READ), new DurationHistogram());
+        path, FileChannel.open(path, StandardOpenOption.READ), new DurationHistogram(), () -> {});
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.runtime.DiskFullException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -28,6 +29,8 @@ final class SystemDisk implements Disk {
   /** One thread for each worker that has an operation running. */
   private static final ExecutorService BACKGROUND_THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-io").daemon().factory());
+
+  private static final String PROBE_FILE_NAME = "read-probe.tmp";
 
   private final Path directory;
   private final DurationHistogram syncDurations;
@@ -77,7 +80,8 @@ final class SystemDisk implements Disk {
           path,
           FileChannel.open(
               path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
-          syncDurations);
+          syncDurations,
+          this::probeDevice);
     } catch (IOException e) {
       throw SystemFile.classifyWriteError(path, e);
     }
@@ -98,10 +102,25 @@ final class SystemDisk implements Disk {
               StandardOpenOption.READ,
               StandardOpenOption.WRITE,
               getDirectOption()),
-          syncDurations);
+          syncDurations,
+          this::probeDevice);
     } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
       // The platform has no direct I/O. Any other cause makes this attempt fail too.
       return openFile(name);
+    }
+  }
+
+  /** Writes a page of an unlinked file, and reads it back past the page cache. */
+  private void probeDevice() throws IOException {
+    ByteBuffer page =
+        ByteBuffer.allocateDirect(2 * UNCACHED_ALIGNMENT_BYTES)
+            .alignedSlice(UNCACHED_ALIGNMENT_BYTES)
+            .limit(UNCACHED_ALIGNMENT_BYTES);
+    try (DiskFile file = openUncachedFile(PROBE_FILE_NAME)) {
+      deleteFile(PROBE_FILE_NAME);
+      // A file system may store a page of zeros as a hole.
+      file.write(0, page.put(0, (byte) 1));
+      file.read(0, page.rewind());
     }
   }
 

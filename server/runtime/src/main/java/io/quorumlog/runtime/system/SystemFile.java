@@ -1,6 +1,8 @@
 package io.quorumlog.runtime.system;
 
 import io.quorumlog.common.DurationHistogram;
+import io.quorumlog.runtime.DeviceFailureException;
+import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.runtime.DiskFullException;
 import java.io.EOFException;
@@ -10,7 +12,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
 /** An open file of the file system. */
-record SystemFile(Path path, FileChannel channel, DurationHistogram syncDurations)
+record SystemFile(
+    Path path, FileChannel channel, DurationHistogram syncDurations, Disk.BlockingIo deviceProbe)
     implements DiskFile {
   /**
    * The JDK copies a heap buffer through a direct one of the same size, which each thread then
@@ -33,6 +36,27 @@ record SystemFile(Path path, FileChannel channel, DurationHistogram syncDuration
       }
     } finally {
       target.limit(limit);
+    }
+  }
+
+  @Override
+  public void delayRetry(long delayMillis) {
+    try {
+      Thread.sleep(delayMillis);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  @Override
+  public void checkDevice() throws DeviceFailureException {
+    try {
+      deviceProbe.run();
+    } catch (IOException e) {
+      throw new DeviceFailureException(
+          "cannot read %s, which is left unchanged because a probe of its device fails too: %s"
+              .formatted(path, e.getMessage()),
+          e);
     }
   }
 

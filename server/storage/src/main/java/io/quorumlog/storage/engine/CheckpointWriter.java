@@ -58,6 +58,7 @@ final class CheckpointWriter {
    * @param obsoleteFileNames the files, other than the WAL's, that only the previous checkpoint
    *     needed
    * @param obsoleteGenerations the WAL files that only the previous checkpoint needed
+   * @param badSectorFileNames the files from which a read error kept batches from being copied
    */
   record Result(
       Checkpoint checkpoint,
@@ -67,7 +68,8 @@ final class CheckpointWriter {
       List<LogResult> logs,
       long producerCutoffMillis,
       List<String> obsoleteFileNames,
-      List<Integer> obsoleteGenerations) {}
+      List<Integer> obsoleteGenerations,
+      Set<String> badSectorFileNames) {}
 
   /**
    * What a checkpoint has changed in one log.
@@ -224,6 +226,7 @@ final class CheckpointWriter {
     long storedBytes = 0;
     long writtenBytes = frames.stream().mapToLong(WalFrame::getDiskBytes).sum();
     List<WalFrame> tailFrames;
+    Set<String> badSectorFileNames;
     try (OpenFiles files = new OpenFiles(disk)) {
       FrameReader reader = new FrameReader(files, readBuffer);
       if (logs.values().stream().anyMatch(log -> countCommittedBatches(log) > 0)) {
@@ -234,6 +237,7 @@ final class CheckpointWriter {
       }
       logs.values().forEach(log -> updateExtents(number, log));
       tailFrames = writeTailFile(number, logs, frames, reader);
+      badSectorFileNames = files.getBadSectorFileNames();
     }
     disk.syncDirectory();
 
@@ -277,7 +281,8 @@ final class CheckpointWriter {
             drainObsoleteFileNames(),
             IntStream.range(previous.walStart().generation(), walStart.generation())
                 .boxed()
-                .toList());
+                .toList(),
+            badSectorFileNames);
     previous = result.checkpoint();
     return result;
   }

@@ -16,6 +16,7 @@ import io.quorumlog.storage.cleaner.ProducerRebuildRequest;
 import io.quorumlog.storage.cleaner.RangePatch;
 import io.quorumlog.storage.cleaner.SegmentCleaner;
 import io.quorumlog.storage.file.FileNames;
+import io.quorumlog.storage.file.UnreadableFiles;
 import io.quorumlog.storage.state.StoreState;
 import io.quorumlog.storage.wal.SyncedFrame;
 import io.quorumlog.storage.wal.WalCursor;
@@ -24,8 +25,10 @@ import io.quorumlog.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -133,6 +136,9 @@ final class Checkpointer {
 
   /** The state at {@link #awaitedPosition}, if the next checkpoint cannot replay the WAL. */
   private @Nullable StoreState snapshot;
+
+  /** These files are retained when they become obsolete. */
+  private final Set<String> badSectorFileNames = new HashSet<>();
 
   private int failureCount;
   private boolean isDiskFullLogged;
@@ -526,30 +532,44 @@ final class Checkpointer {
     result
         .obsoleteGenerations()
         .forEach(generation -> closedNames.add(FileNames.getFrameFileName(generation)));
+    badSectorFileNames.addAll(result.badSectorFileNames());
     // Reads that were planned before this checkpoint must end before their files go away.
-    listener.closeFiles(
-        closedNames,
-        () ->
-            wal.recycleFiles(
-                result.obsoleteGenerations(),
-                surplusNames ->
-                    deleteFiles(
-                        Stream.concat(surplusNames.stream(), result.obsoleteFileNames().stream())
-                            .toList())));
+    listener.closeFiles(closedNames, () -> retireFiles(result));
     if (phase == Phase.WRITING) {
       phase = Phase.IDLE;
       startIfDue();
     }
   }
 
+  private void retireFiles(CheckpointWriter.Result result) {
+    List<String> names = new ArrayList<>(result.obsoleteFileNames());
+    List<Integer> reusableGenerations = new ArrayList<>();
+    for (int generation : result.obsoleteGenerations()) {
+      String name = FileNames.getFrameFileName(generation);
+      if (badSectorFileNames.contains(name)) {
+        names.add(name);
+      } else {
+        reusableGenerations.add(generation);
+      }
+    }
+    wal.recycleFiles(
+        reusableGenerations,
+        surplusNames -> deleteFiles(Stream.concat(surplusNames.stream(), names.stream()).toList()));
+  }
+
   private void deleteFiles(List<String> names) {
     if (phase == Phase.CLOSED) {
       return;
     }
+    Set<String> retainedNames = Set.copyOf(badSectorFileNames);
     worker.submit(
         () -> {
           for (String name : names) {
-            disk.deleteFile(name);
+            if (retainedNames.contains(name)) {
+              UnreadableFiles.retainFile(disk, name);
+            } else {
+              disk.deleteFile(name);
+            }
           }
           return true;
         },

@@ -1,6 +1,7 @@
 package io.quorumlog.storage.engine;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.runtime.DeviceFailureException;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
@@ -239,7 +240,8 @@ final class PartitionReader {
   }
 
   private void handleReadFailure(int plannedResetCount, IOException error) {
-    if (!(error instanceof DamagedDataException)) {
+    // The mark after a device failure moves the leadership to a replica that can serve reads.
+    if (!(error instanceof DamagedDataException || error instanceof DeviceFailureException)) {
       // The cause may be transient, such as the limit of open files, so it must not discard a
       // replica.
       LOG.warn("Cannot read partition {}: {}", partitionId, error.toString());

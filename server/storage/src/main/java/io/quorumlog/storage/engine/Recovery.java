@@ -8,6 +8,7 @@ import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.file.OpenFiles;
+import io.quorumlog.storage.file.UnreadableFiles;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
@@ -26,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,6 +80,7 @@ final class Recovery {
     List<WalFrame> frames = new ArrayList<>(checkpoint.tailFrames());
     WalCursor end;
     boolean hasNewDamage = false;
+    Set<String> retainedNames = new TreeSet<>();
     try (OpenFiles files = new OpenFiles(disk)) {
       WalScanner scanner = new WalScanner(disk, files, buffer, checkpoint.walStart());
       try {
@@ -92,6 +95,11 @@ final class Recovery {
         state.hasUnacknowledgedLoss = true;
         state.logs.values().forEach(log -> log.applyEntry(WalEntry.Type.LOST_TAIL, 0));
         hasNewDamage = true;
+        if (!files.getBadSectorFileNames().isEmpty()) {
+          FileNames.listWalGenerations(disk).stream()
+              .filter(generation -> generation >= scanner.getCursor().generation())
+              .forEach(generation -> retainedNames.add(FileNames.getFrameFileName(generation)));
+        }
       }
       scanner.syncReplayedFrames();
       end = scanner.getCursor();
@@ -99,8 +107,13 @@ final class Recovery {
     }
     if (hasNewDamage) {
       end = startNewWal(end);
-      new CheckpointWriter(disk, settings, runtime.getMemoryBudget(), checkpoint, state)
-          .writeCheckpoint(frames, end, nowMillis);
+      retainedNames.addAll(
+          new CheckpointWriter(disk, settings, runtime.getMemoryBudget(), checkpoint, state)
+              .writeCheckpoint(frames, end, nowMillis)
+              .badSectorFileNames());
+      for (String name : retainedNames) {
+        UnreadableFiles.retainFile(disk, name);
+      }
       checkpoint = Checkpoint.loadAndRepair(disk);
       if (checkpoint == null) {
         throw new IOException("cannot read the checkpoint just written to " + disk.getPath());

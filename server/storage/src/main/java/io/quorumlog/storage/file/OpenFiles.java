@@ -1,11 +1,15 @@
 package io.quorumlog.storage.file;
 
+import io.quorumlog.runtime.DeviceFailureException;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Set;
 
 /** A bounded cache of files that one worker reads. */
 public final class OpenFiles implements Closeable {
@@ -14,6 +18,12 @@ public final class OpenFiles implements Closeable {
   private final Disk disk;
   private final boolean isUncached;
   private final LinkedHashMap<String, DiskFile> filesByName = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** Retries in these files have no delay, so that a bad sector blocks the worker only once. */
+  private final Set<String> badSectorFileNames = new HashSet<>();
+
+  /** Likewise removes the delays, from a device failure until the next successful read. */
+  private boolean isDeviceFailing;
 
   public OpenFiles(Disk disk) {
     this(disk, false);
@@ -32,7 +42,8 @@ public final class OpenFiles implements Closeable {
   /**
    * Fills {@code target} from {@code fileOffset}.
    *
-   * @throws DamagedDataException if the file is missing or too short, or the device keeps failing
+   * @throws DamagedDataException if the file is missing or too short, or has a bad sector there
+   * @throws DeviceFailureException if the device fails elsewhere too
    */
   public void read(String name, long fileOffset, ByteBuffer target) throws IOException {
     if (fileOffset < 0 || fileOffset + target.remaining() < 0) {
@@ -40,8 +51,20 @@ public final class OpenFiles implements Closeable {
     }
     DiskFile file = getFile(name);
     try {
-      file.readWithRetries(fileOffset, target);
+      file.readWithBackoff(
+          fileOffset,
+          target,
+          isDeviceFailing || badSectorFileNames.contains(name)
+              ? 0
+              : DiskFile.FIRST_RETRY_DELAY_MILLIS);
+      isDeviceFailing = false;
+    } catch (DeviceFailureException e) {
+      isDeviceFailing = true;
+      throw e;
     } catch (IOException e) {
+      if (!(e instanceof EOFException)) {
+        badSectorFileNames.add(name);
+      }
       throw new DamagedDataException(
           "cannot read %s at fileOffset=%d: %s".formatted(name, fileOffset, e.getMessage()), e);
     }
@@ -64,6 +87,11 @@ public final class OpenFiles implements Closeable {
       int halfBytes = Math.max(1, target.remaining() / requiredBytes / 2) * requiredBytes;
       return readAhead(name, fileOffset, target.slice(target.position(), halfBytes), requiredBytes);
     }
+  }
+
+  /** Returns the files in which a read has met a bad sector. */
+  public Set<String> getBadSectorFileNames() {
+    return Set.copyOf(badSectorFileNames);
   }
 
   /** Returns a handle that is valid until the next call. */

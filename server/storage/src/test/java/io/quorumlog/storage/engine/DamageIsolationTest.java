@@ -47,6 +47,9 @@ class DamageIsolationTest {
     assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX))
         .filteredOn(inputPaths::contains)
         .containsExactly(inputPaths.get(1));
+    assertThat(harness.sumFileBytes(FileNames.SEGMENT_PREFIX))
+        .as("the damaged segment, and one page for the live block on each side of it")
+        .isEqualTo(harness.disk.getSizeBytes(inputPaths.get(1)) + 2L * WalSector.PAGE_BYTES);
     assertThat(harness.damageReports).containsExactly(StoreHarness.getPartitionId(0));
     assertThat(listUnreadableOffsets(0)).containsExactly(1L);
   }

@@ -110,7 +110,8 @@ class SegmentCleanerTest {
   void keepsDamagedBlockUnreadableAfterRewrite() {
     harness.startStore();
     appendToBothLogs(1);
-    harness.disk.flipBit(harness.listPaths(FileNames.SEGMENT_PREFIX).getFirst(), 100);
+    String damagedPath = harness.listPaths(FileNames.SEGMENT_PREFIX).getFirst();
+    harness.disk.flipBit(damagedPath, 100);
     harness.restartAfterPowerLoss();
 
     harness.store.deleteLog(StoreHarness.getPartitionId(1));
@@ -119,6 +120,7 @@ class SegmentCleanerTest {
 
     assertThat(harness.openLog(0).getDamage()).isEqualTo(PartitionLog.Damage.UNREADABLE_RANGE);
     assertThat(harness.readAll(harness.openLog(0))).isNull();
+    assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX)).containsExactly(damagedPath);
 
     harness.store.deleteLog(StoreHarness.getPartitionId(0));
     harness.waitForCheckpoint();

@@ -3,6 +3,7 @@ package io.quorumlog.storage.file;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorumlog.runtime.DeviceFailureException;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.simulated.SimulatedDisk;
@@ -44,7 +45,7 @@ class UncachedReaderTest {
 
     assertRange(200, 49_800, 0);
     reader.clear();
-    assertThatThrownBy(() -> assertRange(200, 1, 0)).isInstanceOf(DamagedDataException.class);
+    assertThatThrownBy(() -> assertRange(200, 1, 0)).isInstanceOf(DeviceFailureException.class);
   }
 
   @Test
