@@ -8,7 +8,7 @@
 
 **Fix.** The controller also refuses a change that raises the total length of the names above 128 characters times `security.max.entries`.
 
-Still open: 156,000 ACLs with resource names of 60 and principals of 90 characters are within that limit, and do not fit 512 MiB.
+That limit alone did not fit 512 MiB: see [the limit by heap size](metadata-exceeds-smallest-heap.md).
 
 **Cost.** A cluster that needs more must raise that setting, and its nodes' memory. Each change sums over the principals, credentials and quotas.
 

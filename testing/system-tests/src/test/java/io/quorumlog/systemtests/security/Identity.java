@@ -18,6 +18,11 @@ record Identity(Path keyStoreFile, String keyPem, String certificatePem) {
 
   /** The certificate is valid for 90 days from {@code startDate}, in keytool's format. */
   static Identity generate(Path directory, String name, String startDate) throws Exception {
+    return generate(directory, name, startDate, "EC");
+  }
+
+  static Identity generate(Path directory, String name, String startDate, String keyAlgorithm)
+      throws Exception {
     Path file = directory.resolve(name + ".p12");
     Commands.runProgram(
             "",
@@ -28,7 +33,7 @@ record Identity(Path keyStoreFile, String keyPem, String certificatePem) {
             "-startdate",
             startDate,
             "-keyalg",
-            "EC",
+            keyAlgorithm,
             "-dname",
             "CN=" + name + ",O=Test",
             "-ext",

@@ -24,6 +24,8 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No reload leaves a listener unusable, or with less protection than its configuration states. */
 class TlsReloadTest {
@@ -52,6 +54,20 @@ class TlsReloadTest {
     assertThat(security.listCertificateExpiries()).isEqualTo(expiries);
 
     security.reloadFiles(createSettings(renewed.createKeySettings()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Ed25519", "RSASSA-PSS"})
+  void reloadsPemKey(String keyAlgorithm) throws Exception {
+    Identity previous = Identity.generate(directory, "previous", "-1d");
+    NetworkSecurity security =
+        NetworkSecurity.load(createSettings(previous.createKeySettings()), "INTERNAL");
+    var expiries = security.listCertificateExpiries();
+    Identity renewed = Identity.generate(directory, "renewed", "+0d", keyAlgorithm);
+
+    security.reloadFiles(createSettings(renewed.createKeySettings()));
+
+    assertThat(security.listCertificateExpiries()).isNotEqualTo(expiries);
   }
 
   @Test
