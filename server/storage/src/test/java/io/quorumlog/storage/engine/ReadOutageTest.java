@@ -50,7 +50,7 @@ class ReadOutageTest {
   @Test
   void refusesToStartDuringOutageAndKeepsWal() {
     List<TestBatch> batches = harness.appendSynced(0, 3, 100);
-    harness.disk.startReadOutageAt(harness.listPaths(FileNames.WAL_PREFIX).getLast());
+    harness.disk.startReadOutageAt(harness.listPaths(FileNames.WAL_PREFIX).getFirst());
 
     assertThatThrownBy(harness::restartAfterPowerLoss).isInstanceOf(StartupException.class);
     harness.disk.endReadOutage();
