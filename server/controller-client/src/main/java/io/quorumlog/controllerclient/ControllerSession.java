@@ -32,6 +32,11 @@ public interface ControllerSession {
     return LongStream.empty();
   }
 
+  /** Returns how many of {@link #estimateControllerClocks} are a majority of all controllers. */
+  default int getClockMajorityCount() {
+    return 1;
+  }
+
   /**
    * Sends a heartbeat at once, because a replication link has closed. The controller fences a
    * crashed broker only after a peer has confirmed the crash.

@@ -54,6 +54,7 @@ public final class QuorumSession implements ControllerSession {
   private Runnable heartbeatTrigger = () -> {};
   private boolean quorumReachable;
   private List<Long> clockOriginsMillis = List.of();
+  private int clockMajorityCount = 1;
 
   private boolean stopping;
   private long nextAdminSequence;
@@ -127,6 +128,11 @@ public final class QuorumSession implements ControllerSession {
   public LongStream estimateControllerClocks() {
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.getNanos());
     return clockOriginsMillis.stream().mapToLong(originMillis -> originMillis + elapsedMillis);
+  }
+
+  @Override
+  public int getClockMajorityCount() {
+    return clockMajorityCount;
   }
 
   @Override
@@ -328,6 +334,7 @@ public final class QuorumSession implements ControllerSession {
     quorumReachable = view.isQuorumReachable();
     if (!view.clockOriginsMillis().isEmpty()) {
       clockOriginsMillis = view.clockOriginsMillis();
+      clockMajorityCount = view.majorityCount();
     }
     channel.setControllers(view.route(), view.connectedHops());
     view.commitOffsets().forEach(observer::handleCommitHint);

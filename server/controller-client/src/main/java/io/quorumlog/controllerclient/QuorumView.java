@@ -16,14 +16,16 @@ import org.jspecify.annotations.Nullable;
  * @param commitOffsets by controller id
  * @param clockOriginsMillis each {@link HeartbeatLink#getClockOriginMillis}; empty unless most
  *     controllers answer, because a minority may share the broker's clock
+ * @param majorityCount the size of a majority of all controllers, including silent ones
  */
 record QuorumView(
     @Nullable ControllerRoute route,
     List<ControllerRoute.Hop> connectedHops,
     boolean isQuorumReachable,
     Map<Integer, Long> commitOffsets,
-    List<Long> clockOriginsMillis) {
-  static final QuorumView EMPTY = new QuorumView(null, List.of(), false, Map.of(), List.of());
+    List<Long> clockOriginsMillis,
+ int majorityCount) {
+  static final QuorumView EMPTY = new QuorumView(null, List.of(), false, Map.of(), List.of(), 1);
 
   /** A link counts as responsive if its controller has answered since {@code sinceNanos}. */
   static QuorumView computeView(List<HeartbeatLink> links, long sinceNanos) {
@@ -48,11 +50,12 @@ record QuorumView(
         route = candidate == null ? route : candidate;
       }
     }
-    if (2 * clockOriginsMillis.size() <= links.size()) {
+    int majorityCount = links.size() / 2 + 1;
+    if (clockOriginsMillis.size() < majorityCount) {
       clockOriginsMillis.clear();
     }
     return new QuorumView(
-        route, connectedHops, isQuorumReachable, commitOffsets, clockOriginsMillis);
+        route, connectedHops, isQuorumReachable, commitOffsets, clockOriginsMillis, majorityCount);
   }
 
   /**

@@ -75,7 +75,7 @@ public final class RetentionClock {
         Math.min(
             estimatePeerClocks(peers).max().orElseGet(this::getMonotonicLimit),
             Math.min(
-                findMajorityMillis(session.estimateControllerClocks()),
+                findControllerRange().earliestMillis(),
                 findMajorityMillis(estimateAllClocks(ownMillis, peers))));
     if (ownMillis <= confirmedMillis) {
       var reading = new Reading(ownMillis, loop.getNanos());
@@ -103,14 +103,16 @@ public final class RetentionClock {
   /**
    * Returns the timestamp for a batch: {@code ownMillis}, but no earlier than the median of this
    * broker, its connected peers and the controllers. Retention would delete a batch early that a
-   * clock which is behind has dated.
+   * clock which is behind has dated, so a backward step needs a peer and most of all controllers.
    */
   public long getAppendTimeMillis(long ownMillis, Peers peers) {
     long[] clocksMillis = estimateAllClocks(ownMillis, peers).sorted().toArray();
     long appendMillis = Math.max(ownMillis, clocksMillis[clocksMillis.length / 2]);
-    return estimatePeerClocks(peers).findAny().isEmpty()
-        ? Math.max(appendMillis, extrapolateMillis(lowerReading))
-        : appendMillis;
+    long limitMillis =
+        estimatePeerClocks(peers).findAny().isEmpty()
+            ? Long.MAX_VALUE
+            : findControllerRange().latestMillis();
+    return Math.max(appendMillis, Math.min(limitMillis, extrapolateMillis(lowerReading)));
   }
 
   public ClockRange getRange(Peers peers) {
@@ -118,6 +120,19 @@ public final class RetentionClock {
     return confirmedMillis == UNKNOWN
         ? ClockRange.UNKNOWN
         : new ClockRange(confirmedMillis, getLatestMillis(peers));
+  }
+
+  /**
+   * Returns the times that a majority of all controllers has reached, and has not passed. Most of
+   * those that answer can be a minority on one machine.
+   */
+  private ClockRange findControllerRange() {
+    long[] sortedMillis = session.estimateControllerClocks().sorted().toArray();
+    int majorityCount = session.getClockMajorityCount();
+    return sortedMillis.length == 0
+        ? new ClockRange(UNKNOWN, UNKNOWN)
+        : new ClockRange(
+            sortedMillis[sortedMillis.length - majorityCount], sortedMillis[majorityCount - 1]);
   }
 
   /** Returns the latest time that more than half of {@code clocksMillis} have reached. */

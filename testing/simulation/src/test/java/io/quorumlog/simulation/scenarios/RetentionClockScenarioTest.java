@@ -167,6 +167,31 @@ class RetentionClockScenarioTest {
   }
 
   @Test
+  void keepsRecordsWhenMostOfABareControllerMajorityJumpForward() {
+    cleanup.produceUpdates(1, 10);
+    stopTwoControllersAndFollower();
+
+    jumpClocksOfReplicasAndTwoControllers(Duration.ofDays(8));
+    scenario.runForMillis(5_000);
+
+    assertThat(scenario.getLog(1).getStartOffset()).isZero();
+  }
+
+  @Test
+  void datesNoBatchByMostOfABareControllerMajorityThatJumpBackward() {
+    cleanup.changeConfig("message.timestamp.type", "LogAppendTime");
+    stopTwoControllersAndFollower();
+    jumpClocksOfReplicasAndTwoControllers(Duration.ofDays(-8));
+    scenario.runForMillis(3_000);
+    cleanup.produceUpdates(1, 10);
+
+    jumpClocksOfReplicasAndTwoControllers(Duration.ofDays(8));
+    scenario.runForMillis(5_000);
+
+    assertThat(scenario.getLog(1).getStartOffset()).isZero();
+  }
+
+  @Test
   void keepsRecordsWhenClockJumpsAfterThatOfAStoppedPeer() {
     jumpClock(3, Duration.ofDays(30));
     scenario.runForMillis(2_000);
@@ -191,6 +216,22 @@ class RetentionClockScenarioTest {
 
     assertThat(scenario.startProduce(1, "future").waitForResult().error())
         .isEqualTo(Errors.INVALID_TIMESTAMP);
+  }
+
+  private void stopTwoControllersAndFollower() {
+    scenario.crashAndFence(3);
+    scenario.runForMillis(3_000);
+    scenario.getControllerMachines().subList(3, 5).forEach(machine -> machine.crash());
+    scenario.runForMillis(3_000);
+  }
+
+  private void jumpClocksOfReplicasAndTwoControllers(Duration offset) {
+    jumpClock(1, offset);
+    jumpClock(2, offset);
+    scenario
+        .getControllerMachines()
+        .subList(0, 2)
+        .forEach(machine -> machine.getClock().jumpWallClock(offset));
   }
 
   private void stopFollowers() {
