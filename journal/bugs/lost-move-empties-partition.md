@@ -15,7 +15,7 @@ brokers that have one. `cluster status` names that remedy before `recover`.
 Still open: if all removed replicas were down when the move completed, each has a log, and the best one leads. The later records stay on the other brokers, which log a warning. To prevent
 that, every election would have to wait for all brokers of the cluster, including those that the controllers have forgotten.
 
-**Cost.** Every partition whose move was lost needs that move again or `recover`, even if a remaining replica is complete. So does one that a broker had not opened yet.
+**Cost.** Every partition whose move was lost needs that move again or `recover`, even if a remaining replica is complete. So does one that a broker had not opened yet, or [has lost with its disk](new-disk-counts-as-lost-move.md).
 An obsolete log from before that start can stay on disk until its topic is deleted and the broker restarts.
 
 **Test.** `LostMetadataTest.keepsMovedPartitionLeaderlessUntilItsMoveIsRepeated` and `electsNoFormerReplicaThatWasDownDuringLostMove`.

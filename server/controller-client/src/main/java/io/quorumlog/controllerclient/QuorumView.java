@@ -24,7 +24,7 @@ record QuorumView(
     boolean isQuorumReachable,
     Map<Integer, Long> commitOffsets,
     List<Long> clockOriginsMillis,
- int majorityCount) {
+    int majorityCount) {
   static final QuorumView EMPTY = new QuorumView(null, List.of(), false, Map.of(), List.of(), 1);
 
   /** A link counts as responsive if its controller has answered since {@code sinceNanos}. */

@@ -75,6 +75,9 @@ public interface LogStore {
    */
   boolean isDiskFull();
 
+  /** Returns how much more can be stored before {@link #isDiskNearlyFull}. */
+  long getHeadroomBytes();
+
   /**
    * Returns how much more the copies of moved replicas may store. They leave one and a half times
    * the reserve free, so that producers are not refused because of them.

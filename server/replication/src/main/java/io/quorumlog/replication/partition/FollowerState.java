@@ -146,7 +146,7 @@ final class FollowerState implements ReceiveSession {
     DivergedRecords divergedRecords = services.divergedRecords();
     if (divergedRecords.hasBackup(replica.getPartitionId())
         || divergedRecords.computePendingBytes() + log.getSizeBytes()
-            <= environment.store().getCopyHeadroomBytes()) {
+            <= environment.store().getHeadroomBytes()) {
       if (divergedRecords.saveBackup(replica.getPartitionId(), log)) {
         return true;
       }

@@ -273,6 +273,11 @@ public final class WalLogStore implements LogStore {
   }
 
   @Override
+  public long getHeadroomBytes() {
+    return diskSpace.getHeadroomBytes();
+  }
+
+  @Override
   public long getCopyHeadroomBytes() {
     return diskSpace.getCopyHeadroomBytes();
   }

@@ -305,6 +305,27 @@ class LostMetadataTest {
   }
 
   @Test
+  @ExpectedToFail("after a restart, a new disk looks like one whose log a lost move has deleted")
+  void electsIntactReplicaIfOneBrokerLosesMetadataAndAnotherRestartsOnANewDisk()
+      throws IOException {
+    startSixBrokersWithDefaultMinIsr();
+    scenario.produceValues("first");
+    scenario.runForMillis(5000);
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+    deleteMetadata(scenario.cluster.getBroker(1));
+    scenario.getDisk(2).wipe();
+    scenario.cluster.getControllers().forEach(scenario::startNode);
+    scenario.startBrokers(1, 2);
+    scenario.runForMillis(10_000);
+    scenario.getMachine(2).crash();
+
+    scenario.startStoppedNodes();
+    scenario.runForMillis(20_000);
+
+    assertThat(scenario.getState().leaderId()).isIn(1, 3);
+  }
+
+  @Test
   void startsPartitionThatIsAddedAgainWithEmptyLogs() throws IOException {
     loseAddedPartition();
     scenario.startStoppedNodes();

@@ -96,6 +96,23 @@ class ReturningReplicaTest {
     assertThat(scenario.readLog(3)).startsWith(SHARED_VALUES.toArray(String[]::new));
   }
 
+  /** The reserve is 512 MiB, and broker 1 is the only other replica that runs. */
+  @ParameterizedTest
+  @CsvSource({"700, true", "500, false"})
+  void copiesLogAgainOnlyIfItsBackupFitsAboveTheReserve(long freeMebibytes, boolean isCopied) {
+    replaceHistory(5);
+    scenario.crashAndFence(2);
+    var disk = scenario.getDisk(3);
+    disk.setCapacityBytes(
+        disk.listPaths().stream().mapToLong(disk::getSizeBytes).sum() + (freeMebibytes << 20));
+
+    scenario.startBrokers(3);
+    scenario.runForMillis(10_000);
+
+    assertThat(scenario.getState().isInSync(3)).isEqualTo(isCopied);
+    assertThat(scenario.readLog(3)).containsAll(SHARED_VALUES);
+  }
+
   @Test
   void keepsSharedRecordsIfOtherDisksFailWhileItsLogIsCopiedAgain() {
     replaceHistory(5);
