@@ -3,7 +3,6 @@ package io.quorumlog.broker.produce;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.broker.request.LeaderHint;
 import io.quorumlog.common.InvariantViolationException;
-import io.quorumlog.coordinator.api.ClientLibraries;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.BatchHeader;
 import java.nio.ByteBuffer;
@@ -117,10 +116,12 @@ final class PartitionAppend implements Replica.AppendCallback {
   /**
    * After a final error in any partition, librdkafka waits for its requests in flight, raises its
    * epoch, and renumbers the batches that await a retry. A stored one would be stored again.
+   * KafkaJS gives the sequence of a failed batch to another one, which would be acknowledged as its
+   * duplicate. Only the Java producer is known to repeat the batch unchanged.
    */
   @Override
   public boolean waitsBelowMinIsr() {
-    return producerId >= 0 && ClientLibraries.isLibrdkafka(request.context);
+    return producerId >= 0 && !request.context.getProducerProfile().isJavaClient();
   }
 
   @Override

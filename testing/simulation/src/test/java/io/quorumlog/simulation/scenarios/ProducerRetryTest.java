@@ -82,6 +82,17 @@ class ProducerRetryTest {
     assertRenumberingStoresNoDuplicate(REQUEST_TIMEOUT_MILLIS + 5000);
   }
 
+  @Test
+  void storesKafkaJsBatchesIfOutageIsShorterThanRequestTimeout() {
+    assertSequenceReuseLosesNoBatch(REQUEST_TIMEOUT_MILLIS / 2);
+  }
+
+  @Test
+  @ExpectedToFail("KafkaJS gives the sequence of a timed-out batch to another batch")
+  void storesKafkaJsBatchesIfOutageIsLongerThanRequestTimeout() {
+    assertSequenceReuseLosesNoBatch(REQUEST_TIMEOUT_MILLIS + 5000);
+  }
+
   /**
    * If the request of an expired batch fails, Java 2.8.2 raises its epoch and renumbers the later
    * batches. No response of the broker is involved.
@@ -202,6 +213,24 @@ class ProducerRetryTest {
 
   private Errors produceBatch(int producerEpoch, int sequence) {
     return waitForError(startProduce(producerEpoch, sequence));
+  }
+
+  /** After any error, KafkaJS gives the failed batch's sequence to the next batch that it sends. */
+  private void assertSequenceReuseLosesNoBatch(int outageMillis) {
+    scenario.crashAndFence(3);
+    scenario.getMachine(2).pause();
+    var firstResponse = startProduce(0, 0);
+    scenario.runForMillis(outageMillis);
+    scenario.getMachine(2).resume();
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+
+    int sequence = waitForError(firstResponse) == Errors.NONE ? 1 : 0;
+    byte[] key = "value-1".getBytes(StandardCharsets.UTF_8);
+    assertThat(waitForError(startProduce(0, sequence, new SimpleRecord(key, key))))
+        .isEqualTo(Errors.NONE);
+
+    assertThat(scenario.readLog(1)).containsExactly("value-0", "value-1");
   }
 
   private Pending<Outcome<ProduceResponseData>> startProduce(int producerEpoch, int sequence) {
