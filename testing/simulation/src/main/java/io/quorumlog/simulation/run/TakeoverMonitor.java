@@ -1,5 +1,8 @@
 package io.quorumlog.simulation.run;
 
+import java.util.Collections;
+import java.util.TreeMap;
+import java.util.ArrayDeque;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterNode;
@@ -17,15 +20,24 @@ import java.util.function.Predicate;
 
 /**
  * Checks that a majority of controllers that is free of faults is never without an active
- * controller for more than a second. The bound holds while the faulty brokers are all in one of at
- * least three racks, or are a minority of the witnesses. If the controllers' logs have named
- * different voters or witnesses during that second, the conditions must hold for each.
+ * controller for more than a second. A bare majority also needs most of the witnesses, unless the
+ * faulty brokers are all in one of at least three racks. Only the logs of the fault-free voters
+ * determine the voters and witnesses.
  */
 final class TakeoverMonitor {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(10);
   private static final Duration MAX_TAKEOVER_TIME = Duration.ofSeconds(1);
 
-  private record Members(List<Integer> voterIds, List<Integer> witnessIds) {}
+  /** The default of {@code controller.quorum.witness.connect.wait.ms}. */
+  private static final Duration WITNESS_CONNECT_WAIT = Duration.ofSeconds(2);
+
+  /**
+   * The state at a check that found no active controller.
+   *
+   * @param committedWitnessIds the witnesses that an uncommitted entry replaces, or none
+   */
+  private record Sample(
+      long nanos, Map<Integer, DurableMetadataLog> logsByNodeId, List<Integer> committedWitnessIds) {}
 
   private final SimulatedCluster cluster;
   private final Simulator simulator;
@@ -39,11 +51,13 @@ final class TakeoverMonitor {
 
   private final Set<ClusterNode> damagedNodes = new HashSet<>();
 
-  /** When each set was last the newest of a log while no controller was active. */
-  private final Map<Members, Long> lastSeenNanos = new HashMap<>();
+  private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+
+  /** When each restarted controller stops waiting for witnesses that may have a longer log. */
+  private final Map<Integer, Long> witnessWaitEndNanos = new HashMap<>();
 
   /** The set before the last change of the witnesses, which a quorum needs until that commits. */
-  private Members replacedMembers = new Members(List.of(), List.of());
+  private List<Integer> replacedWitnessIds = List.of();
 
   /** At most the offset of that change, or -1. */
   private long replacementOffset = -1;
@@ -73,15 +87,14 @@ final class TakeoverMonitor {
     if (eventName.equals("raft.log_damaged")) {
       damagedNodes.add(getCurrentNode());
     } else if (eventName.equals("raft.witness_set_appended")) {
-      ClusterNode leader = getCurrentNode();
-      DurableMetadataLog log =
-          leader.readMetadataLog().withSnapshotVoters(leader.getMachine().getDisk());
-      replacedMembers = new Members(log.voterIds(), log.witnessIds());
+      DurableMetadataLog log = readLog(getCurrentNode());
+      replacedWitnessIds = log.witnessIds();
       replacementOffset = log.voterIds().isEmpty() ? -1 : log.getEndOffset();
     } else if (eventName.equals("raft.voter_verified")
         || eventName.equals("raft.observer_caught_up")) {
       ClusterNode node = getCurrentNode();
       damagedNodes.remove(node);
+      witnessWaitEndNanos.remove(node.getId());
       repairedReplacementCounts.put(node, node.getMachine().getDisk().getReplacementCount());
     }
   }
@@ -102,22 +115,16 @@ final class TakeoverMonitor {
         .anyMatch(node -> node.isActiveController() && !node.getMachine().isPaused())) {
       lastServedNanos = simulator.getNanos();
     } else {
-      if (cluster.getImage().getEndOffset() <= replacementOffset) {
-        lastSeenNanos.put(replacedMembers, simulator.getNanos());
-      }
-      for (DurableMetadataLog log : cluster.listVoterLogs()) {
-        lastSeenNanos.put(new Members(log.voterIds(), log.witnessIds()), simulator.getNanos());
-      }
+      samples.add(takeSample());
     }
     long windowStartNanos = simulator.getNanos() - MAX_TAKEOVER_TIME.toNanos();
+    samples.removeIf(sample -> sample.nanos() < windowStartNanos);
     if (lastServedNanos < windowStartNanos) {
       Set<Integer> healthyIds = new TreeSet<>();
       nodes.stream()
           .filter(node -> lastFaultNanos.getOrDefault(node, 0L) < windowStartNanos)
           .forEach(node -> healthyIds.add(node.getId()));
-      lastSeenNanos.values().removeIf(seenNanos -> seenNanos < windowStartNanos);
-      if (!lastSeenNanos.isEmpty()
-          && lastSeenNanos.keySet().stream().allMatch(members -> mustElect(members, healthyIds))) {
+      if (samples.stream().allMatch(sample -> mustElect(sample, healthyIds))) {
         throw simulator.createFailure(
             "no active controller for 1 s, although nodeIds=%s were connected"
                 .formatted(healthyIds),
@@ -127,15 +134,56 @@ final class TakeoverMonitor {
     simulator.schedule(CHECK_INTERVAL, this::checkQuorum);
   }
 
-  private boolean mustElect(Members members, Set<Integer> healthyIds) {
+  private Sample takeSample() {
+    Map<Integer, DurableMetadataLog> logsByNodeId = new TreeMap<>();
+    controllers.forEach(node -> logsByNodeId.put(node.getId(), readLog(node)));
+    logsByNodeId.values().removeIf(log -> log.voterIds().isEmpty());
+    return new Sample(
+        simulator.getNanos(),
+        logsByNodeId,
+        cluster.getImage().getEndOffset() <= replacementOffset ? replacedWitnessIds : List.of());
+  }
+
+  private static DurableMetadataLog readLog(ClusterNode node) {
+    return node.readMetadataLog().withSnapshotVoters(node.getMachine().getDisk());
+  }
+
+  private boolean mustElect(Sample sample, Set<Integer> healthyIds) {
+    Map<Integer, DurableMetadataLog> logs = new TreeMap<>(sample.logsByNodeId());
+    logs.keySet().retainAll(healthyIds);
+    if (logs.isEmpty()) {
+      return false;
+    }
+    DurableMetadataLog latestLog = Collections.max(logs.values(), DurableMetadataLog.BY_END_POSITION);
+    List<Integer> voterIds = latestLog.voterIds();
+    // A voter that a change has not reached still uses the previous set.
+    logs.keySet().retainAll(voterIds);
+    return isMajority(voterIds, healthyIds)
+        && logs.values().stream().allMatch(log -> isMajority(log.voterIds(), healthyIds))
+        && (isSupermajority(voterIds, healthyIds, sample.nanos())
+            || areFaultyBrokersInOneRack(healthyIds)
+            || (isMajority(latestLog.witnessIds(), healthyIds)
+                && (sample.committedWitnessIds().isEmpty()
+                    || isMajority(sample.committedWitnessIds(), healthyIds))));
+  }
+
+  /**
+   * Omits voters that wait for witnesses after a restart. That wait is an open defect, which {@code
+   * WitnessTest.electsRestartedVotersPromptlyWhileMostWitnessesAreDown} shows.
+   */
+  private boolean isSupermajority(List<Integer> voterIds, Set<Integer> healthyIds, long nanos) {
+    return voterIds.stream()
+            .filter(id -> healthyIds.contains(id) && witnessWaitEndNanos.getOrDefault(id, 0L) <= nanos)
+            .count()
+        >= Math.min(voterIds.size(), voterIds.size() / 2 + 2);
+  }
+
+  private boolean areFaultyBrokersInOneRack(Set<Integer> healthyIds) {
     List<List<ClusterNode>> racks = cluster.getTopology().racks();
     List<ClusterNode> faultyBrokers =
         cluster.getBrokers().stream().filter(node -> !healthyIds.contains(node.getId())).toList();
-    return isMajority(members.voterIds(), healthyIds)
-        && (faultyBrokers.isEmpty()
-            || (racks.size() >= 3
-                && racks.stream().anyMatch(rack -> rack.containsAll(faultyBrokers)))
-            || isMajority(members.witnessIds(), healthyIds));
+    return faultyBrokers.isEmpty()
+        || (racks.size() >= 3 && racks.stream().anyMatch(rack -> rack.containsAll(faultyBrokers)));
   }
 
   private static boolean isMajority(List<Integer> memberIds, Set<Integer> healthyIds) {
@@ -148,6 +196,9 @@ final class TakeoverMonitor {
     List<ClusterNode> remaining = new ArrayList<>();
     for (ClusterNode node : nodes) {
       SimulatedMachine machine = node.getMachine();
+      if (!machine.isRunning()) {
+        witnessWaitEndNanos.put(node.getId(), simulator.getNanos() + WITNESS_CONNECT_WAIT.toNanos());
+      }
       if (!machine.isRunning()
           || machine.isPaused()
           || isUnderFault.test(node)

@@ -30,6 +30,31 @@ class TakeoverMonitorTest {
         .hasMessageContaining("no active controller for 1 s");
   }
 
+  @Test
+  void rejectsSlowSupermajorityWithoutWitnesses() {
+    SimulatedCluster cluster = startMonitoredClusterWithSlowElections(5, 3);
+    cluster.getBrokers().forEach(node -> node.getMachine().crash());
+
+    assertRejectsSlowTakeover(cluster);
+  }
+
+  @Test
+  void rejectsSlowBareMajorityAlthoughStoppedVoterNamesFormerWitnesses() {
+    SimulatedCluster cluster = startMonitoredClusterWithSlowElections(5, 4);
+    listVotersActiveFirst(cluster).getLast().crash();
+    crashTwoWitnessesInTurn(cluster);
+
+    assertRejectsSlowTakeover(cluster);
+  }
+
+  @Test
+  void rejectsSlowBareMajorityOnceWitnessChangeHasCommitted() {
+    SimulatedCluster cluster = startMonitoredClusterWithSlowElections(3, 4);
+    crashTwoWitnessesInTurn(cluster);
+
+    assertRejectsSlowTakeover(cluster);
+  }
+
   /** The other half and the added voter are a majority of a set that they learn of only later. */
   @Test
   void requiresNoElectionFromHalfOfVotersWhileOtherHalfAppendsAddition() {
@@ -78,6 +103,36 @@ class TakeoverMonitorTest {
     simulator.runFor(Duration.ofSeconds(5));
 
     assertThat(cluster.getControllers()).noneMatch(ClusterNode::isActiveController);
+  }
+
+  private static SimulatedCluster startMonitoredClusterWithSlowElections(int voterCount, int brokerCount) {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder()
+            .voterCount(voterCount)
+            .brokerCount(brokerCount)
+            .setting("controller.quorum.election.timeout.ms", 1500)
+            .build();
+    cluster.getSimulator().runFor(Duration.ofSeconds(5));
+    new TakeoverMonitor(cluster, _ -> false).start();
+    return cluster;
+  }
+
+  /** Leaves two of the four former witnesses, which are two of the three current ones. */
+  private static void crashTwoWitnessesInTurn(SimulatedCluster cluster) {
+    Simulator simulator = cluster.getSimulator();
+    long changeCount = simulator.getEventCount("raft.witness_set_appended");
+    cluster.getBroker(4).getMachine().crash();
+    cluster.waitUntil(
+        "the change is appended",
+        () -> simulator.getEventCount("raft.witness_set_appended") > changeCount);
+    simulator.runFor(Duration.ofMillis(50));
+    cluster.getBroker(3).getMachine().crash();
+  }
+
+  private static void assertRejectsSlowTakeover(SimulatedCluster cluster) {
+    listVotersActiveFirst(cluster).getFirst().pause();
+    assertThatThrownBy(() -> cluster.getSimulator().runFor(Duration.ofMillis(1050)))
+        .hasMessageContaining("no active controller for 1 s");
   }
 
   private static List<SimulatedMachine> listVotersActiveFirst(SimulatedCluster cluster) {
