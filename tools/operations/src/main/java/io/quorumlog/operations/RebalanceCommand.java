@@ -23,8 +23,15 @@ public final class RebalanceCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
   @Mixin private MoveOptions options = new MoveOptions();
 
+  /** A plan, and the counts that it leaves outside the tolerance. */
+  private record PlanResult(MovePlan plan, List<String> imbalances) {}
+
   /** Returns the moves, or refuses while a broker that has replicas is down. */
   public static MovePlan planMoves(Admin admin, double tolerance) throws InterruptedException {
+    return planRebalance(admin, tolerance).plan();
+  }
+
+  private static PlanResult planRebalance(Admin admin, double tolerance) throws InterruptedException {
     ClusterState state = ClusterState.readState(admin);
     List<Integer> downIds =
         state.partitions().stream()
@@ -39,20 +46,28 @@ public final class RebalanceCommand implements Callable<Integer> {
               .formatted(Lists.abbreviateList(downIds)));
     }
     ClusterModel model = state.readModel(admin, Set.of());
-    new MovePlanner(model).rebalanceBrokers(tolerance);
-    return MovePlan.createPlan(state, model.listAssignments());
+    var planner = new MovePlanner(model);
+    planner.rebalanceBrokers(tolerance);
+    return new PlanResult(
+        MovePlan.createPlan(state, model.listAssignments()), planner.describeImbalances(tolerance));
   }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Admin admin = connection.createAdmin()) {
       MoveExecutor executor = options.createExecutor(admin);
-      MovePlan plan = planMoves(admin, options.getTolerance());
-      options.printPlan(plan);
+      PlanResult result = planRebalance(admin, options.getTolerance());
+      options.printPlan(result.plan());
+      while (!options.isDryRun() && !executor.executePlan(result.plan())) {
+        result = planRebalance(admin, options.getTolerance());
+      }
+      if (!result.imbalances().isEmpty()) {
+        System.err.println(
+            "Found no layout within --tolerance that the racks, hosts and free disk space allow. After the planned moves:");
+        result.imbalances().forEach(imbalance -> System.err.println("  " + imbalance));
+        return 1;
+      }
       if (!options.isDryRun()) {
-        while (!executor.executePlan(plan)) {
-          plan = planMoves(admin, options.getTolerance());
-        }
         executor.progress().reportStep("The rebalance is complete.");
       }
     }

@@ -107,6 +107,7 @@ final class CopysetTransfers {
     for (int pass = 0; pass < MAX_PASS_COUNT; pass++) {
       balanceReplicas();
     }
+    receivers.forEach(this::fillWithWholePartitions);
     return new LeaderBalancer(receivers, assignments, quotas.getTolerance()).balanceLeaders();
   }
 
@@ -124,6 +125,59 @@ final class CopysetTransfers {
         applyTransfer(transfer);
       }
     }
+  }
+
+  /**
+   * Fills a broker that is still below the tolerance. Where a host has brokers of several racks,
+   * each replacement of a single member can repeat a rack or host, so this replaces all members.
+   */
+  private void fillWithWholePartitions(BrokerLocation broker) {
+    int brokerId = broker.brokerId();
+    if (getCapacity(brokerId, /* isGiving= */ true, quotas.getTolerance()) >= 0
+        || getAvailableBytes(brokerId) < 0) {
+      return;
+    }
+    for (Copyset copyset : List.copyOf(copysetsByMembers.values())) {
+      while (getExcess(brokerId) <= -1
+          && !copyset.partitionIndexes.isEmpty()
+          && !copyset.brokerIds.contains(brokerId)) {
+        List<Integer> targetIds = selectSeparateBrokers(broker, copyset.brokerIds.size());
+        if (targetIds.size() < copyset.brokerIds.size()
+            || !reducesImbalance(copyset.brokerIds, targetIds)) {
+          break;
+        }
+        movePartition(
+            copyset.partitionIndexes.removeLast(), targetIds.stream().mapToInt(id -> id).toArray());
+      }
+    }
+  }
+
+  /** Returns {@code first} and the emptiest brokers of its cell, with no rack or host twice. */
+  private List<Integer> selectSeparateBrokers(BrokerLocation first, int maxCount) {
+    List<BrokerLocation> members = new ArrayList<>(List.of(first));
+    for (BrokerLocation broker :
+        receivers.stream()
+            .filter(other -> other.cell() == first.cell() && getAvailableBytes(other.brokerId()) >= 0)
+            .sorted(Comparator.comparingDouble(other -> getExcess(other.brokerId())))
+            .toList()) {
+      if (members.stream()
+          .noneMatch(member -> member.rack().equals(broker.rack()) || member.host().equals(broker.host()))) {
+        members.add(broker);
+      }
+    }
+    return members.stream().limit(maxCount).map(BrokerLocation::brokerId).toList();
+  }
+
+  /**
+   * Returns whether moving one partition lowers the sum of the squared excesses. An inactive broker
+   * has no share, and keeps its replicas.
+   */
+  private boolean reducesImbalance(List<Integer> sourceIds, List<Integer> targetIds) {
+    return sourceIds.stream().allMatch(brokerId -> quotas.getShare(brokerId) > 0)
+        && sourceIds.stream().mapToDouble(this::getExcess).sum()
+                - targetIds.stream().mapToDouble(this::getExcess).sum()
+            > targetIds.stream().filter(brokerId -> !sourceIds.contains(brokerId)).count()
+                + ReplicaQuotas.ROUNDING_MARGIN;
   }
 
   /** Separates replicas that share a rack or host needlessly. */
@@ -318,17 +372,24 @@ final class CopysetTransfers {
         transfer.copyset.partitionIndexes.add(partitionIndex);
         continue;
       }
-      int[] previous = assignments.get(partitionIndex);
-      int[] replicas =
-          Arrays.stream(previous)
+      movePartition(
+          partitionIndex,
+          Arrays.stream(assignments.get(partitionIndex))
               .map(brokerId -> brokerId == transfer.sourceId ? transfer.receiverId : brokerId)
-              .toArray();
-      assignments.set(partitionIndex, replicas);
-      load.movePartition(previous, replicas);
-      copiedBytesByBrokerId.merge(
-          transfer.receiverId, space.getSizeBytes(partitionIndex), Long::sum);
-      findOrCreateCopyset(replicas).partitionIndexes.add(partitionIndex);
+              .toArray());
     }
+  }
+
+  /** The caller has removed {@code partitionIndex} from its previous copyset. */
+  private void movePartition(int partitionIndex, int[] replicas) {
+    int[] previous = assignments.set(partitionIndex, replicas);
+    load.movePartition(previous, replicas);
+    for (int brokerId : replicas) {
+      if (Arrays.stream(previous).noneMatch(previousId -> previousId == brokerId)) {
+        copiedBytesByBrokerId.merge(brokerId, space.getSizeBytes(partitionIndex), Long::sum);
+      }
+    }
+    findOrCreateCopyset(replicas).partitionIndexes.add(partitionIndex);
   }
 
   private Copyset findOrCreateCopyset(int[] replicas) {

@@ -44,6 +44,20 @@ final class CountRebalancer {
     }
   }
 
+  /** The replicas and leaders per broker. */
+  private record MeanCounts(double replicaCount, double leaderCount) {
+    static MeanCounts computeMeans(List<BrokerModel> brokers) {
+      return new MeanCounts(
+          brokers.stream().mapToInt(broker -> broker.replicaCount).average().orElse(0),
+          brokers.stream().mapToInt(broker -> broker.leaderCount).average().orElse(0));
+    }
+
+    String describeDifference(String subject, MeanCounts share) {
+      return "%s has %.0f replicas and %.0f leaders, for a share of %.0f and %.0f"
+          .formatted(subject, replicaCount, leaderCount, share.replicaCount, share.leaderCount);
+    }
+  }
+
   CountRebalancer(ClusterModel model, double tolerance) {
     this.model = model;
     this.tolerance = tolerance;
@@ -76,6 +90,61 @@ final class CountRebalancer {
       }
       model.setAssignments(bestAssignments);
     }
+  }
+
+  /** Describes each replica or leader count of a region or broker that is outside the tolerance. */
+  List<String> describeImbalances() {
+    Map<Integer, Integer> regionsByCell = findRegions();
+    Map<Integer, List<int[]>> assignmentsByRegion =
+        model.listAssignments().stream()
+            .collect(Collectors.groupingBy(replicas -> getRegion(regionsByCell, replicas[0])));
+    MeanCounts clusterMean = MeanCounts.computeMeans(model.activeBrokers);
+    List<String> imbalances = new ArrayList<>();
+    model.activeBrokers.stream()
+        .collect(
+            Collectors.groupingBy(
+                broker -> getRegion(regionsByCell, broker.getId()), TreeMap::new, Collectors.toList()))
+        .forEach(
+            (region, brokers) -> {
+              MeanCounts mean = MeanCounts.computeMeans(brokers);
+              if (!isWithinTolerance(mean.replicaCount, clusterMean.replicaCount)
+                  || !isWithinTolerance(mean.leaderCount, clusterMean.leaderCount)) {
+                imbalances.add(
+                    mean.describeDifference("the average broker of cell " + region, clusterMean));
+              }
+              imbalances.addAll(
+                  describeBrokerImbalances(brokers, assignmentsByRegion.getOrDefault(region, List.of())));
+            });
+    return imbalances;
+  }
+
+  private List<String> describeBrokerImbalances(List<BrokerModel> brokers, List<int[]> assignments) {
+    MeanCounts mean = MeanCounts.computeMeans(brokers);
+    var quotas =
+        new ReplicaQuotas(
+            brokers.stream().map(broker -> broker.location).toList(),
+            PlacementLoad.countPartitions(assignments).countPartitionsByReplicationFactor(),
+            tolerance);
+    List<String> imbalances = new ArrayList<>();
+    for (BrokerModel broker : brokers) {
+      // The quotas also distribute the replicas of cordoned brokers, which stay where they are.
+      boolean hasReplicaShare =
+          quotas.isWithinTolerance(broker.getId(), broker.replicaCount)
+              || isWithinTolerance(broker.replicaCount, mean.replicaCount);
+      if (!hasReplicaShare || !isWithinTolerance(broker.leaderCount, mean.leaderCount)) {
+        imbalances.add(
+            new MeanCounts(broker.replicaCount, broker.leaderCount)
+                .describeDifference(
+                    "broker " + broker.getId(),
+                    new MeanCounts(quotas.getShare(broker.getId()), mean.leaderCount)));
+      }
+    }
+    return imbalances;
+  }
+
+  private boolean isWithinTolerance(double count, double share) {
+    return count >= ReplicaQuotas.computeMinCount(share, tolerance)
+        && count <= ReplicaQuotas.computeMaxCount(share, tolerance);
   }
 
   /** Sums the squares of the brokers' replica and leader counts. */

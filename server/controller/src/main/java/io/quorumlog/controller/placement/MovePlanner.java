@@ -37,6 +37,11 @@ public final class MovePlanner {
     new CountRebalancer(model, tolerance).rebalanceBrokers();
   }
 
+  /** Describes the cells and brokers whose replica or leader count is outside {@code tolerance}. */
+  public List<String> describeImbalances(double tolerance) {
+    return new CountRebalancer(model, tolerance).describeImbalances();
+  }
+
   /**
    * Plans the balancer's next moves: first those that relieve hot brokers, then those that save
    * requests. Repeated plans converge, and a plan for a steady load on their result is empty.

@@ -17,7 +17,7 @@ final class ReplicaQuotas {
   private static final int BISECTION_COUNT = 60;
 
   /** Absorbs floating-point errors, so that a whole number is not rounded away. */
-  private static final double ROUNDING_MARGIN = 1e-6;
+  static final double ROUNDING_MARGIN = 1e-6;
 
   private final Map<Integer, Double> sharesByBrokerId = new HashMap<>();
   private final double tolerance;

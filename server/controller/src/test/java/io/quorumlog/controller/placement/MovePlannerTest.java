@@ -21,7 +21,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MovePlannerTest {
   private static final double TOLERANCE = 0.1;
@@ -270,7 +269,6 @@ class MovePlannerTest {
   }
 
   @Test
-  @ExpectedToFail("the planner replaces one replica at a time, which would repeat a rack or host")
   void fillsEmptyBrokersThatOnlyAWholeCopysetCanMoveTo() {
     List<BrokerLocation> brokers = createTwoBrokersPerHost(6, 3);
 
@@ -280,7 +278,6 @@ class MovePlannerTest {
   }
 
   @Test
-  @ExpectedToFail("the planner replaces one replica at a time, which would repeat a rack or host")
   void balancesLeadersOfMixedReplicationFactorsWhereEachHostHasTwoRacks() {
     List<BrokerLocation> brokers = createTwoBrokersPerHost(4, 2);
     List<int[]> before = new ArrayList<>(Collections.nCopies(2 * TOPIC_SIZE, new int[] {0}));
@@ -289,7 +286,21 @@ class MovePlannerTest {
     assertSeparatedAndWithinTolerance(brokers, rebalance(brokers, before));
   }
 
-  /** Shows that the two preceding tests have a solution. */
+  @Test
+  void describesBrokerAndCellThatStayOutsideTolerance() {
+    ClusterModel model = createModel(createTwoCells(), Collections.nCopies(60, new int[] {0}));
+    List.of(2, 3, 4, 5).forEach(model::refuseCopies);
+    var planner = new MovePlanner(model);
+
+    planner.rebalanceBrokers(TOLERANCE);
+
+    assertThat(planner.describeImbalances(TOLERANCE))
+        .contains(
+            "broker 2 has 0 replicas and 0 leaders, for a share of 20 and 20",
+            "the average broker of cell 1 has 0 replicas and 0 leaders, for a share of 10 and 10");
+  }
+
+  /** The layouts of the tests with two racks per host need no further move. */
   @Test
   void keepsBalancedLayoutsWhereEachHostHasTwoRacks() {
     List<int[]> uniformLayout = new ArrayList<>();
@@ -320,6 +331,7 @@ class MovePlannerTest {
       assertThat(locations).extracting(BrokerLocation::host).doesNotHaveDuplicates();
     }
     assertSharesWithin(brokers, assignments, TOLERANCE);
+    assertThat(new MovePlanner(createModel(brokers, assignments)).describeImbalances(TOLERANCE)).isEmpty();
   }
 
   private static List<BrokerLocation> createTwoBrokersPerHost(int brokerCount, int rackCount) {
