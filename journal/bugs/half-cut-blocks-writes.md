@@ -8,9 +8,11 @@
 
 **Fix.** One live peer that has missed the broker for the maximum session timeout suffices.
 
-Still open: if that follower crashes instead, every live peer reaches the leader, which stays. With four replicas, or a min ISR of 1, the others could
-have taken over. Fencing each silent peer of a fenced broker was rejected, because it would spread through the whole cut-off half and stop its healthy partitions.
+If that follower crashes instead, every live peer reaches the leader, which stays unfenced. With four replicas, or a min ISR of 1, the others can
+take over. So `DisconnectedLeaderMoves` hands a partition with an ELR to a connected ISR member, once its leader has been silent at two position checkpoints.
+The ISR is unchanged, which is the handover of `spec/partition.pml`. Fencing each silent peer of a fenced broker was rejected, because it would spread through the whole
+cut-off half and stop its healthy partitions.
 
-**Cost.** A broker that only follows that peer is fenced too.
+**Cost.** A broker that only follows that peer is fenced too. The handover waits up to 4 s.
 
-**Test.** `PartialCutTest.replacesLeaderThatLosesFollowerWhileHalfOfBrokersReachNoController`. The open case is marked as expected to fail beside it.
+**Test.** `PartialCutTest.replacesLeaderThatLosesFollowerWhileHalfOfBrokersReachNoController` and `replacesLeaderWhoseFourthReplicaCrashesWhileHalfOfBrokersReachNoController`.

@@ -1,5 +1,9 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.controller.liveness.BrokerContact;
+import java.util.HashSet;
+import java.util.Set;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controller.leadership.DisconnectedLeaderMoves;
@@ -24,14 +28,27 @@ final class DisconnectedLeaderReplacement {
   private final ControllerContext context;
   private final DecisionPipeline pipeline;
 
+  /** The brokers that no controller observed alive at the previous probe. */
+  private Set<Integer> previousSilentIds = Set.of();
+
   DisconnectedLeaderReplacement(ControllerContext context, DecisionPipeline pipeline) {
     this.context = context;
     this.pipeline = pipeline;
   }
 
-  void probeSuccessors(Map<Integer, Heartbeat> healthyHeartbeats) {
+  void probeSuccessors(Map<Integer, Heartbeat> healthyHeartbeats, Map<Integer, BrokerContact> contacts) {
     ClusterImage image = pipeline.getImage();
-    DisconnectedLeaderMoves.findMoves(image, context.tracker(), healthyHeartbeats)
+    Set<Integer> silentIds = new HashSet<>();
+    for (BrokerRegistration broker : image.getBrokers()) {
+      BrokerContact contact = contacts.get(broker.brokerId());
+      if (contact == null || !contact.isAlive()) {
+        silentIds.add(broker.brokerId());
+      }
+    }
+    Set<Integer> repeatedlySilentIds = new HashSet<>(silentIds);
+    repeatedlySilentIds.retainAll(previousSilentIds);
+    previousSilentIds = silentIds;
+    DisconnectedLeaderMoves.findMoves(image, context.tracker(), healthyHeartbeats, repeatedlySilentIds)
         .forEach(
             (successorId, partitionIds) ->
                 PositionProbe.requestPositions(

@@ -101,7 +101,7 @@ final class MaintenanceTasks {
     }
     if (nowNanos >= nextCheckpointNanos) {
       nextCheckpointNanos = nowNanos + checkpointIntervalNanos;
-      disconnectedLeaders.probeSuccessors(healthyHeartbeats);
+      disconnectedLeaders.probeSuccessors(healthyHeartbeats, contacts);
       pipeline.appendRecords(PositionCheckpoint.planBatch(pipeline.getImage(), healthyHeartbeats));
     }
     pipeline.runAfterCommit(this::scheduleRound);

@@ -1,5 +1,6 @@
 package io.quorumlog.controller.leadership;
 
+import java.util.Set;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
@@ -25,6 +26,9 @@ import java.util.TreeMap;
  * replica with every committed record reaches enough. Only the controller can decide that, because
  * a leader does not know the links between its followers. The successor does not meet the condition
  * for a move, so the leadership moves again only if a link changes.
+ *
+ * <p>It also replaces an unfenced leader that reaches no controller while its partition has an ELR.
+ * That leader cannot release the ELR, so its writes wait for the failed replica.
  */
 public final class DisconnectedLeaderMoves {
   /** The peers that each healthy, active broker observes alive. */
@@ -47,10 +51,10 @@ public final class DisconnectedLeaderMoves {
 
   /**
    * Returns, by broker id, the partitions that a broker may take over if its log is complete. A
-   * leader without an entry in {@code healthyHeartbeats} is left to the failure detector.
+   * leader without an entry in {@code healthyHeartbeats} is left to the failure detector, unless it is in {@code silentBrokerIds}.
    */
   public static Map<Integer, List<PartitionId>> findMoves(
-      ClusterImage image, PartitionTracker tracker, Map<Integer, Heartbeat> healthyHeartbeats) {
+      ClusterImage image, PartitionTracker tracker, Map<Integer, Heartbeat> healthyHeartbeats, Set<Integer> silentBrokerIds) {
     if (tracker.getLedPartitionsWithElr().isEmpty()) {
       return Map.of();
     }
@@ -59,7 +63,9 @@ public final class DisconnectedLeaderMoves {
     Map<Integer, List<PartitionId>> partitionsBySuccessorId = new TreeMap<>();
     for (PartitionId partitionId : tracker.getLedPartitionsWithElr()) {
       PartitionState state = image.getPartition(partitionId);
-      if (state != null) {
+      if (state != null
+          && (silentBrokerIds.contains(state.leaderId())
+              || moves.isLeaderDisconnected(state, batch.getMinIsr(partitionId, state)))) {
         boolean hasBound = image.getRecoveryStates().getState(partitionId).commitBound() != null;
         int successorMask =
             moves.findSuccessors(state, batch.getMinIsr(partitionId, state), hasBound);
@@ -102,24 +108,35 @@ public final class DisconnectedLeaderMoves {
           && state.partitionEpoch() == earlierState.partitionEpoch()
           && !position.damaged()
           && RecoveryRule.hasProof(state, recovery, successorId, position)) {
-        batch.addIsrChange(partitionId, state, successorId, state.getReplicaBit(successorId));
+        int isrMask =
+            isBelowMinIsr(state, batch.getMinIsr(partitionId, state))
+                    || (state.isrMask() & state.getReplicaBit(successorId)) == 0
+                ? state.getReplicaBit(successorId)
+                : state.isrMask();
+        batch.addIsrChange(partitionId, state, successorId, isrMask);
       }
     }
     return batch.buildRecords();
   }
 
-  /** Returns the mask of the replicas that may replace the leader, or 0 if the leader stays. */
+  private static boolean isBelowMinIsr(PartitionState state, int minIsr) {
+    return Integer.bitCount(state.isrMask()) < minIsr;
+  }
+
+  private boolean isLeaderDisconnected(PartitionState state, int minIsr) {
+    return isBelowMinIsr(state, minIsr)
+        && livePeerIdsByBrokerId.containsKey(state.leaderId())
+        && countConnectedReplicas(state, state.leaderId()) < minIsr;
+  }
+
+  /** Returns the mask of the replicas that may replace the leader. */
   private int findSuccessors(PartitionState state, int minIsr, boolean hasCommitBound) {
-    if (Integer.bitCount(state.isrMask()) >= minIsr
-        || !livePeerIdsByBrokerId.containsKey(state.leaderId())
-        || countConnectedReplicas(state, state.leaderId()) >= minIsr) {
-      return 0;
-    }
     int successorMask = 0;
     int unprovableMask = hasCommitBound ? 0 : state.unverifiedMask();
-    int completeMask = (state.isrMask() | state.elrMask()) & ~unprovableMask;
+    int elrMask = isBelowMinIsr(state, minIsr) ? state.elrMask() : 0;
+    int completeMask = (state.isrMask() | elrMask) & ~unprovableMask;
     for (int brokerId : state.selectReplicas(completeMask)) {
-      if (countConnectedReplicas(state, brokerId) >= minIsr) {
+      if (livePeerIdsByBrokerId.containsKey(brokerId) && countConnectedReplicas(state, brokerId) >= minIsr) {
         successorMask |= state.getReplicaBit(brokerId);
       }
     }

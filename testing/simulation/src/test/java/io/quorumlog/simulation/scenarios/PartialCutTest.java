@@ -1,5 +1,7 @@
 package io.quorumlog.simulation.scenarios;
 
+import io.quorumlog.simulation.client.Acks;
+import io.quorumlog.simulation.client.ProducerBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.PartitionState;
@@ -18,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Links between brokers and some of the controllers fail, and stay down. */
 class PartialCutTest {
@@ -145,7 +146,6 @@ class PartialCutTest {
   }
 
   @Test
-  @ExpectedToFail("every live peer reaches the leader, which cannot learn of its smaller ISR")
   void replacesLeaderWhoseFourthReplicaCrashesWhileHalfOfBrokersReachNoController() {
     var partition = scenario.cluster.createPartition("payments", List.of(1, 2, 3, 4));
     cutHalfOfBrokersFromControllers(Cut.DROP);
@@ -153,7 +153,15 @@ class PartialCutTest {
     scenario.crashAndFence(4);
     scenario.runForMillis(10_000);
 
-    assertThat(scenario.cluster.getLeaderId(partition)).isIn(2, 3);
+    int leaderId = scenario.cluster.getLeaderId(partition);
+    assertThat(leaderId).isIn(2, 3);
+    var batch = new ProducerBatch(partition, List.of("after"), 0, Acks.ALL, null);
+    assertThat(scenario.startProduce(leaderId, batch, false).waitForResult().isSuccess()).isTrue();
+    var refusedBatch = new ProducerBatch(partition, List.of("refused"), 0, Acks.ALL, null);
+    assertThat(scenario.startProduce(1, refusedBatch, false).waitForResult().isSuccess()).isFalse();
+    assertThat(scenario.getState().leaderId()).as("leader of the healthy partition").isOne();
+    scenario.runForMillis(100);
+    scenario.produceValues("healthy");
   }
 
   /** Each has a live peer, without which a rejected connection would count as a crash. */
