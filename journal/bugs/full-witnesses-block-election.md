@@ -6,11 +6,14 @@
 
 **Cause.** A vote writes a new file. The full brokers stayed unfenced, and so stayed witnesses.
 
-**Fix.** The active controller selects witnesses of which most are live and not full, if the limit per rack or host permits such a set.
+**Fix.** If the disk is full, a witness overwrites `quorum-state` in place. Padded varints give the file a constant size within one sector, so the write is atomic,
+and the format is unchanged. The vote overtakes entries that wait for space, and a sequence number keeps their older state from replacing it.
 
-Still open: without such a set, the election needs one controller more than a majority, or free space. The vote would need a preallocated file with a writer of its own,
-which was not attempted.
+A copy-on-write file system can refuse that write too, so the active controller still prefers brokers that are not full. A first version of that preference kept a
+stopped witness rather than name a nearly full one, which a model-run test of the operator's tools found: the loss of another rack then ended the quorum.
+It now applies only if all its witnesses are live.
 
-**Cost.** One metadata entry when a witness's disk fills or is freed.
+**Cost.** One metadata entry when a witness's disk fills or is freed, and one write at a broker's start.
 
-**Test.** `BareMajorityTest.electsControllerWhileDisksOfHalfOfBrokersAreFull`. The open case is marked as expected to fail beside it.
+**Test.** `BareMajorityTest.electsControllerWhileDisksOfHalfOfBrokersAreFull`, `electsControllerWhileDisksOfMostBrokersAreFull`,
+`keepsVoteOfFullDiskAcrossPowerLoss` and `replacesStoppedWitnessByNearlyFullBrokerOfItsRack`.

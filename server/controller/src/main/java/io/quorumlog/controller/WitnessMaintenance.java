@@ -72,11 +72,11 @@ final class WitnessMaintenance {
         }
       }
     }
-    // A vote needs disk space, but a broker that is only nearly full is better than a stopped one.
+    // A vote needs free space on a copy-on-write file system, but a stopped broker is worse.
     Set<Integer> writableIds = new HashSet<>(liveIds);
     writableIds.removeAll(image.getFullBrokerIds());
     List<Integer> witnessIds = selectWitnesses(quorum, writableIds);
-    if (!WitnessSelector.hasLiveMajority(witnessIds, writableIds)) {
+    if (!liveIds.containsAll(witnessIds) || !WitnessSelector.hasLiveMajority(witnessIds, writableIds)) {
       witnessIds = selectWitnesses(quorum, liveIds);
     }
     if (!witnessIds.equals(quorum.witnessIds())) {

@@ -7,7 +7,19 @@ public final class Varints {
   private Varints() {}
 
   public static void writeLong(ByteBuf output, long value) {
-    writeUnsignedLong(output, (value << 1) ^ (value >> 63));
+    writeUnsignedLong(output, encodeZigzag(value));
+  }
+
+  /** Appends {@code value} in ten bytes, whatever its magnitude. */
+  public static void writePaddedLong(ByteBuf output, long value) {
+    long zigzag = encodeZigzag(value);
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      output.writeByte((int) ((zigzag >>> shift) & 0x7f) | (shift + 7 < Long.SIZE ? 0x80 : 0));
+    }
+  }
+
+  private static long encodeZigzag(long value) {
+    return (value << 1) ^ (value >> 63);
   }
 
   /**

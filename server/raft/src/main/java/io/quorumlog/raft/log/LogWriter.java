@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The open files of a log. Confined to the sync worker. */
 final class LogWriter {
+  /** A state, and its position in the order of this process's state changes. */
+  record StateChange(long sequenceNumber, QuorumState state) {}
+
   /**
    * The changes of one group commit.
    *
@@ -17,7 +20,7 @@ final class LogWriter {
    * @param firstOffset the offset of the first of {@code entries}
    */
   record Batch(
-      @Nullable QuorumState state,
+      @Nullable StateChange state,
       @Nullable Snapshot receivedSnapshot,
       @Nullable LogPosition newStart,
       long firstOffset,
@@ -29,6 +32,7 @@ final class LogWriter {
   private final SnapshotFiles snapshotFiles;
   private final DiskFile markerFile;
   private LogFile logFile;
+  private long writtenSequenceNumber;
 
   LogWriter(Disk disk, LogFile logFile, DiskFile markerFile) {
     this.disk = disk;
@@ -37,10 +41,23 @@ final class LogWriter {
     this.markerFile = markerFile;
   }
 
+  /**
+   * Ignores a {@code change} that a later one has overtaken while it waited for disk space.
+   *
+   * @param allowsOverwrite whether the file is overwritten in place if the disk is full
+   */
+  void writeState(StateChange change, boolean allowsOverwrite) throws IOException {
+    if (change.sequenceNumber() <= writtenSequenceNumber) {
+      return;
+    }
+    QuorumStateFile.writeState(disk, change.state(), allowsOverwrite);
+    writtenSequenceNumber = change.sequenceNumber();
+  }
+
   /** Makes each step durable before the step that depends on it, so a crash may fall anywhere. */
   void writeBatch(Batch batch) throws IOException {
     if (batch.state() != null) {
-      QuorumState.FILE.write(disk, batch.state());
+      writeState(batch.state(), /* allowsOverwrite= */ false);
     }
     if (batch.receivedSnapshot() != null) {
       snapshotFiles.writeSnapshot(batch.receivedSnapshot());

@@ -38,7 +38,10 @@ public final class MetadataLog {
 
   private QuorumState state;
   private QuorumState syncedState;
-  private boolean isStateRewriteDue;
+  private long stateSequenceNumber;
+  private long syncedStateSequenceNumber;
+  private boolean isStateWriteRunning;
+  private List<Runnable> stateSyncCallbacks = new ArrayList<>();
   private Snapshot snapshot;
   private long commitOffset;
 
@@ -190,13 +193,14 @@ public final class MetadataLog {
   public void setState(QuorumState newState) {
     if (!newState.equals(state)) {
       state = newState;
+      stateSequenceNumber++;
       requestWrite();
     }
   }
 
   /** Writes the state even if it has not changed, which halts the node if its disk refuses. */
   public void rewriteState() {
-    isStateRewriteDue = true;
+    stateSequenceNumber++;
     requestWrite();
   }
 
@@ -204,6 +208,15 @@ public final class MetadataLog {
   public void runAfterSync(Runnable callback) {
     syncCallbacks.add(callback);
     requestWrite();
+  }
+
+  /**
+   * Runs {@code callback} when the current state is durable. That needs no free disk space, and
+   * overtakes entries that wait for some.
+   */
+  public void runAfterStateSync(Runnable callback) {
+    stateSyncCallbacks.add(callback);
+    submitStateWrite();
   }
 
   /** Runs the idempotent {@code task} on the log's worker. It fails or waits as a write does. */
@@ -361,12 +374,12 @@ public final class MetadataLog {
       return;
     }
     LogWriter.Batch batch = collectBatch();
-    QuorumState writtenState = state;
+    LogWriter.StateChange writtenState = createStateChange();
     List<Runnable> callbacks = syncCallbacks;
     syncCallbacks = new ArrayList<>();
     isWriteRequested = false;
     writeStartNanos = clock.getNanos();
-    Worker.Task<QuorumState> write =
+    Worker.Task<LogWriter.StateChange> write =
         () -> {
           try {
             writer.writeBatch(batch);
@@ -379,11 +392,43 @@ public final class MetadataLog {
     submitTask(write, durableState -> completeWrite(durableState, callbacks));
   }
 
+  private void submitStateWrite() {
+    if (isStateWriteRunning || stateSyncCallbacks.isEmpty()) {
+      return;
+    }
+    isStateWriteRunning = true;
+    List<Runnable> callbacks = stateSyncCallbacks;
+    stateSyncCallbacks = new ArrayList<>();
+    LogWriter.StateChange change = createStateChange();
+    submitTask(
+        () -> {
+          writer.writeState(change, /* allowsOverwrite= */ true);
+          return change;
+        },
+        writtenChange -> {
+          isStateWriteRunning = false;
+          recordSyncedState(writtenChange);
+          submitStateWrite();
+          callbacks.forEach(Runnable::run);
+        });
+  }
+
+  private LogWriter.StateChange createStateChange() {
+    return new LogWriter.StateChange(stateSequenceNumber, state);
+  }
+
+  private void recordSyncedState(LogWriter.StateChange change) {
+    if (change.sequenceNumber() > syncedStateSequenceNumber) {
+      syncedStateSequenceNumber = change.sequenceNumber();
+      syncedState = change.state();
+    }
+  }
+
   private LogWriter.Batch collectBatch() {
     long firstOffset = isLogFileOutdated ? snapshot.getEndOffset() : submittedEndOffset;
     LogWriter.Batch batch =
         new LogWriter.Batch(
-            state.equals(syncedState) && !isStateRewriteDue ? null : state,
+            stateSequenceNumber == syncedStateSequenceNumber ? null : createStateChange(),
             isSnapshotUnwritten ? snapshot : null,
             isLogFileOutdated ? snapshot.position() : null,
             firstOffset,
@@ -391,17 +436,16 @@ public final class MetadataLog {
             commitOffset,
             isMarkerSyncDue);
     submittedEndOffset = entries.getEndOffset();
-    isStateRewriteDue = false;
     isSnapshotUnwritten = false;
     isLogFileOutdated = false;
     isMarkerSyncDue = false;
     return batch;
   }
 
-  private void completeWrite(QuorumState durableState, List<Runnable> callbacks) {
+  private void completeWrite(LogWriter.StateChange durableState, List<Runnable> callbacks) {
     writeStartNanos = 0;
     isWriteAwaitingSpace = false;
-    syncedState = durableState;
+    recordSyncedState(durableState);
     syncedEndOffset = submittedEndOffset;
     submitWrite();
     syncListener.run();

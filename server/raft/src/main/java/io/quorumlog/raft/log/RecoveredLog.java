@@ -73,6 +73,8 @@ record RecoveredLog(
     } else if (damage != null) {
       state = state.withLostData(true);
       QuorumState.FILE.write(disk, state);
+    } else if (state.isWitness()) {
+      QuorumStateFile.rewriteState(disk, state);
     }
 
     if (marker.equals(SyncMarker.UNKNOWN) && markerFile.getSizeBytes() > 0) {

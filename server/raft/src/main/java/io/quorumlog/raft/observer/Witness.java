@@ -36,7 +36,7 @@ final class Witness {
     var response = new WitnessVoteResponse(request.roundId(), getEpoch(), isGranted, hasLostData());
     if (isGranted && !isPreVote) {
       log.setState(state.withEpoch(request.epoch()));
-      log.runAfterSync(() -> responder.accept(response));
+      log.runAfterStateSync(() -> responder.accept(response));
     } else {
       responder.accept(response);
     }
@@ -48,7 +48,7 @@ final class Witness {
       log.setState(state.withEpoch(request.epoch()));
       if (request.position().compareTo(state.witnessedPosition()) > 0) {
         log.setState(log.getState().withWitnessedPosition(request.position()));
-        log.runAfterSync(() -> responder.accept(createAppendResponse()));
+        log.runAfterStateSync(() -> responder.accept(createAppendResponse()));
       }
     }
     responder.accept(createAppendResponse());

@@ -1,5 +1,10 @@
 package io.quorumlog.simulation.scenarios;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.raft.log.QuorumState;
+import io.quorumlog.common.wire.WireCodec;
+import io.netty.buffer.Unpooled;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.simulation.ClusterNode;
@@ -12,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bare majority of controllers, of which some have restarted, serves while one rack is down. */
 class BareMajorityTest {
@@ -91,7 +95,6 @@ class BareMajorityTest {
   }
 
   @Test
-  @ExpectedToFail("a vote needs disk space, and too few brokers have any to replace the witnesses")
   void electsControllerWhileDisksOfMostBrokersAreFull() {
     failActiveControllerBesideFullDisks(2, 3, 4);
   }
@@ -105,6 +108,74 @@ class BareMajorityTest {
     scenario.waitForActiveController().getMachine().crash();
 
     waitForElection(scenario);
+  }
+
+  @Test
+  void keepsVoteOfFullDiskAcrossPowerLoss() {
+    Scenario scenario = createScenario(3, 3, 3);
+    int previousEpoch = readDurableState(scenario, 1).epoch();
+    List.of(1, 2, 3).forEach(brokerId -> scenario.getDisk(brokerId).setFull(true));
+    scenario.waitForActiveController().getMachine().crash();
+    waitForElection(scenario);
+    scenario.runForMillis(500);
+    scenario.crashAndFence(3);
+    scenario.runForMillis(500);
+    QuorumState state = readDurableState(scenario, 1);
+
+    scenario.getMachine(1).losePower();
+    scenario.getControllerMachines().forEach(SimulatedMachine::losePower);
+    QuorumState otherState = readDurableState(scenario, 2);
+    // The writes that have waited for space hold an older state.
+    scenario.getDisk(2).setFull(false);
+    scenario.runForMillis(1000);
+
+    assertThat(state.epoch()).isGreaterThan(previousEpoch);
+    assertThat(state.witnessedPosition().epoch()).isEqualTo(state.epoch());
+    assertThat(readDurableState(scenario, 1)).isEqualTo(state);
+    assertThat(readDurableState(scenario, 2)).isEqualTo(otherState);
+  }
+
+  /** Brokers 1 and 4 share a rack. */
+  @Test
+  void replacesStoppedWitnessByNearlyFullBrokerOfItsRack() {
+    Scenario scenario =
+        new Scenario(
+            Scenario.createBuilder()
+                .voterCount(3)
+                .brokerCount(4)
+                .rackCount(3)
+                .setting("log.disk.min.free.bytes", 64 << 20));
+    scenario.getDisk(4).setCapacityBytes(48 << 20);
+    scenario.runForMillis(12_000);
+    assertThat(scenario.cluster.getImage().getFullBrokerIds()).containsExactly(4);
+    scenario.crashAndFence(1);
+    scenario.runForMillis(1000);
+
+    scenario.waitForActiveController().getMachine().crash();
+    scenario.getMachine(2).crash();
+
+    waitForElection(scenario);
+  }
+
+  @Test
+  @ExpectedToFail("a broker that syncs no WAL reports no stall, so it stays a witness")
+  void replacesIdleWitnessesWhoseDisksHang() {
+    Scenario scenario = createScenario(3, 6, 3);
+    List.of(4, 5, 6)
+        .forEach(
+            brokerId -> scenario.getDisk(brokerId).setSyncLatency(Duration.ofHours(1), Duration.ofHours(2)));
+    scenario.cluster.createPartition("payments", List.of(1, 2, 3));
+    scenario.runForMillis(15_000);
+
+    scenario.waitForActiveController().getMachine().crash();
+
+    waitForElection(scenario);
+  }
+
+  private static QuorumState readDurableState(Scenario scenario, int brokerId) {
+    byte[] fileBytes = scenario.getDisk(brokerId).readDurableBytes("metadata/quorum-state");
+    return WireCodec.forType(QuorumState.class)
+        .decode(Unpooled.wrappedBuffer(fileBytes).skipBytes(Integer.BYTES));
   }
 
   private static Scenario createScenarioWithDiskReserve() {
@@ -133,6 +204,9 @@ class BareMajorityTest {
     scenario.waitForActiveController().getMachine().crash();
 
     waitForElection(scenario);
+    // Entries now wait for disk space on the witnesses, and must not delay a later commit.
+    scenario.runForMillis(1000);
+    scenario.crashAndFence(1);
   }
 
   private static Scenario createScenario(int voterCount, int brokerCount, int rackCount) {
