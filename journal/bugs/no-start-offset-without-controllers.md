@@ -9,6 +9,10 @@
 **Fix** None. An attempt let an unconfirmed leader report its start offset. That made the test below pass, and `keepsNoClientWhenCutOffTogetherWithOneFollower` fail. That test stages the second run, in
 which the answer would be stale. Reports from peers are no proof either, because a whole cell can be cut off.
 
+The remaining ISR member adds no evidence: in that test it follows the leader throughout, while the third replica is elected, gains two new replicas and deletes the record.
+Nor do the witnesses alone, because four of five controllers commit without them, nor refused connections, which a firewall produces too. While no controller is reachable,
+any answer is therefore stale in a run that the leader cannot distinguish. The same holds for the end offset.
+
 A proof exists only while some controllers run: those and half of the witnesses intersect every quorum, and could confirm that nothing newer is committed. That needs a new request to the witnesses, and a rule for
 uncommitted entries and voter changes. It was not built.
 

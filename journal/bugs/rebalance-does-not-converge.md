@@ -10,9 +10,4 @@
 
 **Cost.** Planning runs at least two passes.
 
-**Still open.** The result can be outside the tolerance although a layout within it exists. Within a cell, the planner replaces one member of a copyset at a time. Where a host has brokers
-of two racks, each such step can repeat a rack or host: of six brokers in three racks on three hosts, three stay empty, even with one replication factor. With one broker per host,
-a search of small layouts found misses of a few replicas with mixed replication factors. No fix was tried.
-
-**Test.** `MovePlannerTest.plansNoMoveOnItsOwnResultForRandomLayouts`. `fillsEmptyBrokersThatOnlyAWholeCopysetCanMoveTo` and `balancesLeadersOfMixedReplicationFactorsWhereEachHostHasTwoRacks`
-are expected to fail, and `keepsBalancedLayoutsWhereEachHostHasTwoRacks` shows that both have a solution.
+**Test.** `MovePlannerTest.plansNoMoveOnItsOwnResultForRandomLayouts`.

@@ -10,6 +10,10 @@ After the split the entry reached every log, and `TakeoverMonitor` judged the pa
 **Fix.** The monitor judges a second by every set that a log has named in it. The product is unchanged: three of six voters must not elect.
 It also counts the witnesses that an uncommitted entry replaces: seed 370 had lost two of those three, and a bare majority needs both sets.
 
+That exempted too much, as a model's review found: the log of a stopped or removed controller could excuse any takeover. Only the logs of fault-free voters count now,
+and only the latest of them names the witnesses. One voter more than a majority must also elect without witnesses, except in the
+[2 s after a restart](takeover-waits-for-replaced-witnesses.md).
+
 **Cost.** None.
 
 **Test.** `TakeoverMonitorTest`.
