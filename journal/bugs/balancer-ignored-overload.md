@@ -21,3 +21,16 @@
 | Before | 6,193 and 13,042 | 2,564 | 1,161 |
 | With the limit | 3,490 and 6,128 | 1,882 | 0 |
 | Inactive (`load.report.interval.ms=600000`) | 1,180 and 2,179 | 0 | 0 |
+
+A later pair of runs of 04e61213, with the same workload on four cores and `--seed 1`:
+
+| Balancer | Lean producers' p50, p99 and maximum (ms) | Leader moves | Cores of the controllers | Cores of the stock producers |
+|---|---|---|---|---|
+| With the limit | 1,491, 4,456 and 7,340 | 461 | 0.45 | 0.54 |
+| Inactive | 467, 3,555 and 6,128 | 0 | 0.26 | 0.27 |
+
+That cluster delays writes by seconds without any move, and eight moves per second triple the median. Much of their cost is outside the brokers, so a lower limit per broker
+may not help: each leader change probably makes the clients refresh all their metadata. Not moving at all would keep a cluster overloaded if its layout is the cause, and a
+waiting period would only postpone the delay. Fewer and larger batches are untried.
+
+`BalancerLimitsTest.addsNoCopiesToOverloadOfColdCluster` is expected to fail. It shows the added work, and not the latency, because its model has no CPU limit.

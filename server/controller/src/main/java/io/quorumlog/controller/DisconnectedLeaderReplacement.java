@@ -1,19 +1,19 @@
 package io.quorumlog.controller;
 
-import io.quorumlog.metadata.BrokerRegistration;
-import io.quorumlog.controller.liveness.BrokerContact;
-import java.util.HashSet;
-import java.util.Set;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controller.leadership.DisconnectedLeaderMoves;
+import io.quorumlog.controller.liveness.BrokerContact;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
+import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +36,8 @@ final class DisconnectedLeaderReplacement {
     this.pipeline = pipeline;
   }
 
-  void probeSuccessors(Map<Integer, Heartbeat> healthyHeartbeats, Map<Integer, BrokerContact> contacts) {
+  void probeSuccessors(
+      Map<Integer, Heartbeat> healthyHeartbeats, Map<Integer, BrokerContact> contacts) {
     ClusterImage image = pipeline.getImage();
     Set<Integer> silentIds = new HashSet<>();
     for (BrokerRegistration broker : image.getBrokers()) {
@@ -48,7 +49,8 @@ final class DisconnectedLeaderReplacement {
     Set<Integer> repeatedlySilentIds = new HashSet<>(silentIds);
     repeatedlySilentIds.retainAll(previousSilentIds);
     previousSilentIds = silentIds;
-    DisconnectedLeaderMoves.findMoves(image, context.tracker(), healthyHeartbeats, repeatedlySilentIds)
+    DisconnectedLeaderMoves.findMoves(
+            image, context.tracker(), healthyHeartbeats, repeatedlySilentIds)
         .forEach(
             (successorId, partitionIds) ->
                 PositionProbe.requestPositions(

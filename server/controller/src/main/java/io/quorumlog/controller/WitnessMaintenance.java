@@ -76,7 +76,8 @@ final class WitnessMaintenance {
     Set<Integer> writableIds = new HashSet<>(liveIds);
     writableIds.removeAll(image.getFullBrokerIds());
     List<Integer> witnessIds = selectWitnesses(quorum, writableIds);
-    if (!liveIds.containsAll(witnessIds) || !WitnessSelector.hasLiveMajority(witnessIds, writableIds)) {
+    if (!liveIds.containsAll(witnessIds)
+        || !WitnessSelector.hasLiveMajority(witnessIds, writableIds)) {
       witnessIds = selectWitnesses(quorum, liveIds);
     }
     if (!witnessIds.equals(quorum.witnessIds())) {

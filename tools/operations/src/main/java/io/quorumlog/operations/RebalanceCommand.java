@@ -31,7 +31,8 @@ public final class RebalanceCommand implements Callable<Integer> {
     return planRebalance(admin, tolerance).plan();
   }
 
-  private static PlanResult planRebalance(Admin admin, double tolerance) throws InterruptedException {
+  private static PlanResult planRebalance(Admin admin, double tolerance)
+      throws InterruptedException {
     ClusterState state = ClusterState.readState(admin);
     List<Integer> downIds =
         state.partitions().stream()

@@ -1,6 +1,5 @@
 package io.quorumlog.controller.leadership;
 
-import java.util.Set;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -51,10 +51,14 @@ public final class DisconnectedLeaderMoves {
 
   /**
    * Returns, by broker id, the partitions that a broker may take over if its log is complete. A
-   * leader without an entry in {@code healthyHeartbeats} is left to the failure detector, unless it is in {@code silentBrokerIds}.
+   * leader without an entry in {@code healthyHeartbeats} is left to the failure detector, unless it
+   * is in {@code silentBrokerIds}.
    */
   public static Map<Integer, List<PartitionId>> findMoves(
-      ClusterImage image, PartitionTracker tracker, Map<Integer, Heartbeat> healthyHeartbeats, Set<Integer> silentBrokerIds) {
+      ClusterImage image,
+      PartitionTracker tracker,
+      Map<Integer, Heartbeat> healthyHeartbeats,
+      Set<Integer> silentBrokerIds) {
     if (tracker.getLedPartitionsWithElr().isEmpty()) {
       return Map.of();
     }
@@ -136,7 +140,8 @@ public final class DisconnectedLeaderMoves {
     int elrMask = isBelowMinIsr(state, minIsr) ? state.elrMask() : 0;
     int completeMask = (state.isrMask() | elrMask) & ~unprovableMask;
     for (int brokerId : state.selectReplicas(completeMask)) {
-      if (livePeerIdsByBrokerId.containsKey(brokerId) && countConnectedReplicas(state, brokerId) >= minIsr) {
+      if (livePeerIdsByBrokerId.containsKey(brokerId)
+          && countConnectedReplicas(state, brokerId) >= minIsr) {
         successorMask |= state.getReplicaBit(brokerId);
       }
     }

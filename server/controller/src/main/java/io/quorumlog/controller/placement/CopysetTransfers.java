@@ -157,11 +157,14 @@ final class CopysetTransfers {
     List<BrokerLocation> members = new ArrayList<>(List.of(first));
     for (BrokerLocation broker :
         receivers.stream()
-            .filter(other -> other.cell() == first.cell() && getAvailableBytes(other.brokerId()) >= 0)
+            .filter(
+                other -> other.cell() == first.cell() && getAvailableBytes(other.brokerId()) >= 0)
             .sorted(Comparator.comparingDouble(other -> getExcess(other.brokerId())))
             .toList()) {
       if (members.stream()
-          .noneMatch(member -> member.rack().equals(broker.rack()) || member.host().equals(broker.host()))) {
+          .noneMatch(
+              member ->
+                  member.rack().equals(broker.rack()) || member.host().equals(broker.host()))) {
         members.add(broker);
       }
     }

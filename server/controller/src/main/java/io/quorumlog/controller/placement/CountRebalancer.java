@@ -103,7 +103,9 @@ final class CountRebalancer {
     model.activeBrokers.stream()
         .collect(
             Collectors.groupingBy(
-                broker -> getRegion(regionsByCell, broker.getId()), TreeMap::new, Collectors.toList()))
+                broker -> getRegion(regionsByCell, broker.getId()),
+                TreeMap::new,
+                Collectors.toList()))
         .forEach(
             (region, brokers) -> {
               MeanCounts mean = MeanCounts.computeMeans(brokers);
@@ -113,12 +115,14 @@ final class CountRebalancer {
                     mean.describeDifference("the average broker of cell " + region, clusterMean));
               }
               imbalances.addAll(
-                  describeBrokerImbalances(brokers, assignmentsByRegion.getOrDefault(region, List.of())));
+                  describeBrokerImbalances(
+                      brokers, assignmentsByRegion.getOrDefault(region, List.of())));
             });
     return imbalances;
   }
 
-  private List<String> describeBrokerImbalances(List<BrokerModel> brokers, List<int[]> assignments) {
+  private List<String> describeBrokerImbalances(
+      List<BrokerModel> brokers, List<int[]> assignments) {
     MeanCounts mean = MeanCounts.computeMeans(brokers);
     var quotas =
         new ReplicaQuotas(

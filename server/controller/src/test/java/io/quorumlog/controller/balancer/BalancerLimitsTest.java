@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two applications start out scattered over two cells, so the balancer has reason to move. */
 class BalancerLimitsTest {
@@ -82,6 +83,16 @@ class BalancerLimitsTest {
     }
 
     assertThat(cluster.copiedReplicaCount).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail("the scattered layout may be what overloads the brokers, so moves continue")
+  void addsNoCopiesToOverloadOfColdCluster() {
+    cluster.getImage().getBrokers().forEach(broker -> cluster.lateBrokerIds.add(broker.brokerId()));
+
+    cluster.runForSeconds(60);
+
+    assertThat(cluster.copiedReplicaCount).isZero();
   }
 
   @Test

@@ -331,7 +331,8 @@ class MovePlannerTest {
       assertThat(locations).extracting(BrokerLocation::host).doesNotHaveDuplicates();
     }
     assertSharesWithin(brokers, assignments, TOLERANCE);
-    assertThat(new MovePlanner(createModel(brokers, assignments)).describeImbalances(TOLERANCE)).isEmpty();
+    assertThat(new MovePlanner(createModel(brokers, assignments)).describeImbalances(TOLERANCE))
+        .isEmpty();
   }
 
   private static List<BrokerLocation> createTwoBrokersPerHost(int brokerCount, int rackCount) {

@@ -49,7 +49,9 @@ final class QuorumStateFile {
     UUID clusterId = state.clusterId();
     contents.writeBoolean(clusterId != null);
     if (clusterId != null) {
-      contents.writeLong(clusterId.getMostSignificantBits()).writeLong(clusterId.getLeastSignificantBits());
+      contents
+          .writeLong(clusterId.getMostSignificantBits())
+          .writeLong(clusterId.getLeastSignificantBits());
     }
     Varints.writePaddedLong(contents, state.epoch());
     Varints.writePaddedLong(contents, state.witnessedPosition().epoch());

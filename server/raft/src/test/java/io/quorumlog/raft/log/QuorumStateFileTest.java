@@ -12,7 +12,8 @@ class QuorumStateFileTest {
   @CsvSource({"0, 0, true", "64, 8192, false", "2147483647, 9223372036854775807, true"})
   void encodesConstantSizeThatCodecReads(int epoch, long endOffset, boolean isWitness) {
     var state =
-        new QuorumState(new UUID(1, 2), epoch, new LogPosition(epoch / 2, endOffset), !isWitness, isWitness);
+        new QuorumState(
+            new UUID(1, 2), epoch, new LogPosition(epoch / 2, endOffset), !isWitness, isWitness);
 
     ByteBuf contents = QuorumStateFile.encodeContents(state);
 

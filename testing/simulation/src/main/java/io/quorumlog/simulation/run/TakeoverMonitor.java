@@ -1,20 +1,20 @@
 package io.quorumlog.simulation.run;
 
-import java.util.Collections;
-import java.util.TreeMap;
-import java.util.ArrayDeque;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.DurableMetadataLog;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 
@@ -37,7 +37,9 @@ final class TakeoverMonitor {
    * @param committedWitnessIds the witnesses that an uncommitted entry replaces, or none
    */
   private record Sample(
-      long nanos, Map<Integer, DurableMetadataLog> logsByNodeId, List<Integer> committedWitnessIds) {}
+      long nanos,
+      Map<Integer, DurableMetadataLog> logsByNodeId,
+      List<Integer> committedWitnessIds) {}
 
   private final SimulatedCluster cluster;
   private final Simulator simulator;
@@ -154,7 +156,8 @@ final class TakeoverMonitor {
     if (logs.isEmpty()) {
       return false;
     }
-    DurableMetadataLog latestLog = Collections.max(logs.values(), DurableMetadataLog.BY_END_POSITION);
+    DurableMetadataLog latestLog =
+        Collections.max(logs.values(), DurableMetadataLog.BY_END_POSITION);
     List<Integer> voterIds = latestLog.voterIds();
     // A voter that a change has not reached still uses the previous set.
     logs.keySet().retainAll(voterIds);
@@ -173,7 +176,8 @@ final class TakeoverMonitor {
    */
   private boolean isSupermajority(List<Integer> voterIds, Set<Integer> healthyIds, long nanos) {
     return voterIds.stream()
-            .filter(id -> healthyIds.contains(id) && witnessWaitEndNanos.getOrDefault(id, 0L) <= nanos)
+            .filter(
+                id -> healthyIds.contains(id) && witnessWaitEndNanos.getOrDefault(id, 0L) <= nanos)
             .count()
         >= Math.min(voterIds.size(), voterIds.size() / 2 + 2);
   }
@@ -197,7 +201,8 @@ final class TakeoverMonitor {
     for (ClusterNode node : nodes) {
       SimulatedMachine machine = node.getMachine();
       if (!machine.isRunning()) {
-        witnessWaitEndNanos.put(node.getId(), simulator.getNanos() + WITNESS_CONNECT_WAIT.toNanos());
+        witnessWaitEndNanos.put(
+            node.getId(), simulator.getNanos() + WITNESS_CONNECT_WAIT.toNanos());
       }
       if (!machine.isRunning()
           || machine.isPaused()

@@ -105,7 +105,8 @@ class TakeoverMonitorTest {
     assertThat(cluster.getControllers()).noneMatch(ClusterNode::isActiveController);
   }
 
-  private static SimulatedCluster startMonitoredClusterWithSlowElections(int voterCount, int brokerCount) {
+  private static SimulatedCluster startMonitoredClusterWithSlowElections(
+      int voterCount, int brokerCount) {
     SimulatedCluster cluster =
         SimulatedCluster.builder()
             .voterCount(voterCount)

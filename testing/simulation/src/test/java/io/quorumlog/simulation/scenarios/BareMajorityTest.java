@@ -1,12 +1,11 @@
 package io.quorumlog.simulation.scenarios;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.quorumlog.simulated.SimulatedMachine;
-import io.quorumlog.raft.log.QuorumState;
-import io.quorumlog.common.wire.WireCodec;
-import io.netty.buffer.Unpooled;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.raft.log.QuorumState;
+import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.client.AdminRequests;
 import java.time.Duration;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bare majority of controllers, of which some have restarted, serves while one rack is down. */
 class BareMajorityTest {
@@ -163,7 +163,10 @@ class BareMajorityTest {
     Scenario scenario = createScenario(3, 6, 3);
     List.of(4, 5, 6)
         .forEach(
-            brokerId -> scenario.getDisk(brokerId).setSyncLatency(Duration.ofHours(1), Duration.ofHours(2)));
+            brokerId ->
+                scenario
+                    .getDisk(brokerId)
+                    .setSyncLatency(Duration.ofHours(1), Duration.ofHours(2)));
     scenario.cluster.createPartition("payments", List.of(1, 2, 3));
     scenario.runForMillis(15_000);
 

@@ -1,14 +1,14 @@
 package io.quorumlog.simulation.scenarios;
 
-import io.quorumlog.simulation.client.Acks;
-import io.quorumlog.simulation.client.ProducerBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.client.Acks;
 import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.Outcome;
+import io.quorumlog.simulation.client.ProducerBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
