@@ -8,7 +8,7 @@
 can be as outdated as its ISR.
 
 **Fix.** If a broker registers after it has discarded its proofs, the bounds of its partitions are marked as outdated. Such a bound still excludes shorter logs,
-but proves no log complete and sets no high watermark, and the election waits for every replica. The mark ends when the ISR reaches its minimum.
+but proves no log complete and sets no high watermark, and the election waits for every replica. The mark [ends](fencing-drops-outdated-bound.md) when an election or the leader confirms an ISR of the minimum size.
 
 **Cost.** After that procedure, a partition needs all its replicas or `recover`.
 

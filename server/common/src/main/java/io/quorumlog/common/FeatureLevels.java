@@ -21,6 +21,9 @@ public final class FeatureLevels {
   /** The lowest level whose metadata image lists the latest deletions of topics. */
   public static final int RECORDS_TOPIC_DELETIONS = 5;
 
+  /** The lowest level at which only an election or a leader drops an outdated commit bound. */
+  public static final int KEEPS_OUTDATED_BOUNDS = 5;
+
   /**
    * The lowest level at which this release runs. It reads the metadata of the lower levels, and its
    * first active controller raises such a cluster to this level.

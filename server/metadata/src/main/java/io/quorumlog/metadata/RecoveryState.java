@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *     that lacked acknowledged records, or {@link #NO_EPOCH}. A replica that has not caught up in
  *     this epoch or a later one may hold the last copy of those records.
  * @param commitBound null unless the partition has committed nothing since a leader reported it.
- *     The image drops it with any change that may bring the ISR to its minimum.
+ *     The image drops it with any change that may bring the ISR to its minimum. An outdated one
+ *     also needs an election or a proposal of the leader.
  */
 public record RecoveryState(
     PartitionId partitionId, int uncleanLeaderEpoch, @Nullable CommitBound commitBound) {

@@ -77,23 +77,25 @@ public final class RecoveryStates {
   }
 
   /** Drops the commit bounds of the partitions whose ISR reaches a lowered min ISR. */
-  RecoveryStates dropCommitBounds(TopicImage topic) {
+  RecoveryStates dropCommitBounds(TopicImage topic, boolean keepsOutdatedBounds) {
     RecoveryStates result = this;
     for (int index = 0; index < topic.getPartitionCount() && result.hasCommitBounds(); index++) {
       PartitionState state = topic.getPartition(index);
       if (Integer.bitCount(state.isrMask()) >= topic.getConfig().getEffectiveMinIsr(state)) {
-        result = result.dropCommitBound(topic.getId(), index);
+        result = result.dropCommitBound(topic.getId(), index, keepsOutdatedBounds);
       }
     }
     return result;
   }
 
-  RecoveryStates dropCommitBound(UUID topicId, int partitionIndex) {
+  RecoveryStates dropCommitBound(UUID topicId, int partitionIndex, boolean keepsOutdatedBound) {
     if (!hasCommitBounds()) {
       return this;
     }
     RecoveryState state = getState(new PartitionId(topicId, partitionIndex));
-    return state.commitBound() == null ? this : replaceState(state.withCommitBound(null));
+    return state.commitBound() == null || (keepsOutdatedBound && state.hasOutdatedBound())
+        ? this
+        : replaceState(state.withCommitBound(null));
   }
 
   RecoveryStates removeTopic(TopicImage topic) {

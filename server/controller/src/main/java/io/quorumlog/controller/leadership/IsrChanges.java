@@ -10,6 +10,7 @@ import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.PartitionChange;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.RecoveryState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +23,7 @@ public final class IsrChanges {
   private final ChangeBatch batch;
   private final LeaderSelector selector;
   private final Set<PartitionId> changedPartitions = new HashSet<>();
+  private final List<RecoveryState> changedRecoveryStates = new ArrayList<>();
 
   /** Starts one batch, which may serve several requests. */
   public IsrChanges(ClusterImage image, IntUnaryOperator leaderCounts) {
@@ -44,7 +46,11 @@ public final class IsrChanges {
   }
 
   public List<MetadataRecord> buildRecords() {
-    return batch.buildRecords();
+    List<MetadataRecord> records = new ArrayList<>(batch.buildRecords());
+    if (!changedRecoveryStates.isEmpty()) {
+      records.add(new MetadataRecord.SetRecoveryStates(changedRecoveryStates));
+    }
+    return records;
   }
 
   private Outcome decideProposal(ChangeIsrs request, IsrProposal proposal) {
@@ -85,14 +91,19 @@ public final class IsrChanges {
     if (releasesElr) {
       change = PartitionTransitions.releaseElr(change, change.elrMask());
     }
+    boolean hasAllWalPositions =
+        proposal.isr().stream()
+            .allMatch(member -> member.walPosition() != IsrProposal.NO_WAL_POSITION);
+    RecoveryState recovery = image.getRecoveryStates().getState(partitionId);
+    if (releasesElr && hasAllWalPositions && recovery.hasOutdatedBound()) {
+      // Every member runs and has synced the committed records, so this ISR is current.
+      changedRecoveryStates.add(recovery.withCommitBound(null));
+    }
     // The positions are later than every record that a replica outside the leader's ISR has
     // acknowledged, so a rollback that loses such a record is detected without that replica. A
     // member that this proposal removes acknowledges records until the leader applies the removal.
     boolean forgetsFormerMembers =
-        releasesElr
-            && (change.unverifiedMask() & ~state.isrMask()) != 0
-            && proposal.isr().stream()
-                .allMatch(member -> member.walPosition() != IsrProposal.NO_WAL_POSITION);
+        releasesElr && (change.unverifiedMask() & ~state.isrMask()) != 0 && hasAllWalPositions;
     if (forgetsFormerMembers) {
       change = PartitionTransitions.removeCandidates(change, ~state.isrMask());
     }

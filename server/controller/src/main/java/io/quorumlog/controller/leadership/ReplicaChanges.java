@@ -61,6 +61,12 @@ public final class ReplicaChanges {
       return false;
     }
     int targetMask = state.computeMask(reassignment.targetReplicas());
+    if (state.elrMask() != 0
+        && Integer.bitCount(targetMask) > 1
+        && Integer.bitCount((state.isrMask() | state.elrMask()) & targetMask) == 1) {
+      // The leader releases the ELR once it has verified that followers can copy its tail.
+      return false;
+    }
     int requiredCount =
         Math.max(
             config.minInSyncReplicas(), Integer.bitCount(state.isrMask() & ~state.getAddedMask()));

@@ -3,6 +3,7 @@ package io.quorumlog.replication.isr;
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.RecoveryState;
 import io.quorumlog.metadata.RecoveryState.CommitBound;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.link.Peer;
@@ -161,7 +162,10 @@ public final class IsrState {
                 && joiningMask == 0
                 && hasElectableElrMember());
     boolean shouldResign = needsElection || (leader.isDamaged() && hasFollowers());
-    boolean hasFormerMembers = state.getFormerMemberMask() != 0 && !isBelowMinimum();
+    // With an outdated bound, any replica may be a former member.
+    boolean hasFormerMembers =
+        (state.getFormerMemberMask() != 0 || getRecoveryState().hasOutdatedBound())
+            && !isBelowMinimum();
     if (proposalPending
         || (targetMask == state.isrMask()
             && !hasFormerMembers
@@ -222,7 +226,8 @@ public final class IsrState {
     int missingMask = 0;
     int provenMask = 0;
     ClusterImage image = environment.metadata().getImage();
-    CommitBound bound = image.getRecoveryStates().getState(leader.getPartitionId()).commitBound();
+    RecoveryState recovery = getRecoveryState();
+    CommitBound bound = recovery.commitBound();
     for (Follower follower : leader.getFollowers()) {
       if (!follower.canAnswerElection()) {
         boolean isAwaited = image.getBroker(follower.getPeer().getBrokerId()) != null;
@@ -232,11 +237,16 @@ public final class IsrState {
         provenMask |= bound != null && follower.reachesBound(bound) ? follower.getReplicaBit() : 0;
       }
     }
-    return (intactElrMask & ~state.unverifiedMask()) != 0
+    int awaitedMask = getSuccessorMask() | recovery.getCandidateMask(state);
+    return ((intactElrMask & ~state.unverifiedMask()) != 0 && !recovery.hasOutdatedBound())
         // An unverified member ranks behind this log for as long as it can still catch up with it.
         || (intactElrMask != 0
             && leader.hasUnreadableTail()
-            && ((intactElrMask & provenMask) != 0 || (missingMask & getSuccessorMask()) == 0));
+            && ((intactElrMask & provenMask) != 0 || (missingMask & awaitedMask) == 0));
+  }
+
+  private RecoveryState getRecoveryState() {
+    return environment.metadata().getImage().getRecoveryStates().getState(leader.getPartitionId());
   }
 
   /** Returns whether the partition has not changed since {@code proposal} was made. */

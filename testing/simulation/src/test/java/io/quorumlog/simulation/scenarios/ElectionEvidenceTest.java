@@ -7,6 +7,7 @@ import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulation.ClusterBuilder;
 import io.quorumlog.simulation.client.Acks;
+import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.ProducerBatch;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -173,11 +174,31 @@ class ElectionEvidenceTest {
     scenario.assertReplicasHold(VALUES);
   }
 
-  /** No read detects the damage before the min ISR is lowered. */
-  private void assertCommitsOnlyReadableTail(boolean isTailReadable) {
+  /** The move removes the only ELR member, and broker 2 could never copy the committed tail. */
+  @Test
+  void doesNotCommitUnreadableTailAfterReassignmentWithoutElrMembers() {
     restartScenario(RecoveryScenario.createBuilder().setting("log.scrub.interval.ms", 3_600_000));
     scenario.produceValues(VALUES);
-    recovery.losePower(2, 3);
+    recovery.crashAndForget(2);
+    restartLeaderWithUncommittedRecord(3);
+    recovery.corruptValue(1, "tail-", "uncommitted");
+    recovery.configureTopic("min.insync.replicas", "1");
+
+    new AdminRequests(scenario.client, 4)
+        .reassignPartition(scenario.partition, List.of(1, 2), _ -> {});
+    scenario.runForMillis(5000);
+
+    assertThat(scenario.startProduce(1, "next").waitForResult().isSuccess()).isFalse();
+    scenario.startBrokers(2, 3);
+    scenario.cluster.waitUntil(
+        "the move has completed", () -> scenario.getState().getReplicaBit(3) == 0);
+    scenario.waitForIsr(1, 2);
+    scenario.runForMillis(1000);
+    assertThat(recovery.fetchValues(0)).isEqualTo(VALUES);
+  }
+
+  private void restartLeaderWithUncommittedRecord(int... followerIds) {
+    recovery.losePower(followerIds);
     scenario.startProduce(1, "uncommitted");
     scenario.runForMillis(5000);
     // The restart makes the tail file the only source of the uncommitted record.
@@ -185,6 +206,13 @@ class ElectionEvidenceTest {
     scenario.startBrokers(1);
     scenario.waitForIsr(1);
     scenario.runForMillis(5000);
+  }
+
+  /** No read detects the damage before the min ISR is lowered. */
+  private void assertCommitsOnlyReadableTail(boolean isTailReadable) {
+    restartScenario(RecoveryScenario.createBuilder().setting("log.scrub.interval.ms", 3_600_000));
+    scenario.produceValues(VALUES);
+    restartLeaderWithUncommittedRecord(2, 3);
     if (!isTailReadable) {
       recovery.corruptValue(1, "tail-", "uncommitted");
     }

@@ -236,6 +236,82 @@ class LostMetadataTest {
     scenario.assertReplicasHold("first", "second");
   }
 
+  @Test
+  void keepsOutdatedBoundAcrossFencingOfStaleIsrMember() throws IOException {
+    restoreIsrOfUnreachableBrokers();
+
+    assertWaitsForBroker2();
+  }
+
+  @Test
+  void keepsOutdatedBoundAcrossReassignmentOfStaleIsr() throws IOException {
+    startSixBrokersWithDefaultMinIsr();
+    restoreIsrOfUnreachableBrokers();
+
+    new AdminRequests(scenario.client, 4)
+        .reassignPartition(scenario.partition, List.of(3, 2, 1), _ -> {});
+    scenario.cluster.waitUntil(
+        "the replicas are reordered", () -> scenario.getState().replicas()[0] == 3);
+
+    assertWaitsForBroker2();
+  }
+
+  @Test
+  void keepsOutdatedBoundWhenMinIsrOfStaleIsrIsLowered() throws IOException {
+    startSixBrokersWithDefaultMinIsr();
+    restoreIsrOfUnreachableBrokers();
+
+    new RecoveryScenario(scenario).configureTopic("min.insync.replicas", "1");
+
+    assertWaitsForBroker2();
+  }
+
+  /** Broker 3 cannot rejoin, so no expansion of the ISR drops the bound. */
+  @Test
+  void dropsOutdatedBoundOfServingPartition() throws IOException {
+    startSixBrokersWithDefaultMinIsr();
+    var recovery = new RecoveryScenario(scenario);
+    scenario.produceValues("first");
+    recovery.crashAndForget(3);
+
+    outdateBoundByRestartOfBroker3();
+    scenario.runForMillis(2000);
+
+    assertThat(scenario.getState().isrMask()).isEqualTo(0b011);
+    assertThat(recovery.findCommitBound()).isNull();
+  }
+
+  /** Broker 2 is a verified ELR member, but an election would wait for broker 3. */
+  @Test
+  void damagedLeaderWithOutdatedBoundResignsOnlyIfAllReplicasCanAnswer() throws IOException {
+    scenario = new Scenario(RecoveryScenario.createBuilder());
+    controllers = scenario.cluster.getControllers();
+    var recovery = new RecoveryScenario(scenario);
+    List<String> values = Scenario.createValues("value", 200);
+    scenario.produceValues(values);
+    recovery.crashAndForget(3);
+    scenario.cutLink(1, 2);
+    scenario.startProduce(1, "uncommitted");
+    scenario.runForMillis(20);
+    scenario.crashAndFence(2);
+    scenario.network.heal();
+    scenario.runForMillis(5000);
+    scenario.crashAndFence(1);
+    scenario.startBrokers(1);
+    scenario.waitForIsr(1);
+    outdateBoundByRestartOfBroker3();
+    scenario.crashAndFence(3);
+    scenario.network.heal();
+    recovery.corruptValue(1, "tail-", "uncommitted");
+
+    scenario.startBrokers(2);
+    scenario.runForMillis(20_000);
+
+    assertThat(scenario.getState().leaderId()).isEqualTo(1);
+    scenario.startBrokers(3);
+    scenario.assertReplicasHold(values);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void electsReplicaByCommitBoundIfOneBrokerLosesMetadata(boolean restartsControllers)
@@ -360,6 +436,70 @@ class LostMetadataTest {
     produceToAddedPartition("new");
 
     assertBroker3ReplacesLostLogAfterRestart();
+  }
+
+  /** Leaves brokers 2 and 3 down but in the ISR, although broker 3 lacks the second value. */
+  private void restoreIsrOfUnreachableBrokers() throws IOException {
+    scenario.produceValues("first");
+    scenario.cluster.stopCheckingHistory();
+    controllers.forEach(node -> backups.add(node.getMachine().getDisk().takeSnapshot()));
+    scenario.crashAndFence(3);
+    scenario.waitForIsr(1, 2);
+    scenario.produceValues("second");
+    rollBackControllers(/* areClocksSetBack= */ false);
+    // A refused connection would fence them before their session timeouts.
+    List<ClusterNode> unreachableNodes =
+        List.of(scenario.cluster.getBroker(2), scenario.cluster.getBroker(3));
+    List<ClusterNode> reachableNodes = new ArrayList<>(scenario.cluster.getNodes());
+    reachableNodes.removeAll(unreachableNodes);
+    scenario.network.partition(
+        unreachableNodes.stream().map(ClusterNode::getMachine).toList(),
+        reachableNodes.stream().map(ClusterNode::getMachine).toList());
+    for (ClusterNode broker : scenario.cluster.getBrokers()) {
+      if (!broker.equals(scenario.cluster.getBroker(3))) {
+        deleteMetadata(broker);
+      }
+    }
+    reachableNodes.forEach(scenario::startNode);
+    waitForOutdatedBound();
+    waitUntilServingClients(
+        IntStream.rangeClosed(4, scenario.cluster.getBrokers().size()).toArray());
+  }
+
+  private void assertWaitsForBroker2() {
+    assertThat(List.of(2, 3)).allMatch(scenario.getState()::isInSync);
+    scenario.network.heal();
+    scenario.network.partition(List.of(scenario.getMachine(2)), scenario.getControllerMachines());
+    scenario.startBrokers(3);
+    scenario.runForMillis(15_000);
+
+    scenario.assertStaysLeaderless();
+    scenario.network.heal();
+    scenario.startBrokers(2);
+    scenario.assertReplicasHold("first", "second");
+  }
+
+  /** The stopped broker 3 registers without metadata at a controller that has never seen it. */
+  private void outdateBoundByRestartOfBroker3() throws IOException {
+    controllers.forEach(node -> node.getMachine().crash());
+    controllers.forEach(scenario::startNode);
+    scenario.runForMillis(5000);
+    deleteMetadata(scenario.cluster.getBroker(3));
+    scenario.cutLink(1, 3);
+    scenario.startBrokers(3);
+    waitForOutdatedBound();
+  }
+
+  private void waitForOutdatedBound() {
+    scenario.cluster.waitUntil(
+        "the commit bound is outdated",
+        () ->
+            scenario
+                .cluster
+                .getImage()
+                .getRecoveryStates()
+                .getState(scenario.partitionId)
+                .hasOutdatedBound());
   }
 
   private void waitUntilServingClients(int... brokerIds) {
