@@ -22,7 +22,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -135,6 +134,7 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
    * active in it that run, are not cordoned and are not in {@code excludedIds}.
    */
   ClusterModel readModel(Admin admin, Set<Integer> excludedIds) throws InterruptedException {
+    DiskUsage usage = readDiskUsage(admin, brokersById.keySet());
     List<TopicModel> topics = new ArrayList<>();
     partitions.stream()
         .collect(
@@ -146,19 +146,38 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
                   members.stream()
                       .map(
                           partition ->
-                              partition.targetIds().stream().mapToInt(Integer::intValue).toArray())
+                              selectInitialReplicas(partition, usage, excludedIds).stream()
+                                  .mapToInt(Integer::intValue)
+                                  .toArray())
                       .toArray(int[][]::new);
               topics.add(
                   new TopicModel(
                       name,
                       targets,
-                      PartitionRates.createIdle(targets.length),
+                      PartitionRates.createIdle(
+                          members.stream().mapToLong(usage::getSizeBytes).toArray()),
                       /* isPinned= */ false));
             });
     var model =
         new ClusterModel(PlacementConfig.DEFAULT, readLocations(admin, excludedIds), topics);
-    readFullBrokerIds(admin, brokersById.keySet()).forEach(model::refuseCopies);
+    usage.computeAvailableBytes(partitions).forEach(model::setAvailableBytes);
     return model;
+  }
+
+  /**
+   * A plan starts from the target of a move in progress. A move that waits for disk space is
+   * planned again from its original replicas, if the command is responsible for those.
+   */
+  private List<Integer> selectInitialReplicas(
+      Partition partition, DiskUsage usage, Set<Integer> excludedIds) {
+    List<Integer> originalIds = partition.listOriginalIds();
+    boolean isPlannedAgain =
+        !usage.listPausedReceiverIds(partition).isEmpty()
+            && originalIds.size() == partition.targetIds().size()
+            && (excludedIds.isEmpty()
+                ? originalIds.stream().allMatch(this::isRunning)
+                : originalIds.stream().anyMatch(excludedIds::contains));
+    return isPlannedAgain ? originalIds : partition.targetIds();
   }
 
   /**
@@ -192,8 +211,14 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
    * replica.
    */
   Set<Integer> readFullBrokerIds(Admin admin, Set<Integer> brokerIds) throws InterruptedException {
+    DiskUsage usage = readDiskUsage(admin, brokerIds);
+    return brokerIds.stream().filter(usage::isFull).collect(Collectors.toSet());
+  }
+
+  /** Asks those of {@code brokerIds} that run. Each has one data directory. */
+  DiskUsage readDiskUsage(Admin admin, Set<Integer> brokerIds) throws InterruptedException {
     Map<ConfigResource, Config> configs = readBrokerConfigs(admin, brokerIds);
-    Set<Integer> fullIds = new TreeSet<>();
+    var usage = new DiskUsage();
     AdminCalls.getResult(
             "describe the data directories",
             admin.describeLogDirs(listRunningIds(brokerIds)).allDescriptions())
@@ -202,13 +227,11 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
               Config config = Objects.requireNonNull(configs.get(getBrokerResource(brokerId)));
               long minFreeBytes =
                   Long.parseLong(config.get(StorageSettings.MIN_FREE_BYTES.key()).value());
-              if (directories.values().stream()
-                  .flatMapToLong(directory -> directory.usableBytes().stream())
-                  .anyMatch(usableBytes -> usableBytes - minFreeBytes <= minFreeBytes / 2)) {
-                fullIds.add(brokerId);
-              }
+              directories
+                  .values()
+                  .forEach(directory -> usage.addBroker(brokerId, directory, minFreeBytes));
             });
-    return fullIds;
+    return usage;
   }
 
   private Map<ConfigResource, Config> readBrokerConfigs(Admin admin, Set<Integer> brokerIds)

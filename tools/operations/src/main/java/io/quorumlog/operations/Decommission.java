@@ -113,9 +113,11 @@ public record Decommission(
     List<int[]> assignments = model.listAssignments();
     Map<Partition, List<Integer>> targets = new LinkedHashMap<>();
     for (int index = 0; index < state.partitions().size(); index++) {
-      if (!Collections.disjoint(state.partitions().get(index).targetIds(), brokerIds)) {
-        targets.put(
-            state.partitions().get(index), Arrays.stream(assignments.get(index)).boxed().toList());
+      Partition partition = state.partitions().get(index);
+      List<Integer> targetIds = Arrays.stream(assignments.get(index)).boxed().toList();
+      if (!Collections.disjoint(partition.targetIds(), brokerIds)
+          || !targetIds.equals(partition.targetIds())) {
+        targets.put(partition, targetIds);
       }
     }
     Map<String, Integer> minIsrs = ClusterState.readMinIsrs(admin, targets.keySet());
@@ -156,6 +158,7 @@ public record Decommission(
       return "have no leader to copy from: start their brokers";
     }
     if (!brokerIds.containsAll(partition.targetIds())
+        && !brokerIds.containsAll(partition.listOriginalIds())
         && brokerIds.containsAll(partition.isrIds())) {
       return "would lose their last in-sync replica: start their other brokers, or decommission those first";
     }

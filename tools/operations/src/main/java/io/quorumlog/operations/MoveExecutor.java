@@ -39,11 +39,18 @@ public record MoveExecutor(Admin admin, int maxMovesPerBroker, Progress progress
       throws InterruptedException {
     List<Move> queuedMoves = new ArrayList<>(plan.partitions());
     boolean isComplete = true;
+    var pausedMoveCheck = new PausedMoveCheck(admin);
     while (true) {
       Map<TopicPartition, PartitionReassignment> running = ClusterState.listReassignments(admin);
       if (queuedMoves.isEmpty() && running.values().stream().noneMatch(isAwaited)) {
         return isComplete;
       }
+      // Any running move can occupy the receiver of a queued one.
+      pausedMoveCheck.checkMoves(
+          running.entrySet().stream()
+              .filter(move -> !queuedMoves.isEmpty() || isAwaited.test(move.getValue()))
+              .map(Map.Entry::getKey)
+              .collect(Collectors.toSet()));
       Map<Integer, Integer> countsByReceiverId = new TreeMap<>();
       running
           .values()

@@ -22,6 +22,11 @@ public record Partition(
     return replicaIds.size() - addedIds.size();
   }
 
+  /** Returns the replicas before any reassignment in progress. */
+  List<Integer> listOriginalIds() {
+    return replicaIds.stream().filter(brokerId -> !addedIds.contains(brokerId)).toList();
+  }
+
   boolean hasPreferredLeader() {
     return leaderId == replicaIds.getFirst();
   }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The brokers and topics on which a {@link MovePlanner} works. Each move updates the loads. */
@@ -43,6 +44,7 @@ public final class ClusterModel {
             .toList();
     for (TopicModel topic : topics) {
       for (int index = 0; index < topic.replicas.length; index++) {
+        topic.initialReplicas[index] = topic.replicas[index];
         countPartition(topic, index, 1);
       }
     }
@@ -62,7 +64,12 @@ public final class ClusterModel {
 
   /** Gives {@code brokerId} no new replica. Unlike an inactive broker, it keeps its share. */
   public void refuseCopies(int brokerId) {
-    getBroker(brokerId).availableBytes = -1;
+    setAvailableBytes(brokerId, -1);
+  }
+
+  /** Limits the total size of the partitions that a plan copies to {@code brokerId}. */
+  public void setAvailableBytes(int brokerId, long availableBytes) {
+    getBroker(brokerId).availableBytes = availableBytes;
   }
 
   /** Makes the next move derive the copysets from the current assignments. */
@@ -70,12 +77,24 @@ public final class ClusterModel {
     copysets = null;
   }
 
-  /** Returns the space of a plan that knows no partition sizes. */
+  /** Returns the space of a plan for all partitions, in the order of {@link #listAssignments}. */
   CopySpace createCopySpace() {
+    return createCopySpace(IntUnaryOperator.identity());
+  }
+
+  /**
+   * {@code toModelIndex} maps a partition's index in the plan to that in {@link #listAssignments}.
+   */
+  CopySpace createCopySpace(IntUnaryOperator toModelIndex) {
+    long[] sizeBytes =
+        topics.stream()
+            .flatMapToLong(
+                topic -> Arrays.stream(topic.traffic.sizeBytes(), 0, topic.replicas.length))
+            .toArray();
     return new CopySpace() {
       @Override
       public long getSizeBytes(int partitionIndex) {
-        return 0;
+        return sizeBytes[toModelIndex.applyAsInt(partitionIndex)];
       }
 
       @Override
@@ -118,15 +137,34 @@ public final class ClusterModel {
     return topics.stream().flatMap(topic -> Arrays.stream(topic.replicas)).toList();
   }
 
-  /** Replaces the replicas of all partitions, in the order of {@link #listAssignments}. */
+  /**
+   * Replaces the replicas of all partitions, in the order of {@link #listAssignments}. A partition
+   * that does not fit on its new brokers gets its initial replicas.
+   */
   void setAssignments(List<int[]> assignments) {
+    for (TopicModel topic : topics) {
+      for (int index = 0; index < topic.replicas.length; index++) {
+        setReplicas(topic, index, topic.initialReplicas[index]);
+      }
+    }
     Iterator<int[]> next = assignments.iterator();
     for (TopicModel topic : topics) {
       for (int index = 0; index < topic.replicas.length; index++) {
-        setReplicas(topic, index, next.next());
+        int[] replicas = next.next();
+        if (hasSpace(topic, index, replicas)) {
+          setReplicas(topic, index, replicas);
+        }
       }
     }
     copysets = null;
+  }
+
+  private boolean hasSpace(TopicModel topic, int partitionIndex, int[] replicas) {
+    return Arrays.stream(replicas)
+        .filter(brokerId -> topic.needsCopy(partitionIndex, brokerId))
+        .allMatch(
+            brokerId ->
+                getBroker(brokerId).availableBytes >= topic.traffic.sizeBytes()[partitionIndex]);
   }
 
   void setReplicas(TopicModel topic, int partitionIndex, int[] replicas) {
@@ -172,7 +210,10 @@ public final class ClusterModel {
       broker.leaderCount += rank == 0 ? sign : 0;
       broker.replicaCount += sign;
       broker.storedBytes += sign * sizeBytes;
-      broker.availableBytes -= sign * sizeBytes;
+      // Moves run in any order, so a copy must not depend on the space that another move frees.
+      if (topic.needsCopy(partitionIndex, replicas[rank])) {
+        broker.availableBytes -= sign * sizeBytes;
+      }
     }
   }
 }

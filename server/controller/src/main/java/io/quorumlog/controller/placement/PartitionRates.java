@@ -15,8 +15,12 @@ public record PartitionRates(
     long[] sizeBytes,
     int readerCount) {
   public static PartitionRates createIdle(int partitionCount) {
-    float[] zeros = new float[partitionCount];
-    return new PartitionRates(zeros, zeros, zeros, new long[partitionCount], 0);
+    return createIdle(new long[partitionCount]);
+  }
+
+  public static PartitionRates createIdle(long[] sizeBytes) {
+    float[] zeros = new float[sizeBytes.length];
+    return new PartitionRates(zeros, zeros, zeros, sizeBytes, 0);
   }
 
   double sumBatchRates() {

@@ -16,6 +16,9 @@ public final class TopicModel {
   /** The replicas of each partition, preferred leader first. Only the model replaces elements. */
   final int[][] replicas;
 
+  /** The value of {@link #replicas} before any planned move. The model fills it. */
+  final int[][] initialReplicas;
+
   /** The partitions that must not move in this plan. */
   final BitSet frozenPartitions = new BitSet();
 
@@ -34,6 +37,7 @@ public final class TopicModel {
     this.isPinned = isPinned;
     this.name = name;
     this.replicas = replicas;
+    initialReplicas = new int[replicas.length][];
     this.traffic = traffic;
     leaderCosts = TrafficCost.computeLeaderCosts(traffic);
     leaderLoad = Arrays.stream(leaderCosts).sum();
@@ -60,6 +64,10 @@ public final class TopicModel {
 
   public void freezePartition(int partitionIndex) {
     frozenPartitions.set(partitionIndex);
+  }
+
+  boolean needsCopy(int partitionIndex, int brokerId) {
+    return !IntArrayList.wrap(initialReplicas[partitionIndex]).contains(brokerId);
   }
 
   boolean isOffsetsTopic() {
