@@ -8,6 +8,7 @@ import io.quorumlog.storage.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** One batch of a Produce request, and its outcome. */
@@ -33,6 +34,9 @@ final class PartitionAppend implements Replica.AppendCallback {
 
   /** The epoch of the leader that the batch has reached, or -1. */
   int leaderEpoch = -1;
+
+  /** The topic of the leader that the batch has reached, or null. */
+  @Nullable UUID topicId;
 
   // Managed by FinalRefusals.
   FinalRefusals.@Nullable BatchStream stream;
@@ -67,6 +71,7 @@ final class PartitionAppend implements Replica.AppendCallback {
   void appendTo(Replica leader, ByteBuffer batch, boolean usesLogAppendTime) {
     this.usesLogAppendTime = usesLogAppendTime;
     leaderEpoch = leader.getLeaderEpoch();
+    topicId = leader.getPartitionId().topicId();
     logStartOffset = leader.getLog().getStartOffset();
     try {
       leader.appendBatch(Unpooled.wrappedBuffer(batch), this);

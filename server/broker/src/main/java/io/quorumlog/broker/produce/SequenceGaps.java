@@ -2,6 +2,7 @@ package io.quorumlog.broker.produce;
 
 import java.util.LinkedHashMap;
 import org.apache.kafka.common.protocol.Errors;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ final class SequenceGaps {
   /**
    * The refusals of one stream.
    *
+   * @param topicId the topic of the refusals. One that is created with its name has other gaps.
    * @param leaderEpoch the epoch of the refusals. After it, another leader may fill the gap.
    * @param baseSequence the earliest batch that has met the gap
    * @param refusalCount how often that batch was refused
@@ -39,7 +41,12 @@ final class SequenceGaps {
    *     since that was last refused
    */
   private record Gap(
-      int leaderEpoch, int baseSequence, int refusalCount, int lastSequence, int laterRetryCount) {
+      @Nullable UUID topicId, int leaderEpoch, int baseSequence, int refusalCount, int lastSequence, int laterRetryCount) {
+    boolean isObsoleteFor(PartitionAppend append) {
+      return leaderEpoch < append.leaderEpoch
+          || (append.topicId != null && !append.topicId.equals(topicId));
+    }
+
     /** Returns whether the producer has gone back to {@code sequence} to retry from there. */
     boolean startsRetry(int sequence) {
       return !isAfter(sequence, lastSequence);
@@ -48,14 +55,14 @@ final class SequenceGaps {
     Gap addRefusal(int sequence) {
       if (isAfter(sequence, baseSequence)) {
         return new Gap(
-            leaderEpoch,
+            topicId, leaderEpoch,
             baseSequence,
             refusalCount,
             sequence,
             laterRetryCount + (startsRetry(sequence) ? 1 : 0));
       }
       return new Gap(
-          leaderEpoch, sequence, sequence == baseSequence ? refusalCount + 1 : 1, sequence, 0);
+          topicId, leaderEpoch, sequence, sequence == baseSequence ? refusalCount + 1 : 1, sequence, 0);
     }
   }
 
@@ -88,7 +95,7 @@ final class SequenceGaps {
         putGap(
             append,
             new Gap(
-                gap.leaderEpoch(), gap.baseSequence(), gap.refusalCount(), append.baseSequence, 0));
+                gap.topicId(), gap.leaderEpoch(), gap.baseSequence(), gap.refusalCount(), append.baseSequence, 0));
       }
       return error;
     }
@@ -96,7 +103,7 @@ final class SequenceGaps {
     putGap(
         append,
         gap == null
-            ? new Gap(append.leaderEpoch, append.baseSequence, 1, append.baseSequence, 0)
+            ? new Gap(append.topicId, append.leaderEpoch, append.baseSequence, 1, append.baseSequence, 0)
             : gap.addRefusal(append.baseSequence));
     if (isPermanent) {
       return error;
@@ -110,7 +117,7 @@ final class SequenceGaps {
 
   private @Nullable Gap findGap(PartitionAppend append) {
     Gap gap = gaps.isEmpty() ? null : gaps.get(new StreamKey(append));
-    return gap == null || gap.leaderEpoch() < append.leaderEpoch ? null : gap;
+    return gap == null || gap.isObsoleteFor(append) ? null : gap;
   }
 
   private void putGap(PartitionAppend append, Gap gap) {

@@ -24,6 +24,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import io.quorumlog.simulation.client.AdminRequests;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failovers that have misled clients, or duplicated or blocked their writes, in other systems. */
@@ -237,6 +238,33 @@ class ClientRecoveryTest {
     assertThat(scenario.startProduce(1, batches.getFirst(), true).waitForResult().error())
         .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
     scenario.assertReplicasHold("first", "second");
+  }
+
+  /** Storing the last batch first would lock out the two that the producer has yet to retry. */
+  @Test
+  void countsNoRefusalOfDeletedTopicTowardSequenceGap() {
+    var scenario = new Scenario();
+    List<ProducerBatch> batches =
+        createIdempotentBatches(scenario, Scenario.createValues("value", 3));
+    for (int index : new int[] {1, 2, 2, 2}) {
+      assertThat(scenario.startProduce(1, batches.get(index), true).waitForResult().error())
+          .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    }
+    // The checkers identify a topic by its name.
+    scenario.cluster.stopCheckingHistory();
+    Outcome<String> deletion =
+        scenario.callClient(
+            callback -> new AdminRequests(scenario.client, 4).deleteTopic("orders", callback));
+    assertThat(deletion.error()).isEqualTo(Errors.NONE);
+    scenario.runForMillis(1000);
+    scenario.cluster.createPartition("orders", List.of(1, 2, 3));
+    scenario.runForMillis(1000);
+
+    assertThat(scenario.startProduce(1, batches.getLast(), true).waitForResult().error())
+        .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(batches)
+        .extracting(batch -> scenario.startProduce(1, batch, true).waitForResult().getResult())
+        .containsExactly(0L, 1L, 2L);
   }
 
   /** A producer's first batch is refused, and its second reaches the leader first (KAFKA-15591). */
