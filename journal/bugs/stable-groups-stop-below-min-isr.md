@@ -8,7 +8,7 @@ librdkafka gives its partitions up after a session timeout of such errors.
 **Cause.** Heartbeats needed a shard, which opens only once the whole log is committed.
 
 **Fix.** Without a shard, a confirmed leader answers from the committed membership if the heartbeat changes nothing, and no undecided record changes that group's members.
-Members that are in a rebalance, or in a group that is changing its protocol, still get a retriable error.
+Members that are in a rebalance still get a retriable error.
 
 **Cost.** Each such heartbeat confirms the leadership, as OffsetFetch does.
 

@@ -68,6 +68,119 @@ class ProtocolChangeTest {
     assertThat(stopped.client.sendHeartbeat()).isEqualTo(Errors.FENCED_INSTANCE_ID);
   }
 
+  /** After UNKNOWN_MEMBER_ID, the predecessor would join again and replace its successor. */
+  @Test
+  void fencesCommitOfReplacedClassicMember() {
+    ClassicConsumer predecessor = new ClassicConsumer(fixture, false);
+    predecessor.client.instanceId = "instance";
+    classicMembers.add(predecessor);
+    convergeGroup();
+    ConsumerClient successor = new ConsumerClient(fixture, "successor");
+    successor.instanceId = "instance";
+    assertThat(successor.sendHeartbeat()).isEqualTo(Errors.NONE);
+
+    assertThat(predecessor.client.commitOffset(0, 1)).isEqualTo(Errors.FENCED_INSTANCE_ID);
+    assertThat(successor.commitOffset(successor.memberEpoch, 0)).isEqualTo(Errors.NONE);
+  }
+
+  /** FENCED_INSTANCE_ID is fatal, and would stop the successor. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "successor"})
+  void doesNotFenceStaticMemberThatCommitsBeforeItJoins(String memberId) {
+    ConsumerClient predecessor = new ConsumerClient(fixture, "predecessor");
+    predecessor.instanceId = "instance";
+    ConsumerClient.convergeGroup(List.of(predecessor));
+    predecessor.leaveGroup();
+    GroupClient successor = new GroupClient(fixture, "group");
+    successor.instanceId = "instance";
+    successor.memberId = memberId;
+
+    assertThat(successor.commitOffset(0, 1)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
+  void fencesHeartbeatOfReplacedMemberAfterGroupHasBecomeClassic() {
+    ConsumerClient predecessor = new ConsumerClient(fixture, "predecessor");
+    predecessor.instanceId = "instance";
+    ConsumerClient.convergeGroup(List.of(predecessor));
+    ClassicConsumer successor = new ClassicConsumer(fixture, false);
+    successor.client.instanceId = "instance";
+    classicMembers.add(successor);
+    convergeGroup();
+    assertThat(getGroupType()).isEqualTo("classic");
+
+    assertThat(predecessor.sendHeartbeat()).isEqualTo(Errors.FENCED_INSTANCE_ID);
+    assertThat(successor.client.commitOffset(0, 1)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void keepsStableMembersOfBothProtocolsAsNewLeaderBelowMinIsr() {
+    ClassicConsumer classic = new ClassicConsumer(fixture, false);
+    classicMembers.add(classic);
+    convergeGroup();
+    ConsumerClient consumer = new ConsumerClient(fixture, "consumer");
+    consumerMembers.add(consumer);
+    convergeGroup();
+    changeLeaderWithUndecidedCommit(classic.client);
+
+    assertThat(List.of(classic.client.sendHeartbeat(), consumer.sendHeartbeat()))
+        .containsOnly(Errors.NONE);
+    assertThat(consumer.countPartitions()).isEqualTo(3);
+
+    // Each member id is valid only in its own protocol.
+    ConsumerClient mismatched = new ConsumerClient(fixture, classic.client.memberId);
+    mismatched.memberEpoch = consumer.memberEpoch;
+    classic.client.memberId = consumer.memberId;
+    assertThat(List.of(classic.client.sendHeartbeat(), mismatched.sendHeartbeat()))
+        .containsOnly(Errors.COORDINATOR_NOT_AVAILABLE);
+  }
+
+  @Test
+  void refusesHeartbeatOfUnconvergedClassicMemberAsNewLeaderBelowMinIsr() {
+    ClassicConsumer classic = new ClassicConsumer(fixture, false);
+    classicMembers.add(classic);
+    convergeGroup();
+    assertThat(new ConsumerClient(fixture, "consumer").sendHeartbeat()).isEqualTo(Errors.NONE);
+    changeLeaderWithUndecidedCommit(classic.client);
+
+    assertThat(classic.client.sendHeartbeat()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+  }
+
+  /** KafkaJS leaves once its commits have failed, and returns as a new member. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newMemberDoesNotWaitForOneThatLeftBelowMinIsr(boolean isMixed) {
+    classicMembers.add(new ClassicConsumer(fixture, false));
+    convergeGroup();
+    if (isMixed) {
+      consumerMembers.add(new ConsumerClient(fixture, "consumer"));
+      convergeGroup();
+    }
+    failLeaveRequest(classicMembers.getFirst().client);
+    classicMembers.set(0, new ClassicConsumer(fixture, false));
+    runSteps(10);
+    fixture.partition.belowMinIsr = false;
+
+    runSteps(15);
+    assertThat(classicMembers.getFirst().ownedIndexes).isNotEmpty();
+    assertThat(streamOwnedIndexes()).hasSize(CoordinatorFixture.PARTITION_COUNT);
+  }
+
+  @Test
+  void keepsMemberThatContinuesAfterItsLeaveRequestFailed() {
+    ClassicConsumer member = new ClassicConsumer(fixture, false);
+    classicMembers.add(member);
+    convergeGroup();
+    String memberId = member.client.memberId;
+    failLeaveRequest(member.client);
+    fixture.partition.belowMinIsr = false;
+    assertThat(member.client.sendHeartbeat()).isEqualTo(Errors.NONE);
+
+    classicMembers.add(new ClassicConsumer(fixture, false));
+    convergeGroup();
+    assertThat(member.client.memberId).isEqualTo(memberId);
+  }
+
   @Test
   void rebalanceDoesNotWaitForStaticMemberThatHasReturnedWithTheOtherProtocol() {
     classicMembers.addAll(
@@ -151,6 +264,23 @@ class ProtocolChangeTest {
     }
     classicMembers.add(new ClassicConsumer(fixture, seed % 2 == 0));
     convergeGroup();
+  }
+
+  private void changeLeaderWithUndecidedCommit(GroupClient committer) {
+    fixture.partition.setStalled(true);
+    committer.startCommit(0, 1, "");
+    fixture.partition.belowMinIsr = true;
+    assertThat(fixture.partition.getUncommittedCount()).isPositive();
+    fixture.changeLeader(fixture.partition.getUncommittedCount());
+    fixture.runForMillis(10);
+    // The first request starts the read of the undecided records.
+    committer.sendHeartbeat();
+    fixture.runForMillis(100);
+  }
+
+  private void failLeaveRequest(GroupClient client) {
+    fixture.partition.belowMinIsr = true;
+    assertThat(client.leaveGroup()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
   }
 
   /** Runs for longer than a rebalance timeout, after which members that never joined are gone. */

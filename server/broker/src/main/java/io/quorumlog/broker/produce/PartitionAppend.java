@@ -7,8 +7,8 @@ import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.apache.kafka.common.protocol.Errors;
 import java.util.UUID;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** One batch of a Produce request, and its outcome. */

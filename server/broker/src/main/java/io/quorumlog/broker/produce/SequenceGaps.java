@@ -1,8 +1,8 @@
 package io.quorumlog.broker.produce;
 
 import java.util.LinkedHashMap;
-import org.apache.kafka.common.protocol.Errors;
 import java.util.UUID;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +41,12 @@ final class SequenceGaps {
    *     since that was last refused
    */
   private record Gap(
-      @Nullable UUID topicId, int leaderEpoch, int baseSequence, int refusalCount, int lastSequence, int laterRetryCount) {
+      @Nullable UUID topicId,
+      int leaderEpoch,
+      int baseSequence,
+      int refusalCount,
+      int lastSequence,
+      int laterRetryCount) {
     boolean isObsoleteFor(PartitionAppend append) {
       return leaderEpoch < append.leaderEpoch
           || (append.topicId != null && !append.topicId.equals(topicId));
@@ -55,14 +60,20 @@ final class SequenceGaps {
     Gap addRefusal(int sequence) {
       if (isAfter(sequence, baseSequence)) {
         return new Gap(
-            topicId, leaderEpoch,
+            topicId,
+            leaderEpoch,
             baseSequence,
             refusalCount,
             sequence,
             laterRetryCount + (startsRetry(sequence) ? 1 : 0));
       }
       return new Gap(
-          topicId, leaderEpoch, sequence, sequence == baseSequence ? refusalCount + 1 : 1, sequence, 0);
+          topicId,
+          leaderEpoch,
+          sequence,
+          sequence == baseSequence ? refusalCount + 1 : 1,
+          sequence,
+          0);
     }
   }
 
@@ -95,7 +106,12 @@ final class SequenceGaps {
         putGap(
             append,
             new Gap(
-                gap.topicId(), gap.leaderEpoch(), gap.baseSequence(), gap.refusalCount(), append.baseSequence, 0));
+                gap.topicId(),
+                gap.leaderEpoch(),
+                gap.baseSequence(),
+                gap.refusalCount(),
+                append.baseSequence,
+                0));
       }
       return error;
     }
@@ -103,7 +119,8 @@ final class SequenceGaps {
     putGap(
         append,
         gap == null
-            ? new Gap(append.topicId, append.leaderEpoch, append.baseSequence, 1, append.baseSequence, 0)
+            ? new Gap(
+                append.topicId, append.leaderEpoch, append.baseSequence, 1, append.baseSequence, 0)
             : gap.addRefusal(append.baseSequence));
     if (isPermanent) {
       return error;

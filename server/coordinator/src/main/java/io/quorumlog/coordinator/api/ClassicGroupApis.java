@@ -4,12 +4,17 @@ import io.quorumlog.coordinator.classic.ClassicGroup;
 import io.quorumlog.coordinator.classic.ClassicProtocolHandler;
 import io.quorumlog.coordinator.classic.ClassicResponses;
 import io.quorumlog.coordinator.consumer.ConsumerGroup;
+import io.quorumlog.coordinator.consumer.ConsumerMessages;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.group.GroupLimits;
 import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
+import io.quorumlog.coordinator.partition.PendingLeaves;
 import io.quorumlog.coordinator.state.ClassicMembership;
+import io.quorumlog.coordinator.state.ConsumerMembership;
+import io.quorumlog.coordinator.state.Membership;
+import io.quorumlog.coordinator.state.MixedMembership;
 import io.quorumlog.protocol.RequestContext;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -44,6 +49,7 @@ public final class ClassicGroupApis {
   }
 
   public void joinGroup(JoinGroupRequestData request, RequestContext context) {
+    removePendingLeave(request.groupId(), request.memberId());
     router.runGroupChange(request.groupId(), () -> applyJoin(request, context));
   }
 
@@ -71,19 +77,29 @@ public final class ClassicGroupApis {
   }
 
   public void handleHeartbeat(HeartbeatRequestData request, RequestContext context) {
+    removePendingLeave(request.groupId(), request.memberId());
     if (request.groupId().isEmpty() || router.findShard(request.groupId()) != null) {
       router.runGroupChange(request.groupId(), () -> applyHeartbeat(request, context));
       return;
     }
     router.<HeartbeatResponseData>answerStableHeartbeat(
         request.groupId(),
-        membership ->
-            membership instanceof ClassicMembership classic
-                    && classic.hasStableMember(request.memberId(), request.generationId())
-                ? new HeartbeatResponseData()
-                : null,
+        membership -> hasStableMember(membership, request) ? new HeartbeatResponseData() : null,
         error -> new HeartbeatResponseData().setErrorCode(error.code()),
         context.containFailures(context::sendResponse));
+  }
+
+  private static boolean hasStableMember(Membership membership, HeartbeatRequestData request) {
+    return switch (membership) {
+      case ClassicMembership classic ->
+          classic.hasStableMember(request.memberId(), request.generationId());
+      case MixedMembership mixed ->
+          mixed.classicProfiles().containsKey(request.memberId())
+              && ConsumerMessages.findStableMember(
+                      mixed.consumers(), request.memberId(), request.generationId())
+                  != null;
+      case ConsumerMembership _ -> false;
+    };
   }
 
   private void applyHeartbeat(HeartbeatRequestData request, RequestContext context) {
@@ -105,14 +121,22 @@ public final class ClassicGroupApis {
         context.getApiVersion() >= FIRST_BATCHED_LEAVE_VERSION
             ? request.members()
             : List.of(new MemberIdentity().setMemberId(request.memberId()));
+    PendingLeaves pendingLeaves = router.findPendingLeaves(request.groupId());
+    if (pendingLeaves != null) {
+      pendingLeaves.addMembers(request.groupId(), identities);
+    }
     // Administrators also remove the members of consumer groups with this request.
     Group group = router.findGroup(request.groupId());
     if (group != null) {
       group.leaveGroup(
           identities,
-          (error, memberErrors) ->
-              context.runContained(
-                  () -> sendLeaveResponse(context, identities, error, memberErrors)));
+          (error, memberErrors) -> {
+            if (pendingLeaves != null && error == Errors.NONE) {
+              identities.forEach(
+                  identity -> pendingLeaves.removeMember(request.groupId(), identity.memberId()));
+            }
+            context.runContained(() -> sendLeaveResponse(context, identities, error, memberErrors));
+          });
       return;
     }
     Errors error = getLookupError(request.groupId());
@@ -121,6 +145,26 @@ public final class ClassicGroupApis {
         identities,
         error == Errors.UNKNOWN_MEMBER_ID ? Errors.NONE : error,
         Collections.nCopies(identities.size(), error));
+  }
+
+  private void removePendingLeave(String groupId, String memberId) {
+    PendingLeaves pendingLeaves = router.findPendingLeaves(groupId);
+    if (pendingLeaves != null) {
+      pendingLeaves.removeMember(groupId, memberId);
+    }
+  }
+
+  /** A new member would otherwise wait for the session timeouts of members that have left. */
+  private void retryPendingLeaves(JoinGroupRequestData request) {
+    PendingLeaves pendingLeaves = router.findPendingLeaves(request.groupId());
+    Group group = router.findGroup(request.groupId());
+    if (pendingLeaves == null || group == null || group.hasMember(request.memberId(), null)) {
+      return;
+    }
+    List<MemberIdentity> identities = pendingLeaves.retainStoredMembers(request.groupId());
+    if (!identities.isEmpty()) {
+      group.leaveGroup(identities, (_, _) -> {});
+    }
   }
 
   private void sendLeaveResponse(
@@ -166,6 +210,7 @@ public final class ClassicGroupApis {
     if (router.exceedsGroupLimit(shard, request.groupId())) {
       return Errors.POLICY_VIOLATION;
     }
+    retryPendingLeaves(request);
     if (!router.admitMember(request.groupId(), request.memberId(), request.groupInstanceId())) {
       return GroupMemory.EXHAUSTED;
     }

@@ -2,6 +2,7 @@ package io.quorumlog.coordinator.api;
 
 import io.quorumlog.coordinator.consumer.ConsumerGroup;
 import io.quorumlog.coordinator.consumer.ConsumerMessages;
+import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.group.GroupLimits;
 import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.group.GroupSummary;
@@ -126,10 +127,13 @@ public final class ConsumerGroupApis {
       CoordinatorShard shard, ConsumerGroupHeartbeatRequestData request) {
     String groupId = request.groupId();
     if (request.memberEpoch() != ConsumerMessages.JOIN_EPOCH) {
-      if (shard.getGroup(groupId) instanceof ConsumerGroup group) {
+      Group existing = shard.getGroup(groupId);
+      if (existing instanceof ConsumerGroup group) {
         return group;
       }
-      throw Errors.UNKNOWN_MEMBER_ID.exception();
+      // After UNKNOWN_MEMBER_ID, a static member would join and replace its classic successor.
+      boolean isReplaced = existing != null && existing.hasMember("", request.instanceId());
+      throw (isReplaced ? Errors.FENCED_INSTANCE_ID : Errors.UNKNOWN_MEMBER_ID).exception();
     }
     if (router.exceedsGroupLimit(shard, groupId)) {
       throw Errors.POLICY_VIOLATION.exception("the coordinator has reached max.groups.per.broker");

@@ -5,6 +5,7 @@ import io.quorumlog.coordinator.state.ClassicMembership.Profile;
 import io.quorumlog.protocol.RequestContext;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Issues the ids of members that use the classic protocol. */
 public final class MemberIds {
@@ -13,6 +14,7 @@ public final class MemberIds {
 
   private static final int FIRST_VERSION_WITH_REQUIRED_MEMBER_ID = 4;
   private static final int MAX_MEMBER_ID_PREFIX_LENGTH = 64;
+  private static final int UUID_LENGTH = 36;
 
   private MemberIds() {}
 
@@ -38,9 +40,21 @@ public final class MemberIds {
 
   public static String createMemberId(Profile profile, RandomGenerator random) {
     String name = Objects.requireNonNullElse(profile.instanceId(), profile.clientId());
+    return createPrefix(name) + Uuids.createRandomUuid(random);
+  }
+
+  /** Returns whether {@code memberId} has the form that is issued for {@code instanceId}. */
+  public static boolean isIssuedForInstance(String memberId, @Nullable String instanceId) {
+    int prefixLength = memberId.length() - UUID_LENGTH;
+    return instanceId != null
+        && prefixLength > 0
+        && memberId.substring(0, prefixLength).equals(createPrefix(instanceId));
+  }
+
+  private static String createPrefix(String name) {
     int prefixLength =
         name.offsetByCodePoints(
             0, Math.min(MAX_MEMBER_ID_PREFIX_LENGTH, name.codePointCount(0, name.length())));
-    return name.substring(0, prefixLength) + "-" + Uuids.createRandomUuid(random);
+    return name.substring(0, prefixLength) + "-";
   }
 }

@@ -3,6 +3,7 @@ package io.quorumlog.coordinator.consumer;
 import static io.quorumlog.coordinator.consumer.ConsumerMessages.createError;
 
 import io.quorumlog.coordinator.classic.ClassicProtocolHandler;
+import io.quorumlog.coordinator.classic.MemberIds;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.group.GroupSummary;
@@ -132,7 +133,11 @@ public final class ConsumerGroup extends Group {
       String memberId, @Nullable String instanceId, int memberEpoch, List<TopicOffsets> offsets) {
     Member member = roster.getMember(memberId);
     if (member == null) {
-      return Errors.UNKNOWN_MEMBER_ID;
+      // After UNKNOWN_MEMBER_ID, a replaced classic member would join and replace its successor.
+      // Any other id may be that of a successor that has not joined yet, which must not be fenced.
+      return MemberIds.isIssuedForInstance(memberId, instanceId)
+          ? roster.validateMember(memberId, instanceId)
+          : Errors.UNKNOWN_MEMBER_ID;
     }
     // A commit may cross a heartbeat that raises the epoch. It is safe unless the member has given
     // up one of its partitions since.

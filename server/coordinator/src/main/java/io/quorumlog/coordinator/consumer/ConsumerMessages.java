@@ -6,6 +6,7 @@ import io.quorumlog.coordinator.state.ConsumerMembership.Profile;
 import io.quorumlog.coordinator.state.ConsumerMembership.RegexOwner;
 import io.quorumlog.coordinator.state.ConsumerMembership.Subscription;
 import io.quorumlog.coordinator.state.Membership;
+import io.quorumlog.coordinator.state.MixedMembership;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.TopicImage;
@@ -212,6 +213,20 @@ public final class ConsumerMessages {
   }
 
   /**
+   * Returns null unless the member has reached its target, in the group epoch {@code memberEpoch}.
+   */
+  public static @Nullable Member findStableMember(
+      ConsumerMembership membership, String memberId, int memberEpoch) {
+    Member member = membership.findMember(memberId);
+    return member != null
+            && memberEpoch > JOIN_EPOCH
+            && memberEpoch == membership.generation()
+            && Reconciliation.isConverged(member, memberEpoch)
+        ? member
+        : null;
+  }
+
+  /**
    * Returns the response to a heartbeat that changes nothing in {@code membership}, and null for
    * any other.
    */
@@ -221,13 +236,15 @@ public final class ConsumerMessages {
       RequestContext context,
       Duration heartbeatInterval) {
     Member member =
-        membership instanceof ConsumerMembership consumers
-            ? consumers.findMember(request.memberId())
-            : null;
+        switch (membership) {
+          case ConsumerMembership consumers ->
+              findStableMember(consumers, request.memberId(), request.memberEpoch());
+          case MixedMembership mixed
+              when !mixed.classicProfiles().containsKey(request.memberId()) ->
+              findStableMember(mixed.consumers(), request.memberId(), request.memberEpoch());
+          default -> null;
+        };
     if (member == null
-        || request.memberEpoch() <= JOIN_EPOCH
-        || request.memberEpoch() != membership.generation()
-        || !Reconciliation.isConverged(member, membership.generation())
         || !updateProfile(member.profile(), request, context).equals(member.profile())) {
       return null;
     }

@@ -96,6 +96,12 @@ public final class GroupRouter {
     }
   }
 
+  /** Returns null unless this broker leads the offsets partition of {@code groupId}. */
+  public @Nullable PendingLeaves findPendingLeaves(String groupId) {
+    OffsetsPartition partition = findPartition(groupId);
+    return partition == null ? null : partition.findPendingLeaves();
+  }
+
   private @Nullable OffsetsPartition findPartition(String groupId) {
     return offsetsTopic == null
         ? null

@@ -34,6 +34,9 @@ final class OffsetsPartition implements Replica.Listener {
   /** Outlives shards and epochs for as long as no other replica can have led. */
   private @Nullable CommitOrder commitOrder;
 
+  /** Has the lifetime of {@link #commitOrder}: a member may have returned to another leader. */
+  private final PendingLeaves pendingLeaves = new PendingLeaves(this::findStoredGroup);
+
   private int lastLedEpoch;
   private long chargedBytes;
   private int lastReportedEpoch = ReadableLog.NO_EPOCH;
@@ -59,6 +62,10 @@ final class OffsetsPartition implements Replica.Listener {
 
   Replica getReplica() {
     return replica;
+  }
+
+  @Nullable PendingLeaves findPendingLeaves() {
+    return replica.isLeader() ? pendingLeaves : null;
   }
 
   @Nullable CoordinatorShard getShard() {
@@ -173,6 +180,7 @@ final class OffsetsPartition implements Replica.Listener {
     int leaderEpoch = replica.getLeaderEpoch();
     if (leaderEpoch > lastLedEpoch + (replica.isLeader() ? 1 : 0)) {
       commitOrder = null;
+      pendingLeaves.clear();
     }
     if (replica.isLeader()) {
       lastLedEpoch = leaderEpoch;

@@ -10,6 +10,7 @@ import io.quorumlog.replication.Replica;
 import io.quorumlog.simulated.UnsyncedSurvival;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.check.Observation;
+import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.OffsetRequests;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.ProducerBatch;
@@ -24,7 +25,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.quorumlog.simulation.client.AdminRequests;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failovers that have misled clients, or duplicated or blocked their writes, in other systems. */
