@@ -2,13 +2,13 @@
 
 **Found by** a lead of a model-run test of clients.
 
-**Symptom.** Requests for 1,000 topics numbered in base 36 were refused. At 512 MiB, IncrementalAlterConfigs, ListOffsets and OffsetCommit for 12,000 topics timed out.
+**Symptom.** Requests for 700 to 1,000 topics numbered in base 36 were refused. At 512 MiB, IncrementalAlterConfigs, ListOffsets and OffsetCommit for 12,000 topics timed out.
 
 **Cause.** `KeyCollisionGuard` allowed too few probes for adjacent hash codes. Each field was charged as if it had a result of its own.
 
 **Fix.** The guard admits 300,000 probes per distinct hash code, within the same total. Those three requests are charged half as much per field.
 
-Still open: a request above the field limit gets no error code. Concurrent requests that together exceed the client memory can close each other's connections until they time out.
+Still open: a request above the field limit gets no error code. Concurrent requests that together exceed the client memory can [close each other's connections](concurrent-large-requests-close-connections.md) until they time out.
 A commit that exceeds the group memory gets a retriable error.
 
 **Cost.** A request with few colliding names can occupy the decoding worker for longer.

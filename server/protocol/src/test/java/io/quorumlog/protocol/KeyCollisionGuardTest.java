@@ -41,7 +41,7 @@ class KeyCollisionGuardTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {500, 1_000, 1_296, 2_000, 5_000})
+  @ValueSource(ints = {500, 700, 900, 1_000, 1_296, 2_000, 5_000})
   void admitsTopicsNumberedInBase36(int topicCount) {
     for (String prefix : new String[] {"", "t", "topic-", "orders.region-"}) {
       assertThatCode(() -> checkProduce(topicCount, index -> prefix + Integer.toString(index, 36)))

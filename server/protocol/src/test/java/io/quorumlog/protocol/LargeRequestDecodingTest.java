@@ -13,6 +13,9 @@ import io.quorumlog.runtime.ConnectionHandler.CloseReason;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.simulated.SimulatedEventLoop;
 import io.quorumlog.simulated.Simulator;
+import java.time.Duration;
+import io.quorumlog.runtime.EventLoop;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,29 +29,12 @@ class LargeRequestDecodingTest {
 
   private final Simulator simulator = new Simulator(1);
   private final List<Integer> handledSizes = new ArrayList<>();
+  private final SimulatedEventLoop clientLoop = simulator.addMachine("client").startProcess().createEventLoop("client");
   private int responseCount;
 
   @Test
   void decodesOnlyLargeRequestsOnTheWorkerAndKeepsTheirOrder() {
-    NodeRuntime runtime = simulator.addMachine("broker").startProcess();
-    var binding =
-        ApiBinding.of(
-            DescribeGroupsRequestData.class,
-            0,
-            6,
-            (request, context) -> {
-              handledSizes.add(request.groups().size());
-              context.sendResponse(new DescribeGroupsResponseData());
-            });
-    new KafkaServer(
-            runtime,
-            runtime.createEventLoop("broker"),
-            new Settings(Map.of("node.id", "1")),
-            () -> null,
-            List.of(binding))
-        .startListening(
-            new ClientListener("PLAINTEXT", SecurityProtocol.PLAINTEXT, ENDPOINT),
-            (listener, _, _) -> listener::name);
+    startServer(Map.of("node.id", "1"), Duration.ZERO);
     List<Integer> sizes = List.of(1, 100_000, 2, 50_000, 1000);
 
     sendRequests(sizes);
@@ -58,11 +44,56 @@ class LargeRequestDecodingTest {
     assertThat(simulator.getEventCount("protocol.request_decoded_on_worker")).isEqualTo(2);
   }
 
+  @Test
+  void answersLargeRequestsOfTwoConnections() {
+    assertConcurrentRequestsAreAnswered(2);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a request is decoded without a reservation for its decoded size", withExceptions = AssertionError.class)
+  void answersLargeRequestsThatTogetherExceedClientMemory() {
+    assertConcurrentRequestsAreAnswered(4);
+  }
+
+  /** Uses the client memory of a broker with 512 MiB, and as many fields as 12,000 topics have. */
+  private void assertConcurrentRequestsAreAnswered(int connectionCount) {
+    startServer(Map.of("node.id", "1", "connections.max.memory.bytes", "20971520"), Duration.ofSeconds(1));
+
+    for (int index = 0; index < connectionCount; index++) {
+      sendRequests(List.of(48_000));
+    }
+    simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(responseCount).isEqualTo(connectionCount);
+  }
+
+  private void startServer(Map<String, String> settings, Duration responseDelay) {
+    NodeRuntime runtime = simulator.addMachine("broker").startProcess();
+    EventLoop loop = runtime.createEventLoop("broker");
+    var binding =
+        ApiBinding.of(
+            DescribeGroupsRequestData.class,
+            0,
+            6,
+            (request, context) -> {
+              handledSizes.add(request.groups().size());
+              Runnable responder = () -> context.sendResponse(new DescribeGroupsResponseData());
+if (responseDelay.isZero()) { responder.run(); } else { loop.schedule(responseDelay.toNanos(), responder); }
+            });
+    new KafkaServer(
+            runtime,
+loop,
+            new Settings(settings),
+            () -> null,
+            List.of(binding))
+        .startListening(
+            new ClientListener("PLAINTEXT", SecurityProtocol.PLAINTEXT, ENDPOINT),
+            (listener, _, _) -> listener::name);
+  }
+
   private void sendRequests(List<Integer> groupCounts) {
-    SimulatedEventLoop loop =
-        simulator.addMachine("client").startProcess().createEventLoop("client");
     Connection connection =
-        loop.connectAsClient(
+        clientLoop.connectAsClient(
             ENDPOINT,
             new ConnectionHandler() {
               @Override
