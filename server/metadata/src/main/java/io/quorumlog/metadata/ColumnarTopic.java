@@ -94,6 +94,11 @@ final class ColumnarTopic implements TopicImage {
     return partitionIndexes;
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  ColumnarTopic withConfig(TopicConfig newConfig) {
+    return newConfig == config ? this : new ColumnarTopic(id, name, newConfig, isPinned, partitionCount, pages);
+  }
+
   int getChunkCount() {
     return Math.ceilDiv(partitionCount, PartitionChunk.CAPACITY);
   }

@@ -14,8 +14,9 @@ public final class MetadataFootprint {
   private static final long ENCODED_COPY_COUNT = 4;
 
   // Each of these includes the encoded copies of the fields of fixed size, and no text.
-  private static final long TOPIC_BYTES = 600;
-  private static final long PARTITION_BYTES = 120;
+  private static final long TOPIC_BYTES = 320;
+  private static final long PARTITION_BYTES = 100;
+  private static final long CONFIG_BYTES = 200;
   private static final long CONFIG_ENTRY_BYTES = 120;
   private static final long LIST_ELEMENT_BYTES = 80;
   private static final long PRINCIPAL_BYTES = 220;
@@ -53,15 +54,17 @@ public final class MetadataFootprint {
    * configuration. A topic's deletion counts as 0.
    */
   public static long estimateGrowth(ClusterImage image, MetadataRecord record) {
+    TopicTable topics = ((ColumnarImage) image).topics;
     return switch (record) {
       case MetadataRecord.CreateTopic(var _, String name, var overrides) ->
-          estimateTopic(name, overrides);
-      case MetadataRecord.AddPartitions(var _, var partitions) ->
-          PARTITION_BYTES * partitions.size();
+          estimateTopic(name, overrides) + estimateAddedConfig(topics, overrides);
+      case MetadataRecord.AddPartitions(var _, var partitions) -> estimatePartitions(partitions.size());
       case MetadataRecord.SetTopicConfig(var topicId, var overrides) -> {
         TopicImage topic = image.getTopic(topicId);
-        yield estimateConfig(overrides)
-            - (topic == null ? 0 : estimateConfig(topic.getConfig().overrides()));
+        Map<String, String> previous = topic == null ? Map.of() : topic.getConfig().overrides();
+        boolean releasesConfig = topics.countTopicsWithOverrides(previous) == 1 && !previous.equals(overrides);
+        yield estimateEncodedConfig(overrides) - estimateEncodedConfig(previous)
+            + estimateAddedConfig(topics, overrides) - (releasesConfig ? estimateSharedConfig(previous) : 0);
       }
       case MetadataRecord.SetBrokerConfig(int brokerId, var overrides) ->
           estimateBrokerConfig(overrides)
@@ -73,13 +76,8 @@ public final class MetadataFootprint {
     };
   }
 
-  static long estimateTopicChange(@Nullable TopicImage previous, @Nullable TopicImage current) {
-    if (previous != null
-        && current != null
-        && previous.getConfig().overrides().equals(current.getConfig().overrides())) {
-      return PARTITION_BYTES * (current.getPartitionCount() - previous.getPartitionCount());
-    }
-    return estimateTopic(current) - estimateTopic(previous);
+  static long estimatePartitions(int partitionCount) {
+    return PARTITION_BYTES * partitionCount;
   }
 
   /** The ACLs share {@code principal} in the image, but not in its encoding. */
@@ -110,22 +108,33 @@ public final class MetadataFootprint {
         : QUOTA_BYTES + estimateText(quota.key().userName()) + estimateText(quota.key().clientId());
   }
 
-  private static long estimateTopic(@Nullable TopicImage topic) {
-    return topic == null
-        ? 0
-        : estimateTopic(topic.getName(), topic.getConfig().overrides())
-            + PARTITION_BYTES * topic.getPartitionCount();
+  /** Excludes {@link #estimateSharedConfig}. */
+  static long estimateTopic(TopicImage topic) {
+    return estimateTopic(topic.getName(), topic.getConfig().overrides()) + estimatePartitions(topic.getPartitionCount());
   }
 
   private static long estimateTopic(String name, Map<String, String> overrides) {
-    return TOPIC_BYTES + estimateText(name) + estimateConfig(overrides);
+    return TOPIC_BYTES + estimateText(name) + estimateEncodedConfig(overrides);
   }
 
-  private static long estimateConfig(Map<String, String> overrides) {
+  private static long estimateEncodedConfig(Map<String, String> overrides) {
     long sizeBytes = 0;
     for (Map.Entry<String, String> entry : overrides.entrySet()) {
+      sizeBytes += ByteBufUtil.utf8Bytes(entry.getKey()) + ByteBufUtil.utf8Bytes(entry.getValue());
+    }
+    return ENCODED_COPY_COUNT * sizeBytes;
+  }
+
+  private static long estimateAddedConfig(TopicTable topics, Map<String, String> overrides) {
+    return topics.countTopicsWithOverrides(overrides) == 0 ? estimateSharedConfig(overrides) : 0;
+  }
+
+  /** Returns the size of the objects that all topics with these {@code overrides} share. */
+  static long estimateSharedConfig(Map<String, String> overrides) {
+    long sizeBytes = overrides.isEmpty() ? 0 : CONFIG_BYTES;
+    for (Map.Entry<String, String> entry : overrides.entrySet()) {
       sizeBytes +=
-          CONFIG_ENTRY_BYTES + estimateText(entry.getKey()) + estimateValue(entry.getValue());
+          CONFIG_ENTRY_BYTES + entry.getKey().length() + estimateDecodedValue(entry.getValue());
     }
     return sizeBytes;
   }
@@ -133,14 +142,14 @@ public final class MetadataFootprint {
   private static long estimateBrokerConfig(Map<String, String> overrides) {
     long sizeBytes = 0;
     for (String value : overrides.values()) {
-      sizeBytes += value.length() > MAX_UNCHARGED_BROKER_VALUE_LENGTH ? estimateValue(value) : 0;
+      sizeBytes += value.length() > MAX_UNCHARGED_BROKER_VALUE_LENGTH ? estimateDecodedValue(value) + ENCODED_COPY_COUNT * ByteBufUtil.utf8Bytes(value) : 0;
     }
     return sizeBytes;
   }
 
   /** A list is also kept as a set of its elements. */
-  private static long estimateValue(String value) {
-    long sizeBytes = estimateText(value);
+  private static long estimateDecodedValue(String value) {
+    long sizeBytes = ByteBufUtil.utf8Bytes(value);
     for (int index = value.indexOf(','); index >= 0; index = value.indexOf(',', index + 1)) {
       sizeBytes += LIST_ELEMENT_BYTES;
     }

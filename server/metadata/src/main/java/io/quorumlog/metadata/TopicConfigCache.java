@@ -3,8 +3,11 @@ package io.quorumlog.metadata;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Many topics have equal overrides, whose configuration is then parsed and stored once. */
+/** Many topics have equal overrides, whose configuration is then parsed once. */
 final class TopicConfigCache {
+  /** While a snapshot is decoded, most entries duplicate objects of the previous image. */
+  private static final int MAX_ENTRY_COUNT = 100;
+
   private record Inputs(TopicDefaults defaults, Map<String, String> overrides) {}
 
   private final TopicDefaults defaults;
@@ -19,6 +22,9 @@ final class TopicConfigCache {
   }
 
   TopicConfig getConfig(String topicName, Map<String, String> overrides) {
+if (configsByInputs.size() == MAX_ENTRY_COUNT) {
+configsByInputs.clear();
+}
     return configsByInputs.computeIfAbsent(
         new Inputs(defaults.selectForTopic(topicName), overrides),
         inputs -> TopicConfigCatalog.createConfig(inputs.defaults, inputs.overrides));

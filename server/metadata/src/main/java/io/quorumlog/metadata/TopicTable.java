@@ -5,6 +5,7 @@ import java.util.AbstractCollection;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
       new TopicTable(
           new HashTrie<>(TopicSlot::topicId),
           new HashTrie<>(TopicSlot::name),
+new HashTrie<>(shared -> new OverridesKey(shared.config.overrides())),
           new ColumnarTopic[0][],
           null,
           0);
@@ -33,8 +35,19 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
    */
   private record FreeSlot(int slot, @Nullable FreeSlot next) {}
 
+  /** Topics with equal overrides share one configuration object. */
+  private record SharedConfig(TopicConfig config, int topicCount) {}
+
+  private record OverridesKey(Map<String, String> overrides) implements Comparable<OverridesKey> {
+    @Override
+    public int compareTo(OverridesKey other) {
+      return overrides.toString().compareTo(other.overrides.toString());
+    }
+  }
+
   private final HashTrie<UUID, TopicSlot> slotsById;
   private final HashTrie<String, TopicSlot> slotsByName;
+  private final HashTrie<OverridesKey, SharedConfig> configs;
   private final @Nullable ColumnarTopic[][] pages;
   private final @Nullable FreeSlot freeSlots;
   private final long footprintBytes;
@@ -42,12 +55,14 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
   private TopicTable(
       HashTrie<UUID, TopicSlot> slotsById,
       HashTrie<String, TopicSlot> slotsByName,
-      @Nullable ColumnarTopic[][] pages,
+HashTrie<OverridesKey, SharedConfig> configs,
+@Nullable ColumnarTopic[][] pages,
       @Nullable FreeSlot freeSlots,
       long footprintBytes) {
     this.slotsById = slotsById;
     this.slotsByName = slotsByName;
-    this.pages = pages;
+this.configs = configs;
+this.pages = pages;
     this.freeSlots = freeSlots;
     this.footprintBytes = footprintBytes;
   }
@@ -55,6 +70,11 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
   /** Returns the topics' part of the {@link MetadataFootprint}. */
   long getFootprintBytes() {
     return footprintBytes;
+  }
+
+  int countTopicsWithOverrides(Map<String, String> overrides) {
+    SharedConfig shared = configs.get(new OverridesKey(overrides));
+    return shared == null ? 0 : shared.topicCount;
   }
 
   @Nullable ColumnarTopic getTopic(UUID topicId) {
@@ -94,7 +114,8 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
     private final TopicTable previous;
     private HashTrie<UUID, TopicSlot> slotsById;
     private HashTrie<String, TopicSlot> slotsByName;
-    private @Nullable ColumnarTopic[][] pages;
+private HashTrie<OverridesKey, SharedConfig> configs;
+private @Nullable ColumnarTopic[][] pages;
     private @Nullable FreeSlot freeSlots;
     private long footprintBytes;
     private final BitSet copiedPages = new BitSet();
@@ -103,7 +124,8 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
       this.previous = previous;
       slotsById = previous.slotsById;
       slotsByName = previous.slotsByName;
-      pages = previous.pages;
+configs = previous.configs;
+pages = previous.pages;
       freeSlots = previous.freeSlots;
       footprintBytes = previous.footprintBytes;
     }
@@ -126,7 +148,7 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
     TopicTable buildTable() {
       return copiedPages.isEmpty()
           ? previous
-          : new TopicTable(slotsById, slotsByName, pages, freeSlots, footprintBytes);
+          : new TopicTable(slotsById, slotsByName, configs, pages, freeSlots, footprintBytes);
     }
 
     private int allocateSlot(ColumnarTopic topic) {
@@ -159,9 +181,48 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
                 : new ColumnarTopic[SLOTS_PER_PAGE];
         copiedPages.set(pageIndex);
       }
-      footprintBytes +=
-          MetadataFootprint.estimateTopicChange(pages[pageIndex][slot % SLOTS_PER_PAGE], topic);
-      pages[pageIndex][slot % SLOTS_PER_PAGE] = topic;
+      ColumnarTopic replaced = pages[pageIndex][slot % SLOTS_PER_PAGE];
+      pages[pageIndex][slot % SLOTS_PER_PAGE] = chargeReplacement(replaced, topic);
+    }
+
+    /** Updates the footprint, and returns {@code topic} with the shared configuration object. */
+    private @Nullable ColumnarTopic chargeReplacement(@Nullable ColumnarTopic replaced, @Nullable ColumnarTopic topic) {
+      if (replaced != null && topic != null && replaced.getConfig().equals(topic.getConfig())) {
+        footprintBytes += MetadataFootprint.estimatePartitions(topic.getPartitionCount() - replaced.getPartitionCount());
+        return topic.withConfig(replaced.getConfig());
+      }
+      if (replaced != null) {
+        footprintBytes -= MetadataFootprint.estimateTopic(replaced);
+        releaseConfig(replaced.getConfig().overrides());
+      }
+      if (topic == null) {
+        return null;
+      }
+      footprintBytes += MetadataFootprint.estimateTopic(topic);
+      return topic.withConfig(retainConfig(topic.getConfig()));
+    }
+
+    private TopicConfig retainConfig(TopicConfig config) {
+      SharedConfig shared = configs.get(new OverridesKey(config.overrides()));
+      if (shared == null) {
+        shared = new SharedConfig(config, 0);
+        footprintBytes += MetadataFootprint.estimateSharedConfig(config.overrides());
+      }
+      // They differ after a change of the defaults.
+      TopicConfig retained = shared.config.equals(config) ? shared.config : config;
+      configs = configs.withValue(new SharedConfig(retained, shared.topicCount + 1));
+      return retained;
+    }
+
+    private void releaseConfig(Map<String, String> overrides) {
+      var key = new OverridesKey(overrides);
+      SharedConfig shared = Objects.requireNonNull(configs.get(key));
+      if (shared.topicCount > 1) {
+        configs = configs.withValue(new SharedConfig(shared.config, shared.topicCount - 1));
+      } else {
+        configs = configs.withoutKey(key);
+        footprintBytes -= MetadataFootprint.estimateSharedConfig(overrides);
+      }
     }
   }
 }

@@ -16,7 +16,7 @@ public record MemoryBudget(long heapBytes, long directBytes) {
   private static final long BASE_HEAP_BYTES = 48L << 20;
 
   /** This much of the metadata's peak footprint fits in the base and in the collector's margin. */
-  private static final long UNCHARGED_METADATA_BYTES = 32L << 20;
+  private static final long UNCHARGED_METADATA_BYTES = 48L << 20;
 
   /** The heap of one replica with its log and sessions (journal/long-tasks.md). */
   private static final long REPLICA_HEAP_BYTES = 2000;
@@ -62,19 +62,19 @@ public record MemoryBudget(long heapBytes, long directBytes) {
 
   /** Returns the limit on {@link #computeStoredStateBytes} for a node with {@code maxHeapBytes}. */
   public static long computeStoredStateLimit(long maxHeapBytes) {
-    return maxHeapBytes / 2;
+    return maxHeapBytes / 8 * 5;
   }
 
   /**
    * Returns the budget that remains beside the replicas and the metadata. They are charged at most
-   * their limit, so that a broker above it still serves clients.
+   * half of the heap, so that a broker above its limit still serves clients.
    */
   public MemoryBudget subtractStoredState(int replicaCount, long metadataBytes) {
     long chargedBytes =
         computeStoredStateBytes(
             replicaCount, Math.max(0, metadataBytes - UNCHARGED_METADATA_BYTES));
     return new MemoryBudget(
-        heapBytes - Math.min(chargedBytes, computeStoredStateLimit(heapBytes)), directBytes);
+        heapBytes - Math.min(chargedBytes, heapBytes / 2), directBytes);
   }
 
   public long getLimitBytes(Pool pool) {

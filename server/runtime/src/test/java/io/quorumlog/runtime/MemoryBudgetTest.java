@@ -22,6 +22,6 @@ class MemoryBudgetTest {
 
   @Test
   void chargesLargeMetadata() {
-    assertThat(budget.subtractStoredState(0, 48L << 20).heapBytes()).isEqualTo(112L << 20);
+    assertThat(budget.subtractStoredState(0, 64L << 20).heapBytes()).isEqualTo(112L << 20);
   }
 }

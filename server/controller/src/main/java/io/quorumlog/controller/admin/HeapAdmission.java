@@ -11,6 +11,8 @@ import io.quorumlog.runtime.MemoryBudget;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.Set;
+import io.quorumlog.metadata.TopicImage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  * heap. That node would otherwise exit, and again after each restart.
  */
 record HeapAdmission(NodeHeaps heaps, ReplicaPlacer placer) {
+  /** An operator needs these to free disk space or to restore writes, also on a node above its limit. */
+  private static final Set<String> EXEMPT_TOPIC_KEYS = Set.of("retention.ms", "retention.bytes", "min.insync.replicas", "unclean.leader.election.enable");
+
+  private static final int MAX_EXEMPT_VALUE_LENGTH = 20;
+
   /**
    * Returns {@code decision}, or one without records in which its successful items have failed. The
    * placer must have counted its partitions.
@@ -37,6 +44,17 @@ record HeapAdmission(NodeHeaps heaps, ReplicaPlacer placer) {
             .toList());
   }
 
+  /** Returns whether {@code record} only removes topic settings or sets exempt ones. */
+  private static boolean isExemptChange(ClusterImage image, MetadataRecord record) {
+    if (!(record instanceof MetadataRecord.SetTopicConfig(var topicId, var overrides))) {
+      return false;
+    }
+    TopicImage topic = image.getTopic(topicId);
+    return topic != null && overrides.entrySet().stream()
+        .filter(entry -> !entry.getValue().equals(topic.getConfig().overrides().get(entry.getKey())))
+        .allMatch(entry -> EXEMPT_TOPIC_KEYS.contains(entry.getKey()) && entry.getValue().length() <= MAX_EXEMPT_VALUE_LENGTH);
+  }
+
   private @Nullable String findViolation(ClusterImage image, List<MetadataRecord> records) {
     long growthBytes = 0;
     boolean addsPartitions = false;
@@ -44,7 +62,7 @@ record HeapAdmission(NodeHeaps heaps, ReplicaPlacer placer) {
       growthBytes += MetadataFootprint.estimateGrowth(image, record);
       addsPartitions |= record instanceof MetadataRecord.AddPartitions;
     }
-    if (growthBytes <= 0) {
+    if (growthBytes <= 0 || records.stream().allMatch(record -> isExemptChange(image, record))) {
       return null;
     }
     if (!addsPartitions) {
@@ -59,7 +77,7 @@ record HeapAdmission(NodeHeaps heaps, ReplicaPlacer placer) {
         .forEach((nodeId, heapBytes) -> heapBytesByNodeId.merge(nodeId, heapBytes, Math::min));
     for (Map.Entry<Integer, Long> node : heapBytesByNodeId.entrySet()) {
       int replicaCount =
-          image.getBroker(node.getKey()) == null ? 0 : placer.getReplicaCount(node.getKey());
+image.getBroker(node.getKey()) == null ? 0 : placer.getReplicaCount(node.getKey());
       long requiredBytes = MemoryBudget.computeStoredStateBytes(replicaCount, metadataBytes);
       long limitBytes = MemoryBudget.computeStoredStateLimit(node.getValue());
       // New partitions leave room for the throttles and ACLs that operating a full cluster needs.
