@@ -96,7 +96,9 @@ final class ColumnarTopic implements TopicImage {
 
   @SuppressWarnings("ReferenceEquality")
   ColumnarTopic withConfig(TopicConfig newConfig) {
-    return newConfig == config ? this : new ColumnarTopic(id, name, newConfig, isPinned, partitionCount, pages);
+    return newConfig == config
+        ? this
+        : new ColumnarTopic(id, name, newConfig, isPinned, partitionCount, pages);
   }
 
   int getChunkCount() {

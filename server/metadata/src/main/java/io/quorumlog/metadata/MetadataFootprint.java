@@ -58,13 +58,17 @@ public final class MetadataFootprint {
     return switch (record) {
       case MetadataRecord.CreateTopic(var _, String name, var overrides) ->
           estimateTopic(name, overrides) + estimateAddedConfig(topics, overrides);
-      case MetadataRecord.AddPartitions(var _, var partitions) -> estimatePartitions(partitions.size());
+      case MetadataRecord.AddPartitions(var _, var partitions) ->
+          estimatePartitions(partitions.size());
       case MetadataRecord.SetTopicConfig(var topicId, var overrides) -> {
         TopicImage topic = image.getTopic(topicId);
         Map<String, String> previous = topic == null ? Map.of() : topic.getConfig().overrides();
-        boolean releasesConfig = topics.countTopicsWithOverrides(previous) == 1 && !previous.equals(overrides);
-        yield estimateEncodedConfig(overrides) - estimateEncodedConfig(previous)
-            + estimateAddedConfig(topics, overrides) - (releasesConfig ? estimateSharedConfig(previous) : 0);
+        boolean releasesConfig =
+            topics.countTopicsWithOverrides(previous) == 1 && !previous.equals(overrides);
+        yield estimateEncodedConfig(overrides)
+            - estimateEncodedConfig(previous)
+            + estimateAddedConfig(topics, overrides)
+            - (releasesConfig ? estimateSharedConfig(previous) : 0);
       }
       case MetadataRecord.SetBrokerConfig(int brokerId, var overrides) ->
           estimateBrokerConfig(overrides)
@@ -110,7 +114,8 @@ public final class MetadataFootprint {
 
   /** Excludes {@link #estimateSharedConfig}. */
   static long estimateTopic(TopicImage topic) {
-    return estimateTopic(topic.getName(), topic.getConfig().overrides()) + estimatePartitions(topic.getPartitionCount());
+    return estimateTopic(topic.getName(), topic.getConfig().overrides())
+        + estimatePartitions(topic.getPartitionCount());
   }
 
   private static long estimateTopic(String name, Map<String, String> overrides) {
@@ -142,7 +147,10 @@ public final class MetadataFootprint {
   private static long estimateBrokerConfig(Map<String, String> overrides) {
     long sizeBytes = 0;
     for (String value : overrides.values()) {
-      sizeBytes += value.length() > MAX_UNCHARGED_BROKER_VALUE_LENGTH ? estimateDecodedValue(value) + ENCODED_COPY_COUNT * ByteBufUtil.utf8Bytes(value) : 0;
+      sizeBytes +=
+          value.length() > MAX_UNCHARGED_BROKER_VALUE_LENGTH
+              ? estimateDecodedValue(value) + ENCODED_COPY_COUNT * ByteBufUtil.utf8Bytes(value)
+              : 0;
     }
     return sizeBytes;
   }

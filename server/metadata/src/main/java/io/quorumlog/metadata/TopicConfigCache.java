@@ -22,9 +22,9 @@ final class TopicConfigCache {
   }
 
   TopicConfig getConfig(String topicName, Map<String, String> overrides) {
-if (configsByInputs.size() == MAX_ENTRY_COUNT) {
-configsByInputs.clear();
-}
+    if (configsByInputs.size() == MAX_ENTRY_COUNT) {
+      configsByInputs.clear();
+    }
     return configsByInputs.computeIfAbsent(
         new Inputs(defaults.selectForTopic(topicName), overrides),
         inputs -> TopicConfigCatalog.createConfig(inputs.defaults, inputs.overrides));

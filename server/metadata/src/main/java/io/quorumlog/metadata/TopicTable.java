@@ -21,7 +21,7 @@ final class TopicTable extends AbstractCollection<ColumnarTopic> {
       new TopicTable(
           new HashTrie<>(TopicSlot::topicId),
           new HashTrie<>(TopicSlot::name),
-new HashTrie<>(shared -> new OverridesKey(shared.config.overrides())),
+          new HashTrie<>(shared -> new OverridesKey(shared.config.overrides())),
           new ColumnarTopic[0][],
           null,
           0);
@@ -55,14 +55,14 @@ new HashTrie<>(shared -> new OverridesKey(shared.config.overrides())),
   private TopicTable(
       HashTrie<UUID, TopicSlot> slotsById,
       HashTrie<String, TopicSlot> slotsByName,
-HashTrie<OverridesKey, SharedConfig> configs,
-@Nullable ColumnarTopic[][] pages,
+      HashTrie<OverridesKey, SharedConfig> configs,
+      @Nullable ColumnarTopic[][] pages,
       @Nullable FreeSlot freeSlots,
       long footprintBytes) {
     this.slotsById = slotsById;
     this.slotsByName = slotsByName;
-this.configs = configs;
-this.pages = pages;
+    this.configs = configs;
+    this.pages = pages;
     this.freeSlots = freeSlots;
     this.footprintBytes = footprintBytes;
   }
@@ -114,8 +114,8 @@ this.pages = pages;
     private final TopicTable previous;
     private HashTrie<UUID, TopicSlot> slotsById;
     private HashTrie<String, TopicSlot> slotsByName;
-private HashTrie<OverridesKey, SharedConfig> configs;
-private @Nullable ColumnarTopic[][] pages;
+    private HashTrie<OverridesKey, SharedConfig> configs;
+    private @Nullable ColumnarTopic[][] pages;
     private @Nullable FreeSlot freeSlots;
     private long footprintBytes;
     private final BitSet copiedPages = new BitSet();
@@ -124,8 +124,8 @@ private @Nullable ColumnarTopic[][] pages;
       this.previous = previous;
       slotsById = previous.slotsById;
       slotsByName = previous.slotsByName;
-configs = previous.configs;
-pages = previous.pages;
+      configs = previous.configs;
+      pages = previous.pages;
       freeSlots = previous.freeSlots;
       footprintBytes = previous.footprintBytes;
     }
@@ -186,9 +186,12 @@ pages = previous.pages;
     }
 
     /** Updates the footprint, and returns {@code topic} with the shared configuration object. */
-    private @Nullable ColumnarTopic chargeReplacement(@Nullable ColumnarTopic replaced, @Nullable ColumnarTopic topic) {
+    private @Nullable ColumnarTopic chargeReplacement(
+        @Nullable ColumnarTopic replaced, @Nullable ColumnarTopic topic) {
       if (replaced != null && topic != null && replaced.getConfig().equals(topic.getConfig())) {
-        footprintBytes += MetadataFootprint.estimatePartitions(topic.getPartitionCount() - replaced.getPartitionCount());
+        footprintBytes +=
+            MetadataFootprint.estimatePartitions(
+                topic.getPartitionCount() - replaced.getPartitionCount());
         return topic.withConfig(replaced.getConfig());
       }
       if (replaced != null) {

@@ -50,7 +50,8 @@ class MetadataFootprintTest {
     var topicId = new UUID(1, index);
     var partition = new MetadataRecord.NewPartition(new int[] {1, 2, 3}, 1, 0b111);
     applyRecords(
-        new MetadataRecord.CreateTopic(topicId, "logistics.shipments.depot-" + (100_000 + index), OVERRIDES),
+        new MetadataRecord.CreateTopic(
+            topicId, "logistics.shipments.depot-" + (100_000 + index), OVERRIDES),
         new MetadataRecord.AddPartitions(topicId, Collections.nCopies(6, partition)));
     return topicId;
   }

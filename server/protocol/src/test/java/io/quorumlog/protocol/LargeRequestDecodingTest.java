@@ -10,12 +10,11 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.ConnectionHandler.CloseReason;
+import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.simulated.SimulatedEventLoop;
 import io.quorumlog.simulated.Simulator;
 import java.time.Duration;
-import io.quorumlog.runtime.EventLoop;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,13 +22,15 @@ import java.util.Map;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeRequestDecodingTest {
   private static final Endpoint ENDPOINT = new Endpoint("broker", 9092);
 
   private final Simulator simulator = new Simulator(1);
   private final List<Integer> handledSizes = new ArrayList<>();
-  private final SimulatedEventLoop clientLoop = simulator.addMachine("client").startProcess().createEventLoop("client");
+  private final SimulatedEventLoop clientLoop =
+      simulator.addMachine("client").startProcess().createEventLoop("client");
   private int responseCount;
 
   @Test
@@ -50,14 +51,17 @@ class LargeRequestDecodingTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a request is decoded without a reservation for its decoded size", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "a request is decoded without a reservation for its decoded size",
+      withExceptions = AssertionError.class)
   void answersLargeRequestsThatTogetherExceedClientMemory() {
     assertConcurrentRequestsAreAnswered(4);
   }
 
   /** Uses the client memory of a broker with 512 MiB, and as many fields as 12,000 topics have. */
   private void assertConcurrentRequestsAreAnswered(int connectionCount) {
-    startServer(Map.of("node.id", "1", "connections.max.memory.bytes", "20971520"), Duration.ofSeconds(1));
+    startServer(
+        Map.of("node.id", "1", "connections.max.memory.bytes", "20971520"), Duration.ofSeconds(1));
 
     for (int index = 0; index < connectionCount; index++) {
       sendRequests(List.of(48_000));
@@ -78,14 +82,13 @@ class LargeRequestDecodingTest {
             (request, context) -> {
               handledSizes.add(request.groups().size());
               Runnable responder = () -> context.sendResponse(new DescribeGroupsResponseData());
-if (responseDelay.isZero()) { responder.run(); } else { loop.schedule(responseDelay.toNanos(), responder); }
+              if (responseDelay.isZero()) {
+                responder.run();
+              } else {
+                loop.schedule(responseDelay.toNanos(), responder);
+              }
             });
-    new KafkaServer(
-            runtime,
-loop,
-            new Settings(settings),
-            () -> null,
-            List.of(binding))
+    new KafkaServer(runtime, loop, new Settings(settings), () -> null, List.of(binding))
         .startListening(
             new ClientListener("PLAINTEXT", SecurityProtocol.PLAINTEXT, ENDPOINT),
             (listener, _, _) -> listener::name);

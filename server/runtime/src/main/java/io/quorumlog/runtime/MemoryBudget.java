@@ -73,8 +73,7 @@ public record MemoryBudget(long heapBytes, long directBytes) {
     long chargedBytes =
         computeStoredStateBytes(
             replicaCount, Math.max(0, metadataBytes - UNCHARGED_METADATA_BYTES));
-    return new MemoryBudget(
-        heapBytes - Math.min(chargedBytes, heapBytes / 2), directBytes);
+    return new MemoryBudget(heapBytes - Math.min(chargedBytes, heapBytes / 2), directBytes);
   }
 
   public long getLimitBytes(Pool pool) {

@@ -6,13 +6,13 @@ import io.quorumlog.controller.placement.ReplicaPlacer;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataFootprint;
 import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.admin.TopicResult;
 import io.quorumlog.runtime.MemoryBudget;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.Set;
-import io.quorumlog.metadata.TopicImage;
+import java.util.TreeMap;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +21,16 @@ import org.jspecify.annotations.Nullable;
  * heap. That node would otherwise exit, and again after each restart.
  */
 record HeapAdmission(NodeHeaps heaps, ReplicaPlacer placer) {
-  /** An operator needs these to free disk space or to restore writes, also on a node above its limit. */
-  private static final Set<String> EXEMPT_TOPIC_KEYS = Set.of("retention.ms", "retention.bytes", "min.insync.replicas", "unclean.leader.election.enable");
+  /**
+   * An operator needs these to free disk space or to restore writes, also on a node above its
+   * limit.
+   */
+  private static final Set<String> EXEMPT_TOPIC_KEYS =
+      Set.of(
+          "retention.ms",
+          "retention.bytes",
+          "min.insync.replicas",
+          "unclean.leader.election.enable");
 
   private static final int MAX_EXEMPT_VALUE_LENGTH = 20;
 
@@ -50,9 +58,15 @@ record HeapAdmission(NodeHeaps heaps, ReplicaPlacer placer) {
       return false;
     }
     TopicImage topic = image.getTopic(topicId);
-    return topic != null && overrides.entrySet().stream()
-        .filter(entry -> !entry.getValue().equals(topic.getConfig().overrides().get(entry.getKey())))
-        .allMatch(entry -> EXEMPT_TOPIC_KEYS.contains(entry.getKey()) && entry.getValue().length() <= MAX_EXEMPT_VALUE_LENGTH);
+    return topic != null
+        && overrides.entrySet().stream()
+            .filter(
+                entry ->
+                    !entry.getValue().equals(topic.getConfig().overrides().get(entry.getKey())))
+            .allMatch(
+                entry ->
+                    EXEMPT_TOPIC_KEYS.contains(entry.getKey())
+                        && entry.getValue().length() <= MAX_EXEMPT_VALUE_LENGTH);
   }
 
   private @Nullable String findViolation(ClusterImage image, List<MetadataRecord> records) {
@@ -77,7 +91,7 @@ record HeapAdmission(NodeHeaps heaps, ReplicaPlacer placer) {
         .forEach((nodeId, heapBytes) -> heapBytesByNodeId.merge(nodeId, heapBytes, Math::min));
     for (Map.Entry<Integer, Long> node : heapBytesByNodeId.entrySet()) {
       int replicaCount =
-image.getBroker(node.getKey()) == null ? 0 : placer.getReplicaCount(node.getKey());
+          image.getBroker(node.getKey()) == null ? 0 : placer.getReplicaCount(node.getKey());
       long requiredBytes = MemoryBudget.computeStoredStateBytes(replicaCount, metadataBytes);
       long limitBytes = MemoryBudget.computeStoredStateLimit(node.getValue());
       // New partitions leave room for the throttles and ACLs that operating a full cluster needs.

@@ -10,15 +10,15 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterClientQuotasResponseData;
-import org.apache.kafka.common.message.CreateTopicsRequestData;
-import org.apache.kafka.common.message.CreateTopicsResponseData;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -47,7 +47,8 @@ class MetadataHeapLimitTest {
     String replicas =
         IntStream.range(0, 4000).mapToObj(index -> index + ":1").collect(Collectors.joining(","));
 
-    assertRefusedAtLimit(index -> createTopic("topic-" + index, 1, replicas + ",0:" + (100 + index)));
+    assertRefusedAtLimit(
+        index -> createTopic("topic-" + index, 1, replicas + ",0:" + (100 + index)));
 
     scenario.cluster.stopCheckingHistory();
     scenario.<String>callClient(
@@ -70,31 +71,58 @@ class MetadataHeapLimitTest {
     assertThat(createTopic("narrow", 1, "")).isEqualTo(Errors.POLICY_VIOLATION);
 
     scenario.<IncrementalAlterConfigsResponseData>callClient(
-        callback -> new AdminRequests(scenario.client, 1).changeConfig(new ConfigResource(ConfigResource.Type.TOPIC, "wide"), "min.insync.replicas", "1", callback));
+        callback ->
+            new AdminRequests(scenario.client, 1)
+                .changeConfig(
+                    new ConfigResource(ConfigResource.Type.TOPIC, "wide"),
+                    "min.insync.replicas",
+                    "1",
+                    callback));
 
-    assertThat(scenario.cluster.getImage().getTopic("wide").getConfig().minInSyncReplicas()).isEqualTo(1);
+    assertThat(scenario.cluster.getImage().getTopic("wide").getConfig().minInSyncReplicas())
+        .isEqualTo(1);
   }
 
   @Test
-  @ExpectedToFail(value = "a reassignment is not checked against the heap", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "a reassignment is not checked against the heap",
+      withExceptions = AssertionError.class)
   void refusesReassignmentBeyondHeapOfReceiver() {
     restartWithSmallHeap(scenario.cluster.getBroker(4));
-    var topic = new CreateTopicsRequestData.CreatableTopic().setName("wide").setNumPartitions(-1).setReplicationFactor((short) -1);
+    var topic =
+        new CreateTopicsRequestData.CreatableTopic()
+            .setName("wide")
+            .setNumPartitions(-1)
+            .setReplicationFactor((short) -1);
     var moves = new AlterPartitionReassignmentsRequestData.ReassignableTopic().setName("wide");
     for (int index = 0; index < 3000; index++) {
-      topic.assignments().add(new CreateTopicsRequestData.CreatableReplicaAssignment().setPartitionIndex(index).setBrokerIds(List.of(1)));
-      moves.partitions().add(new AlterPartitionReassignmentsRequestData.ReassignablePartition().setPartitionIndex(index).setReplicas(List.of(4)));
+      topic
+          .assignments()
+          .add(
+              new CreateTopicsRequestData.CreatableReplicaAssignment()
+                  .setPartitionIndex(index)
+                  .setBrokerIds(List.of(1)));
+      moves
+          .partitions()
+          .add(
+              new AlterPartitionReassignmentsRequestData.ReassignablePartition()
+                  .setPartitionIndex(index)
+                  .setReplicas(List.of(4)));
     }
     createTopic(topic).maybeThrow();
     var request = new AlterPartitionReassignmentsRequestData().setTopics(List.of(moves));
 
     scenario.<AlterPartitionReassignmentsResponseData>callClient(
-        callback -> scenario.client.sendRequest(1, request, 0, AlterPartitionReassignmentsResponseData.class, callback));
+        callback ->
+            scenario.client.sendRequest(
+                1, request, 0, AlterPartitionReassignmentsResponseData.class, callback));
     scenario.runForMillis(1000);
 
     var moved = scenario.cluster.getImage().getTopic("wide");
-    int replicaCount = (int) IntStream.range(0, 3000).filter(index -> moved.hasReplica(index, 4)).count();
-    assertThat(MemoryBudget.computeStoredStateBytes(replicaCount, 0)).isLessThanOrEqualTo(MemoryBudget.computeStoredStateLimit(HEAP_BYTES));
+    int replicaCount =
+        (int) IntStream.range(0, 3000).filter(index -> moved.hasReplica(index, 4)).count();
+    assertThat(MemoryBudget.computeStoredStateBytes(replicaCount, 0))
+        .isLessThanOrEqualTo(MemoryBudget.computeStoredStateLimit(HEAP_BYTES));
   }
 
   private void restartWithSmallHeap(ClusterNode node) {
@@ -126,7 +154,7 @@ class MetadataHeapLimitTest {
             new CreateTopicsRequestData.CreatableTopicConfig()
                 .setName("leader.replication.throttled.replicas")
                 .setValue(throttledReplicas));
-return createTopic(topic);
+    return createTopic(topic);
   }
 
   private Errors createTopic(CreateTopicsRequestData.CreatableTopic topic) {
