@@ -138,14 +138,15 @@ class DashboardAccuracyTest {
       browser.waitForText("failovers", "outage continues");
       browser.waitForText("failovers", "Reason: ");
       assertThat(browser.readText("failovers")).doesNotContain("handover 0.0 ms");
+      // Until then only the deciding controller, which may restart first, has the reason.
+      waitForReportAdoption();
       for (int controllerId : CONTROLLER_IDS) {
         cluster.getProcesses().restartNodes(List.of(cluster.getNode(controllerId)));
         Clients.waitUntil(
             "it is ready", () -> NodeHttp.fetchReadinessStatus(cluster, controllerId) == 200);
         browser.openPage(cluster.getDirectory().readHttpUrl(controllerId));
         browser.waitForText("failovers", "outage continues");
-        // A controller adopts its peers' reports at its next sample.
-        Thread.sleep(2500);
+        waitForReportAdoption();
       }
       assertThat(browser.readText("down")).contains("none").doesNotContain("unknown");
       cluster.startStoppedNodes();
@@ -153,5 +154,10 @@ class DashboardAccuracyTest {
           "the loss has ended", () -> !browser.readText("failovers").contains("continues"));
       assertThat(browser.readText("failovers")).contains("Broker 3 was fenced", "catch-up");
     }
+  }
+
+  /** A controller adopts its peers' reports at its next sample. */
+  private static void waitForReportAdoption() throws InterruptedException {
+    Thread.sleep(2500);
   }
 }
