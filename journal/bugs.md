@@ -172,7 +172,7 @@ observations from before feature level 4.
 | `verify --operations --seed 710018` at d2bcc586 exceeded its failover bound once: 1,323 ms after a controller's pause. Every other promise held over 30 faults and 1.49 million records. | The machine had a load average near 110 on 32 cores. The successor's loop ran tasks of 165 and 248 ms that had 0 and 51 ms of CPU time. Not repeated on a quiet machine. |
 | With records of 90 MB and too little CPU, a live broker is sometimes fenced, which fails `LargeRecordTest`. No record was lost or duplicated. | 1 of 5 runs on two contended cores: the heartbeat thread stood still for 989 ms. A checkpoint copied each batch that exceeded its window through a new heap array (`BatchMover.flushWindow`, `CheckpointWriter.writeTailFile`; about 15 per broker and run). Each array started a G1 cycle, and in another run that cycle's next pause waited 533 ms for a safepoint while the array was allocated. Such batches now pass in pieces, but the starved run has not been repeated. |
 | The first acknowledgement after a controller failover can take over 1 s if the nodes share a saturated scheduler group with other processes. | 4 of 60 trials. None with the scheduling of `cluster start` or of the systemd unit: see [saturated machines](saturated-machines.md#where-the-second-goes). |
-| A librdkafka 2.14 consumer hung in a synchronous commit while brokers failed. | Probably a [deadlock in the client](dependency-contracts.md#a-librdkafka-consumer-that-hangs-in-a-commit), which scripted brokers reproduce. |
+| A librdkafka 2.14 consumer hung in a synchronous commit while brokers failed. | A [deadlock in the client](bugs/librdkafka-deadlock-in-commit.md). |
 | With 12 brokers per core, overload or noise still causes an occasional election or false fencing. | See [the measurements of 0.1](measurements-of-0.1.md#400-brokers-on-one-machine). |
 | A cold cluster that gets its full load on a scattered layout stalls writes for 5 to 80 s in its first minutes, while the balancer moves 10,000 partitions a minute. After an upgrade from 0.1.0, consumers then fell behind a retention of 120 s in two runs. | The balancer now [slows down](bugs/balancer-ignored-overload.md) for saturated machines, which shortens the stalls. In a profile of one, the compilers took 22% of the time, garbage collection 14% and the event loops 28%. A live broker was fenced in three such cold starts. A third run after an upgrade, with a retention of 400 s, failed too. |
 | With 200 producers that each write to every topic, the p99 is 4 to 11 s, and worse than the 3 to 4 s of 0.1.0, although the median is a quarter. | Placement cannot narrow such a load: each of 9,600 connections carries 26 records/s. The tail was not diagnosed. New producers wait when their state grows fast, which is a candidate. |
