@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 class StoredFormatTest {
   private static final Path FIRST_ARCHIVE_FILE = Path.of("src/test/resources/format-0.1.zip");
   private static final Path SECOND_ARCHIVE_FILE = Path.of("src/test/resources/format-0.2.zip");
+  private static final Path THIRD_ARCHIVE_FILE = Path.of("src/test/resources/format-0.3.zip");
   private static final List<String> FIRST_FILE_KINDS =
       List.of(
           ".lock",
@@ -73,6 +74,11 @@ class StoredFormatTest {
 
   @Test
   void readsDataOfThirdRelease() throws Exception {
+    checkArchive(THIRD_ARCHIVE_FILE);
+  }
+
+  @Test
+  void readsDataOfFourthRelease() throws Exception {
     checkArchive(FormatSample.ARCHIVE_FILE);
   }
 
