@@ -40,7 +40,7 @@ final class CopysetTransfers {
   /** The movable partitions, by index, whose replicas are {@code brokerIds} in any order. */
   private record Copyset(List<Integer> brokerIds, List<Integer> partitionIndexes) {}
 
-  /** The replacement of one member in {@code partitionCount} partitions of a copyset. */
+  /** The replacement of one member in up to {@code partitionCount} partitions of a copyset. */
   private record Transfer(Copyset copyset, int sourceId, int receiverId, int partitionCount) {}
 
   /**
@@ -143,6 +143,7 @@ final class CopysetTransfers {
           && !copyset.brokerIds.contains(brokerId)) {
         List<Integer> targetIds = selectSeparateBrokers(broker, copyset.brokerIds.size());
         if (targetIds.size() < copyset.brokerIds.size()
+            || !targetIds.stream().allMatch(id -> copyset.brokerIds.contains(id) || hasSpace(id, copyset.partitionIndexes.getLast()))
             || !reducesImbalance(copyset.brokerIds, targetIds)) {
           break;
         }
@@ -240,17 +241,16 @@ final class CopysetTransfers {
     if (receiver == null || hasBetterUnreportedReceiver(receiver, copyset, sourceId)) {
       return false;
     }
-    List<Integer> oversizedIndexes = removeOversizedPartitions(copyset, receiver.brokerId());
+    int fittingCount = listFittingPartitions(copyset, receiver.brokerId()).size();
     int freeReplicaCount = getFreeReplicaCount(receiver.brokerId());
     int partitionCount =
-        freeReplicaCount > 0 ? freeReplicaCount : Math.ceilDiv(copyset.partitionIndexes.size(), 4);
+        freeReplicaCount > 0 ? freeReplicaCount : Math.ceilDiv(fittingCount, 4);
     applyTransfer(
         new Transfer(
             copyset,
             sourceId,
             receiver.brokerId(),
-            Math.min(partitionCount, copyset.partitionIndexes.size())));
-    copyset.partitionIndexes.addAll(oversizedIndexes);
+            partitionCount));
     return true;
   }
 
@@ -267,25 +267,22 @@ final class CopysetTransfers {
                         && space.getAvailableBytes(broker.brokerId()) == CopySpace.UNKNOWN_BYTES);
   }
 
-  /**
-   * Leaves in {@code copyset} only partitions that together fit on {@code receiverId}, and returns
-   * the others.
-   */
-  private List<Integer> removeOversizedPartitions(Copyset copyset, int receiverId) {
-    List<Integer> candidates = List.copyOf(copyset.partitionIndexes);
-    copyset.partitionIndexes.clear();
-    List<Integer> oversizedIndexes = new ArrayList<>();
+  /** Returns partitions of {@code copyset} that together fit on {@code receiverId}. */
+  private List<Integer> listFittingPartitions(Copyset copyset, int receiverId) {
+    List<Integer> fittingIndexes = new ArrayList<>();
     long availableBytes = getAvailableBytes(receiverId);
-    for (int partitionIndex : candidates) {
+    for (int partitionIndex : copyset.partitionIndexes) {
       long sizeBytes = space.getSizeBytes(partitionIndex);
       if (sizeBytes <= availableBytes) {
         availableBytes -= sizeBytes;
-        copyset.partitionIndexes.add(partitionIndex);
-      } else {
-        oversizedIndexes.add(partitionIndex);
+        fittingIndexes.add(partitionIndex);
       }
     }
-    return oversizedIndexes;
+    return fittingIndexes;
+  }
+
+  private boolean hasSpace(int brokerId, int partitionIndex) {
+    return space.getSizeBytes(partitionIndex) <= getAvailableBytes(brokerId);
   }
 
   private long getAvailableBytes(int brokerId) {
@@ -354,7 +351,8 @@ final class CopysetTransfers {
           && getAvailableBytes(receiverId) >= 0
           && !copyset.brokerIds.contains(receiverId)
           && computePenalty(receiver, copyset, sourceId)
-              <= computePenalty(source, copyset, sourceId)) {
+              <= computePenalty(source, copyset, sourceId)
+          && copyset.partitionIndexes.stream().anyMatch(index -> hasSpace(receiverId, index))) {
         best = new Transfer(copyset, sourceId, receiverId, partitionCount);
         bestScore = score;
       }
@@ -367,8 +365,8 @@ final class CopysetTransfers {
    * leaderships.
    */
   private void applyTransfer(Transfer transfer) {
-    List<Integer> candidates = List.copyOf(transfer.copyset.partitionIndexes);
-    transfer.copyset.partitionIndexes.clear();
+    List<Integer> candidates = listFittingPartitions(transfer.copyset, transfer.receiverId);
+    transfer.copyset.partitionIndexes.removeAll(new HashSet<>(candidates));
     for (int rank = 0; rank < candidates.size(); rank++) {
       int partitionIndex = candidates.get(rank);
       if ((long) rank * transfer.partitionCount % candidates.size() >= transfer.partitionCount) {

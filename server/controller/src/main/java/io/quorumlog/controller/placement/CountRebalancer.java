@@ -360,7 +360,7 @@ final class CountRebalancer {
         new CopysetTransfers(
             brokers,
             indexes.stream().map(assignments::get).toList(),
-            model.createCopySpace(),
+            model.createCopySpace(indexes::get),
             tolerance);
     boolean areLeadersBalanced = transfers.balanceBrokers();
     for (int rank = 0; rank < indexes.size(); rank++) {
