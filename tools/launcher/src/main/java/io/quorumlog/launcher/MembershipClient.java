@@ -69,11 +69,16 @@ final class MembershipClient {
             .stream()
             .map(ConfigResource::name)
             .toList();
-    return repeatRequest(() -> admin.describeTopics(names).allTopicNames()).values().stream()
-        .flatMap(topic -> topic.partitions().stream())
-        .flatMap(partition -> partition.replicas().stream())
-        .filter(replica -> replica.id() == brokerId)
-        .count();
+    long replicaCount = 0;
+    for (List<String> batch : RequestBatches.splitItems(names)) {
+      replicaCount +=
+          repeatRequest(() -> admin.describeTopics(batch).allTopicNames()).values().stream()
+              .flatMap(topic -> topic.partitions().stream())
+              .flatMap(partition -> partition.replicas().stream())
+              .filter(replica -> replica.id() == brokerId)
+              .count();
+    }
+    return replicaCount;
   }
 
   boolean enforcesAcls() throws InterruptedException {

@@ -8,6 +8,7 @@ import io.quorumlog.controller.placement.ClusterModel;
 import io.quorumlog.controller.placement.PartitionRates;
 import io.quorumlog.controller.placement.PlacementConfig;
 import io.quorumlog.controller.placement.TopicModel;
+import io.quorumlog.launcher.RequestBatches;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.TopicConfigCatalog;
 import io.quorumlog.storage.StorageSettings;
@@ -22,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -73,10 +75,12 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
     // Listed first, so that a reassignment which completes in between is still known by its target.
     Map<TopicPartition, PartitionReassignment> reassignments = listReassignments(admin);
     List<Partition> partitions = new ArrayList<>();
-    for (var topic : new TreeMap<>(admin.describeTopics(topicNames).topicNameValues()).entrySet()) {
-      for (TopicPartitionInfo info : getPartitions(admin, topic.getKey(), topic.getValue())) {
-        var id = new TopicPartition(topic.getKey(), info.partition());
-        partitions.add(createPartition(id, info, reassignments.get(id)));
+    for (List<String> batch : RequestBatches.splitItems(new TreeSet<>(topicNames))) {
+      for (var topic : new TreeMap<>(admin.describeTopics(batch).topicNameValues()).entrySet()) {
+        for (TopicPartitionInfo info : getPartitions(admin, topic.getKey(), topic.getValue())) {
+          var id = new TopicPartition(topic.getKey(), info.partition());
+          partitions.add(createPartition(id, info, reassignments.get(id)));
+        }
       }
     }
     return partitions;
@@ -108,14 +112,18 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
             .map(name -> new ConfigResource(ConfigResource.Type.TOPIC, name))
             .toList();
     Map<String, Integer> minIsrs = new HashMap<>();
-    for (var topic : admin.describeConfigs(topics).values().entrySet()) {
-      AdminCalls.findTopicResult("describe topic " + topic.getKey().name(), topic.getValue())
-          .ifPresent(
-              config ->
-                  minIsrs.put(
-                      topic.getKey().name(),
-                      Integer.valueOf(
-                          config.get(TopicConfigCatalog.MIN_IN_SYNC_REPLICAS.getName()).value())));
+    for (List<ConfigResource> batch : RequestBatches.splitItems(topics)) {
+      for (var topic : admin.describeConfigs(batch).values().entrySet()) {
+        AdminCalls.findTopicResult("describe topic " + topic.getKey().name(), topic.getValue())
+            .ifPresent(
+                config ->
+                    minIsrs.put(
+                        topic.getKey().name(),
+                        Integer.valueOf(
+                            config
+                                .get(TopicConfigCatalog.MIN_IN_SYNC_REPLICAS.getName())
+                                .value())));
+      }
     }
     return minIsrs;
   }

@@ -1,5 +1,6 @@
 package io.quorumlog.operations;
 
+import io.quorumlog.launcher.RequestBatches;
 import io.quorumlog.operations.MovePlan.Move;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,8 +22,6 @@ import org.apache.kafka.common.TopicPartition;
  * frees its old replica. Started moves continue without this process.
  */
 public record MoveExecutor(Admin admin, int maxMovesPerBroker, Progress progress) {
-  private static final int MAX_MOVES_PER_REQUEST = 5000;
-
   /** Also waits for all other moves in the cluster, which {@code plan} counts at their targets. */
   public boolean executePlan(MovePlan plan) throws InterruptedException {
     return executePlan(plan, _ -> true);
@@ -75,7 +74,7 @@ public record MoveExecutor(Admin admin, int maxMovesPerBroker, Progress progress
       List<Move> queuedMoves, Map<Integer, Integer> countsByReceiverId) {
     List<Move> nextMoves = new ArrayList<>();
     for (Move move : queuedMoves) {
-      if (nextMoves.size() < MAX_MOVES_PER_REQUEST
+      if (nextMoves.size() < RequestBatches.MAX_ITEM_COUNT
           && move.listReceiverIds().stream()
               .allMatch(
                   brokerId -> countsByReceiverId.getOrDefault(brokerId, 0) < maxMovesPerBroker)) {

@@ -143,7 +143,11 @@ final class CopysetTransfers {
           && !copyset.brokerIds.contains(brokerId)) {
         List<Integer> targetIds = selectSeparateBrokers(broker, copyset.brokerIds.size());
         if (targetIds.size() < copyset.brokerIds.size()
-            || !targetIds.stream().allMatch(id -> copyset.brokerIds.contains(id) || hasSpace(id, copyset.partitionIndexes.getLast()))
+            || !targetIds.stream()
+                .allMatch(
+                    id ->
+                        copyset.brokerIds.contains(id)
+                            || hasSpace(id, copyset.partitionIndexes.getLast()))
             || !reducesImbalance(copyset.brokerIds, targetIds)) {
           break;
         }
@@ -243,14 +247,8 @@ final class CopysetTransfers {
     }
     int fittingCount = listFittingPartitions(copyset, receiver.brokerId()).size();
     int freeReplicaCount = getFreeReplicaCount(receiver.brokerId());
-    int partitionCount =
-        freeReplicaCount > 0 ? freeReplicaCount : Math.ceilDiv(fittingCount, 4);
-    applyTransfer(
-        new Transfer(
-            copyset,
-            sourceId,
-            receiver.brokerId(),
-            partitionCount));
+    int partitionCount = freeReplicaCount > 0 ? freeReplicaCount : Math.ceilDiv(fittingCount, 4);
+    applyTransfer(new Transfer(copyset, sourceId, receiver.brokerId(), partitionCount));
     return true;
   }
 
