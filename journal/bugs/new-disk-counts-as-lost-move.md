@@ -1,4 +1,4 @@
-# Open: an empty replacement disk counts as evidence of a lost move
+# An empty replacement disk counted as evidence of a lost move
 
 **Found by** a model-run test of [the rule for lost moves](lost-move-empties-partition.md).
 
@@ -6,6 +6,9 @@
 
 **Cause.** The controllers know of the new disk only during the broker's first registration with it. Afterwards its absent log looks like one that a move has deleted.
 
-**Why it is open.** Telling them apart needs a durable record of each log that a broker has deleted. It was not attempted. The rule stays, because without it a stale replica leads.
+**Fix.** A broker that has applied a lost move runs only after its `metadata/` was deleted. An absent log therefore counts only on a disk that has the file `metadata-loss`,
+which a broker now also writes if moves have left it no log.
 
-**Test.** `LostMetadataTest.electsIntactReplicaIfOneBrokerLosesMetadataAndAnotherRestartsOnANewDisk`, which is expected to fail.
+**Cost.** One field in a replica's answer to an election. A new disk whose `metadata/` is deleted too can still count as evidence.
+
+**Test.** `LostMetadataTest.electsIntactReplicaIfOneBrokerLosesMetadataAndAnotherRestartsOnANewDisk`.

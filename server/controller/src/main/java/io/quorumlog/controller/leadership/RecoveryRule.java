@@ -191,15 +191,18 @@ public final class RecoveryRule {
   private static boolean mayHaveMoved(
       ClusterImage image, PartitionId partitionId, PartitionState state, ReplicaAnswers answers) {
     int absentLogMask = 0;
+    int deletedLogMask = 0;
     for (int brokerId : state.replicas()) {
       ReplicaPosition position = answers.findPosition(partitionId, brokerId);
       if (position != null
           && position.getLatestEpoch() < 0
           && !Objects.requireNonNull(image.getBroker(brokerId)).rolledBack()) {
         absentLogMask |= state.getReplicaBit(brokerId);
+        // A broker that has applied a lost move halts until its metadata log is deleted.
+        deletedLogMask |= position.hasDiscardedMetadata() ? state.getReplicaBit(brokerId) : 0;
       }
     }
-    return (absentLogMask & ~state.getAddedMask()) != 0
+    return (deletedLogMask & ~state.getAddedMask()) != 0
         && (absentLogMask & state.computeMask(state.getTargetReplicas())) != 0;
   }
 

@@ -8,10 +8,12 @@ import io.quorumlog.runtime.VersionedFile;
 import io.quorumlog.storage.LogStore;
 import io.quorumlog.storage.PartitionLog;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Records that a broker has started with logs but without metadata. The controllers may have lost
- * the moves that brought those logs here, so the lack of an assignment does not make one obsolete.
+ * Records that a broker has started with a used WAL but without metadata. The controllers may have
+ * lost the moves that brought those logs here, so the lack of an assignment does not make one
+ * obsolete. They may also have lost a move that deleted a log here.
  *
  * @param lastLeaderEpoch the highest epoch of any log at that start, or -1 if there was none. The
  *     broker's registration makes all later epochs higher.
@@ -24,7 +26,7 @@ public record MetadataLossMarker(int lastLeaderEpoch) {
   public static void markLogs(Disk disk, LogStore store) {
     int lastLeaderEpoch = findLastLeaderEpoch(store);
     try {
-      if (lastLeaderEpoch >= 0) {
+      if (lastLeaderEpoch >= 0 || store.getSyncedPosition() > 0) {
         FILE.write(disk, new MetadataLossMarker(lastLeaderEpoch));
       }
     } catch (IOException e) {
@@ -33,11 +35,12 @@ public record MetadataLossMarker(int lastLeaderEpoch) {
     }
   }
 
-  /** Returns a marker that covers every log if the file is unreadable. Blocks. */
-  static MetadataLossMarker readFrom(Disk disk) {
+  /**
+   * Returns null without a file, and a marker that covers every log if it is unreadable. Blocks.
+   */
+  static @Nullable MetadataLossMarker readFrom(Disk disk) {
     try {
-      MetadataLossMarker marker = FILE.read(disk);
-      return marker == null ? new MetadataLossMarker(-1) : marker;
+      return FILE.read(disk);
     } catch (IOException | MalformedMessageException e) {
       return new MetadataLossMarker(Integer.MAX_VALUE);
     }

@@ -30,7 +30,7 @@ final class ReplicaLifecycle {
   private final PartitionServices services;
   private final Peers peers;
   private final Map<PartitionId, PartitionReplica> replicas;
-  private final MetadataLossMarker lossMarker;
+  private final @Nullable MetadataLossMarker lossMarker;
   private long brokerEpoch = ControllerSession.UNREGISTERED;
 
   /**
@@ -49,6 +49,10 @@ final class ReplicaLifecycle {
     this.peers = services.peers();
     this.replicas = replicas;
     this.lossMarker = MetadataLossMarker.readFrom(environment.runtime().getDisk());
+  }
+
+  boolean hasDiscardedMetadata() {
+    return lossMarker != null;
   }
 
   void applyDelta(MetadataDelta delta) {
@@ -106,6 +110,7 @@ final class ReplicaLifecycle {
       PartitionState state = image.getPartition(partitionId);
       if (state != null
           && !isAssigned(state)
+          && lossMarker != null
           && lossMarker.coversLog(environment.store().openLog(partitionId))) {
         LOG.warn(
             "Keeping the log of {}-{}, which is not assigned to this broker: the controllers may have lost the move that brought it here. See docs/emergencies.md",

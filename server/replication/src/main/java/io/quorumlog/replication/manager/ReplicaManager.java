@@ -231,6 +231,7 @@ public final class ReplicaManager implements Replicas {
         log.hasLostTail() || log.hasUnreadableRange(),
         replica != null && replica.hasUnreadableTail(),
         replica != null && replica.isHighWatermarkCurrent(),
+        lifecycle.hasDiscardedMetadata(),
         /* walPosition= */ 0);
   }
 

@@ -381,7 +381,6 @@ class LostMetadataTest {
   }
 
   @Test
-  @ExpectedToFail("after a restart, a new disk looks like one whose log a lost move has deleted")
   void electsIntactReplicaIfOneBrokerLosesMetadataAndAnotherRestartsOnANewDisk()
       throws IOException {
     startSixBrokersWithDefaultMinIsr();
