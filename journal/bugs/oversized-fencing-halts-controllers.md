@@ -12,3 +12,6 @@ state from which a successor decides again. An operator's request is never split
 **Cost.** None below the limit.
 
 **Test.** `DecisionPipelineTest`.
+
+**Still open**, without a test or an attempted fix: with five nodes on four cores, deciding that fencing took longer than the controller loop may stall.
+No controller exited, but each resigned during the decision and its successor started again, for all 40 s of the run. It needs a raised `max.replicas.per.broker` if one broker fails.
