@@ -1,5 +1,8 @@
 package io.quorumlog.simulation.scenarios;
 
+import java.util.function.IntConsumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.simulation.ClusterNode;
@@ -24,23 +27,25 @@ class SharedDiskTest {
     assertThat(scenario.getState().leaderId()).isNotEqualTo(1);
   }
 
-  @Test
-  void deletesTopicWithBareMajorityAndNearlyFullWitnesses() {
-    startDeletionWithBareMajority(RESERVE_BYTES / 64);
+  @ParameterizedTest
+  @ValueSource(longs = {RESERVE_BYTES / 64, 0})
+  void deletesTopicWithBareMajorityAndNearlyFullWitnesses(long freeBytes) {
+    startDeletionWithBareMajority(brokerId -> limitDiskCapacity(brokerId, freeBytes));
     assertThat(isProbeTopicDeleted()).isTrue();
   }
 
   /** A witness that cannot store a position must not confirm it, so it counts as down. */
   @Test
   void delaysDeletionWithBareMajorityUntilWitnessesCanWrite() {
-    startDeletionWithBareMajority(0);
+    startDeletionWithBareMajority(brokerId -> scenario.getDisk(brokerId).setStalled(true));
     assertThat(isProbeTopicDeleted()).isFalse();
+    assertThat(scenario.cluster.getImage().getTopic(scenario.partition.topic())).isNotNull();
     IntStream.rangeClosed(1, 5)
-        .forEach(brokerId -> limitDiskCapacity(brokerId, RESERVE_BYTES / 64));
+        .forEach(brokerId -> scenario.getDisk(brokerId).setStalled(false));
     scenario.cluster.waitUntil("the deletion commits", this::isProbeTopicDeleted);
   }
 
-  private void startDeletionWithBareMajority(long freeBytes) {
+  private void startDeletionWithBareMajority(IntConsumer brokerDiskFault) {
     ClusterNode active = scenario.waitForActiveController();
     List<ClusterNode> controllers = scenario.cluster.getControllers();
     controllers.stream()
@@ -48,7 +53,7 @@ class SharedDiskTest {
         .limit(controllers.size() / 2)
         .forEach(controller -> controller.getMachine().crash());
     scenario.runForMillis(5000);
-    IntStream.rangeClosed(1, 5).forEach(brokerId -> limitDiskCapacity(brokerId, freeBytes));
+    IntStream.rangeClosed(1, 5).forEach(brokerDiskFault);
     scenario.client.sendRequest(
         1,
         new DeleteTopicsRequestData()
