@@ -181,6 +181,13 @@ observations from before feature level 4.
 | At 2 GiB, `lag-monitors`, `sparse-replay` and `largest-CreateTopics` of `bench stress` reached 120 to 153 ms on 32 cores, and more on 8. | Pauses, and WAL syncs that grow the file: see [the repeats](stress-latency.md#repeats-at-7d6f2faa). Not repeated on a machine that is large and quiet. |
 | With 12 brokers on 8 cores and default memory, compaction fell behind 220,000 updates per second: `compacted-updates` left 1,198 MB, and allows 1,000. | One run. With 3 brokers it left 989 MB. The cause was [not isolated](stress-latency.md#repeats-at-7d6f2faa). |
 
+These were seen in a model's review of the code, and have not been reproduced:
+
+- A move to the leader alone, and a cancellation that removes the last ISR follower, [verify no tail](bugs/move-bypasses-tail-verification.md).
+- After an undetected rollback of all other candidates, a disk that is put back may truncate without saving, if its broker restarts before it follows a leader.
+- A replaced `group.protocol=consumer` member whose heartbeat omits its instance id joins again, and fences its successor.
+- A stopped but registered broker with a small heap limits the metadata.
+
 ## Found by seeded runs of ed4417fe
 
 | Seed | Cause | Change |

@@ -84,4 +84,5 @@ These could be narrowed or removed. They are costs that were not paid.
 | An index page that fails with EIO fails every log whose search reads it, and a segment of level 4 or earlier lacks the marks that isolate a damaged entry | A second copy of each index, and a rewrite of all segments at the upgrade. |
 | A damaged sole replica keeps its tombstones, and does not compact the records before the damage | The keys of the unreadable records. |
 | `safe-to-stop` takes an unfenced witness as reachable from every controller | A report of each standby's connections. |
+| A failed LeaveGroup is repeated only by the same coordinator, when a new classic member joins | Storing it, which is what has failed. |
 | There are no transactions | The feature. |

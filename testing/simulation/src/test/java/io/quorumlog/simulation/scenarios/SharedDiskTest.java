@@ -1,16 +1,16 @@
 package io.quorumlog.simulation.scenarios;
 
-import java.util.function.IntConsumer;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.simulation.ClusterNode;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Another writer takes the free space of idle brokers. */
 class SharedDiskTest {
@@ -40,8 +40,7 @@ class SharedDiskTest {
     startDeletionWithBareMajority(brokerId -> scenario.getDisk(brokerId).setStalled(true));
     assertThat(isProbeTopicDeleted()).isFalse();
     assertThat(scenario.cluster.getImage().getTopic(scenario.partition.topic())).isNotNull();
-    IntStream.rangeClosed(1, 5)
-        .forEach(brokerId -> scenario.getDisk(brokerId).setStalled(false));
+    IntStream.rangeClosed(1, 5).forEach(brokerId -> scenario.getDisk(brokerId).setStalled(false));
     scenario.cluster.waitUntil("the deletion commits", this::isProbeTopicDeleted);
   }
 
