@@ -2,13 +2,17 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.controller.ControllerNode;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.check.Observation;
 import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.Outcome;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -93,6 +97,17 @@ class ControllerOutageTest {
   }
 
   @Test
+  void completesFencingWithinStallTimeout() {
+    assertSlowFencingCompletes(Duration.ofSeconds(2));
+  }
+
+  @Test
+  @ExpectedToFail("each controller resigns during the decision, and its successor starts again")
+  void completesFencingThatExceedsStallTimeout() {
+    assertSlowFencingCompletes(Duration.ofSeconds(4));
+  }
+
+  @Test
   void delaysChangesAndElectionsUntilMajorityReturns() {
     scenario.produceValues("before");
     scenario.runForMillis(100);
@@ -123,6 +138,36 @@ class ControllerOutageTest {
 
     scenario.startStoppedNodes();
     scenario.assertReplicasHold("before", "healthy", "waiting");
+  }
+
+  /**
+   * Crashes broker 1 and requires its fencing within 40 s. CPU time is not simulated, so the active
+   * controller of each epoch stalls once for {@code decisionDuration} before it appends the
+   * fencing.
+   */
+  private void assertSlowFencingCompletes(Duration decisionDuration) {
+    Set<Integer> stalledEpochs = new HashSet<>();
+    scenario.getMachine(1).crash();
+
+    boolean isFenced =
+        scenario.simulator.runUntil(
+            Duration.ofSeconds(40),
+            () -> {
+              for (ClusterNode node : scenario.cluster.getControllers()) {
+                OptionalInt epoch = ((ControllerNode) node.getNode()).getActiveEpoch();
+                if (epoch.isPresent() && stalledEpochs.add(epoch.getAsInt())) {
+                  node.getMachine().stallEventLoop("controller", decisionDuration);
+                }
+              }
+              return scenario.cluster.isFenced(1);
+            });
+
+    assertThat(isFenced)
+        .as(
+            "broker 1 is fenced after %d decisions and %d resignations",
+            scenario.getEventCount("controller.broker_fenced"),
+            scenario.getEventCount("controller.loop_stalled"))
+        .isTrue();
   }
 
   private Pending<Outcome<String>> startTopicCreation(String topicName) {
