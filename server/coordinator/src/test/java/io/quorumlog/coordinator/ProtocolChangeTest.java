@@ -182,6 +182,27 @@ class ProtocolChangeTest {
   }
 
   @Test
+  void keepsConsumerMemberThatContinuesAfterItsRemovalFailed() {
+    consumerMembers.add(new ConsumerClient(fixture, "consumer"));
+    convergeGroup();
+    GroupClient administrator = new ClassicConsumer(fixture, false).client;
+    administrator.memberId = "consumer";
+    failLeaveRequest(administrator);
+    fixture.partition.belowMinIsr = false;
+    runSteps(5);
+
+    ClassicConsumer newMember = new ClassicConsumer(fixture, false);
+    classicMembers.add(newMember);
+    for (int step = 0; step < 10; step++) {
+      newMember.takeStep();
+      fixture.runForMillis(200);
+    }
+
+    assertThat(streamOwnedIndexes()).doesNotHaveDuplicates();
+    convergeGroup();
+  }
+
+  @Test
   void rebalanceDoesNotWaitForStaticMemberThatHasReturnedWithTheOtherProtocol() {
     classicMembers.addAll(
         List.of(new ClassicConsumer(fixture, false), new ClassicConsumer(fixture, false)));

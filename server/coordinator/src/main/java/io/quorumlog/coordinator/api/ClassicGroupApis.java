@@ -49,7 +49,7 @@ public final class ClassicGroupApis {
   }
 
   public void joinGroup(JoinGroupRequestData request, RequestContext context) {
-    removePendingLeave(request.groupId(), request.memberId());
+    router.removePendingLeave(request.groupId(), request.memberId());
     router.runGroupChange(request.groupId(), () -> applyJoin(request, context));
   }
 
@@ -77,7 +77,7 @@ public final class ClassicGroupApis {
   }
 
   public void handleHeartbeat(HeartbeatRequestData request, RequestContext context) {
-    removePendingLeave(request.groupId(), request.memberId());
+    router.removePendingLeave(request.groupId(), request.memberId());
     if (request.groupId().isEmpty() || router.findShard(request.groupId()) != null) {
       router.runGroupChange(request.groupId(), () -> applyHeartbeat(request, context));
       return;
@@ -145,13 +145,6 @@ public final class ClassicGroupApis {
         identities,
         error == Errors.UNKNOWN_MEMBER_ID ? Errors.NONE : error,
         Collections.nCopies(identities.size(), error));
-  }
-
-  private void removePendingLeave(String groupId, String memberId) {
-    PendingLeaves pendingLeaves = router.findPendingLeaves(groupId);
-    if (pendingLeaves != null) {
-      pendingLeaves.removeMember(groupId, memberId);
-    }
   }
 
   /** A new member would otherwise wait for the session timeouts of members that have left. */

@@ -102,6 +102,14 @@ public final class GroupRouter {
     return partition == null ? null : partition.findPendingLeaves();
   }
 
+  /** A member that sends a further request has not left. */
+  public void removePendingLeave(String groupId, String memberId) {
+    PendingLeaves pendingLeaves = findPendingLeaves(groupId);
+    if (pendingLeaves != null) {
+      pendingLeaves.removeMember(groupId, memberId);
+    }
+  }
+
   private @Nullable OffsetsPartition findPartition(String groupId) {
     return offsetsTopic == null
         ? null
