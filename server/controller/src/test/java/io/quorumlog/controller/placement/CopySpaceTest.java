@@ -7,9 +7,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A plan copies no more to a broker than its available bytes. */
 class CopySpaceTest {
@@ -44,6 +46,26 @@ class CopySpaceTest {
       }
     }
     assertThat(totalCopiedBytes).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail("the replicas of a cordoned broker keep the others from being evened out")
+  void fillsEmptyBrokerWhileCordonedBrokerKeepsItsReplicas() {
+    int[][] replicas = new int[60][];
+    Arrays.setAll(replicas, index -> new int[] {index % 4, (index + 1) % 4, (index + 2) % 4});
+    List<BrokerLocation> brokers =
+        IntStream.range(0, 5)
+            .mapToObj(id -> new BrokerLocation(id, "", "host", 0, id != 0))
+            .toList();
+    var topic =
+        new TopicModel(
+            "orders", replicas, PartitionRates.createIdle(replicas.length), /* isPinned= */ false);
+    var planner =
+        new MovePlanner(new ClusterModel(PlacementConfig.DEFAULT, brokers, List.of(topic)));
+
+    planner.rebalanceBrokers(0.1);
+
+    assertThat(planner.describeImbalances(0.1)).isEmpty();
   }
 
   /** The first three brokers of each cell have all replicas. */
