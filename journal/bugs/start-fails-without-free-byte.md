@@ -10,4 +10,4 @@
 
 **Cost.** The command can succeed while that broker is fenced.
 
-**Test.** `OperationReportsTest.startsSecuredClusterWhoseBrokerCannotCreateUrlFile`. The launcher's rule needs a mounted file system, and has no test in the suite.
+**Test.** `OperationReportsTest.startsSecuredClusterWhoseBrokerCannotCreateUrlFile` and `DeploymentTest.startsClusterInWhichOneBrokerHasNoFreeDiskSpace`, which uses a full file system. That test also passes without the 1 MiB rule, so the rule has no test.

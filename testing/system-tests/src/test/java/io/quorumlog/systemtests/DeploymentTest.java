@@ -108,6 +108,45 @@ class DeploymentTest {
     }
   }
 
+  @Test
+  void startsClusterInWhichOneBrokerHasNoFreeDiskSpace() throws Exception {
+    assumeRoot();
+    assumeTrue(Commands.runProgram("", List.of("unshare", "--mount", "true")).exitStatus() == 0);
+    String script =
+        """
+        trap '"$0" cluster stop --dir "$1"' EXIT
+        cd "$1/node-3"
+        mv data original
+        mkdir data
+        mount -t tmpfs -o size=256m,mode=700 tmpfs data
+        cp -a --sparse=always original/. data
+        cat /dev/zero > data/filler || true
+        "$0" cluster start --dir "$1"
+        echo "available blocks: $(stat --file-system --format=%a data)."
+        """;
+    Map<String, String> settings =
+        Map.of(
+            "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+            "super.users", "User:ANONYMOUS");
+    try (TemporaryCluster cluster = TemporaryCluster.start(1, 3, settings)) {
+      writeAndRead(cluster, "none");
+      cluster.killNode(3);
+      try (var producer = Clients.createProducer(cluster, Map.of())) {
+        producer.send(new ProducerRecord<>("none", "x".repeat(500_000))).get();
+      }
+      cluster.getProcesses().stopCluster();
+
+      Commands.Result result =
+          Commands.runProgram(
+              "",
+              List.of("unshare", "--mount", "sh", "-ec", script),
+              System.getProperty("quorumlog.launcher"),
+              cluster.getDirectory().path());
+
+      assertThat(result.getSuccessfulOutput()).contains("available blocks: 0.");
+    }
+  }
+
   /** The JVM derives its limits from {@code MaxRAM} as it does from a container's memory limit. */
   @Test
   void staysWithinMemoryLimit() throws Exception {
