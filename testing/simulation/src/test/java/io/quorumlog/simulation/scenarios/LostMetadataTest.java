@@ -381,6 +381,18 @@ class LostMetadataTest {
   }
 
   @Test
+  @ExpectedToFail("restarted controllers cannot rule out that they have lost entries too")
+  void electsEligibleReplicaWithoutFormerMemberIfOneBrokerLosesMetadataInFullStop()
+      throws IOException {
+    losePowerAfterBroker3HasLeftIsr();
+    controllers.forEach(controller -> controller.getMachine().losePower());
+    deleteMetadata(scenario.cluster.getBroker(1));
+    controllers.forEach(scenario::startNode);
+
+    assertElectsLeaderWithoutBroker3();
+  }
+
+  @Test
   void electsIntactReplicaIfOneBrokerLosesMetadataAndAnotherRestartsOnANewDisk()
       throws IOException {
     startSixBrokersWithDefaultMinIsr();
