@@ -125,6 +125,10 @@ final class HeartbeatLink implements ConnectionHandler {
     return status != null && status.leaderId() == leaderId && status.leaderEpoch() == leaderEpoch;
   }
 
+  long getLastResponseNanos() {
+    return lastResponseNanos;
+  }
+
   /** The creation of this link counts as an answer. */
   boolean hasAnsweredSince(long sinceNanos) {
     return lastResponseNanos >= sinceNanos;

@@ -25,6 +25,9 @@ final class HeartbeatSender {
   /** A controller counts as responsive for this many heartbeat intervals after an answer. */
   private static final int RESPONSIVE_INTERVAL_COUNT = 5;
 
+  /** A controller answers every second heartbeat, so an answer is then overdue. */
+  private static final double OVERDUE_INTERVAL_COUNT = 2.5;
+
   /** A standby gets a heartbeat, or an attempt to connect, once in this many intervals. */
   private static final int STANDBY_INTERVAL_COUNT = 10;
 
@@ -126,7 +129,23 @@ final class HeartbeatSender {
     return route != null
         && route.leaderId() != link.getHop().controllerId()
         && isMajorityConnected()
-        && link.hasClosedSince(loop.getNanos() - STANDBY_INTERVAL_COUNT * intervalNanos);
+        && link.hasClosedSince(loop.getNanos() - STANDBY_INTERVAL_COUNT * intervalNanos)
+        && !hasLeaderBecomeOverdue(route.leaderId(), link);
+  }
+
+  /**
+   * Returns whether an answer of {@code leaderId} has become overdue after {@code closedLink}
+   * closed. That controller may miss the heartbeats, and reach only this standby.
+   */
+  private boolean hasLeaderBecomeOverdue(int leaderId, HeartbeatLink closedLink) {
+    for (HeartbeatLink link : links) {
+      if (link.getHop().controllerId() == leaderId) {
+        long overdueNanos =
+            link.getLastResponseNanos() + (long) (OVERDUE_INTERVAL_COUNT * intervalNanos);
+        return overdueNanos < loop.getNanos() && !closedLink.hasClosedSince(overdueNanos);
+      }
+    }
+    return false;
   }
 
   private boolean isMajorityConnected() {

@@ -13,7 +13,12 @@ public record Observation(Status status, long silenceNanos) {
     /** It is open, and a message is overdue. */
     SILENT,
     /** It is closed, or was never opened. */
-    DISCONNECTED
+    DISCONNECTED,
+    /**
+     * Replaces {@link #DISCONNECTED} in a standby's report, unless the connection has just closed.
+     * A live broker may not have tried to connect again yet.
+     */
+    UNCONNECTED
   }
 
   /** Returns this observation as it stands {@code ageNanos} later, if nothing has arrived. */

@@ -80,17 +80,12 @@ final class FencingRule {
     if (2 * broker.controllers().size() <= fleet.voterCount()) {
       return null;
     }
-    // A firewall that rejects connections looks like a crash to a controller, but not to a peer.
-    if (broker.refusesConnections()
-        && 2 * countStatus(broker.controllers(), Status.DISCONNECTED) > fleet.voterCount()
-        && (broker.hasAnnouncedExit()
-            || countStatus(broker.peers(), Status.DISCONNECTED) > 0
-            || (broker.peers().isEmpty() && fleet.reachesAnyBroker()))) {
-      return "its connections closed and its process no longer listens on its internal port";
-    }
     long silenceNanos = Long.MAX_VALUE;
     for (Observation controller : broker.controllers()) {
       silenceNanos = Math.min(silenceNanos, controller.silenceNanos());
+    }
+    if (hasCrashed(broker, fleet, silenceNanos)) {
+      return "its connections closed and its process no longer listens on its internal port";
     }
     if (silenceNanos < broker.sessionTimeoutNanos()) {
       return null;
@@ -115,6 +110,24 @@ final class FencingRule {
     return silenceNanos < fleet.maxSessionTimeoutNanos()
         ? null
         : describeSilence(silenceNanos, "although its peers reach it");
+  }
+
+  private static boolean hasCrashed(BrokerReports broker, Fleet fleet, long silenceNanos) {
+    int disconnectedCount = countStatus(broker.controllers(), Status.DISCONNECTED);
+    int unconnectedCount = countStatus(broker.controllers(), Status.UNCONNECTED);
+    if (!broker.refusesConnections()
+        || 2 * (disconnectedCount + unconnectedCount) <= fleet.voterCount()) {
+      return false;
+    }
+    // A firewall that rejects connections looks like a crash to a controller, but not to a peer.
+    if (broker.hasAnnouncedExit() || countStatus(broker.peers(), Status.DISCONNECTED) > 0) {
+      return true;
+    }
+    // A live broker that lacks most controllers connects to the others within its session timeout.
+    return broker.peers().isEmpty()
+        && fleet.reachesAnyBroker()
+        && (2 * disconnectedCount > fleet.voterCount()
+            || silenceNanos >= broker.sessionTimeoutNanos());
   }
 
   /**

@@ -198,7 +198,7 @@ final class HeartbeatServer {
       Map<UUID, Observation> observations = new LinkedHashMap<>();
       List<Heartbeat> heartbeats = new ArrayList<>();
       for (UUID incarnationId : query.incarnationIds()) {
-        Observation observation = table.observeProcess(incarnationId);
+        Observation observation = table.observeAsStandby(incarnationId);
         observations.put(incarnationId, observation);
         if (observation.status() == Observation.Status.ALIVE) {
           heartbeats.add(Objects.requireNonNull(table.getHeartbeat(incarnationId)));

@@ -130,6 +130,15 @@ final class HeartbeatTable {
         : observeEntry(entry);
   }
 
+  /** Returns the observation to report to the active controller. */
+  Observation observeAsStandby(UUID incarnationId) {
+    Observation observation = observeProcess(incarnationId);
+    return observation.status() == Status.DISCONNECTED
+            && !hasJustDisconnected(incarnationId, timeouts.getSuspicionNanos())
+        ? new Observation(Status.UNCONNECTED, observation.silenceNanos())
+        : observation;
+  }
+
   /**
    * Returns the latest heartbeat, or null if there has been none.
    *

@@ -19,6 +19,9 @@ class FencingRuleTest {
   @CsvSource({
     "crash,                            D1 D1 D1,         D1 A0,      true,  true,  true",
     "crash without peers,              D1 D1 D1,         '',         true,  true,  true",
+    "a standby has restarted,          D1 D1 U900,       '',         true,  true,  false",
+    "and a peer has lost its link,     D1 D1 U900,       D1,         true,  true,  true",
+    "and the session has expired,      D300 U300 U900,   '',         true,  true,  true",
     "every broker refuses,             D900 D900 D900,   '',         true,  false, false",
     "one controller is rejected,       D900 A0 A0,       D900,       true,  true,  false",
     "one standby contradicts,          D900 D900 D900 A0, D900,      true,  true,  false",
@@ -73,13 +76,14 @@ class FencingRuleTest {
   }
 
   private static List<Observation> parseObservations(String text) {
-    return Pattern.compile("([ASD])(\\d+)")
+    return Pattern.compile("([ASDU])(\\d+)")
         .matcher(text)
         .results()
         .map(
             match ->
                 new Observation(
-                    Status.values()["ASD".indexOf(match.group(1))], Long.parseLong(match.group(2))))
+                    Status.values()["ASDU".indexOf(match.group(1))],
+                    Long.parseLong(match.group(2))))
         .toList();
   }
 }

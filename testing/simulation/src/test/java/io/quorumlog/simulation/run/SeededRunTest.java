@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeededRunTest {
   static LongStream listSeeds() {
@@ -30,12 +29,6 @@ class SeededRunTest {
     new SeededRun(simulator, FaultProfile.RECOVERY, ClusterSize.SMALL).execute();
 
     assertThat(simulator.getEventCount("client.Produce.NONE")).isPositive();
-  }
-
-  @Test
-  @ExpectedToFail("a controller whose connections are rejected takes a live broker for crashed")
-  void fencesNoBrokerWhenActiveControllerIsRejectedJustAfterAStandbyHasRestarted() {
-    assertThat(runSeed(520_773).getEventCount("client.Produce.NONE")).isPositive();
   }
 
   @Test
