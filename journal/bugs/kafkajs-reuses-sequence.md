@@ -1,15 +1,34 @@
-# Partly open: a short pause lost a record of an idempotent KafkaJS producer
+# Partly open: an idempotent KafkaJS producer lost acknowledged records
 
-**Found by** a model-run test of clients.
+**Found by** a model-run test of clients. A model's review of the client found that awaited sends are affected too.
 
-**Symptom.** A follower that the min ISR needed paused for 2 s. All 400 concurrent sends succeeded, but one record was missing and another was stored twice. Kafka 4.4.0 lost nothing with that pause.
+**Symptom.** All sends succeeded, but one record was missing and another was stored twice. A pause of 2 s of a follower that the min ISR needed was enough.
 
-**Cause.** The stored batch got `NOT_ENOUGH_REPLICAS_AFTER_APPEND`. KafkaJS then rolls its sequence back, and a concurrent send takes that number, which the broker answers as a duplicate.
-[Waiting instead](librdkafka-renumbers-stored-batch.md) applied to librdkafka alone.
+**Cause.** After any error, KafkaJS rolls back the sequences of all partitions of the request, although their batches may be stored. A concurrent send, or the next one after
+a rejection, takes those numbers, and the broker acknowledged it as a duplicate.
 
-**Fix.** The stored batch of every idempotent producer but Java's waits for its commit. The loss remains possible after the request's timeout, a leader change or a lost connection:
-the protocol defines a batch with a known sequence as a retry. Comparing the contents would need a stored checksum of each recent batch before its conversion, and was not built.
+**Fix.** Below the min ISR, the stored batch of every idempotent producer but Java's [waits for its commit](librdkafka-renumbers-stored-batch.md).
+For other errors, `RetryComparisons` reads the stored batch and compares keys, values and headers. A batch that differs is stored with the same sequence numbers, which leaves
+client and broker at the same next sequence. No stored format changes. The comparison applies to Produce 7 without a software name, which is how KafkaJS 2 appears.
 
-**Cost.** Later responses on that connection wait as long, by default up to 30 s.
+KafkaJS 2.2.4 wrote to two partitions, in one run for each figure:
 
-**Test.** `ProducerRetryTest.storesKafkaJsBatchesIfOutageIsShorterThanRequestTimeout`. The test of a longer outage is expected to fail.
+| Sends | Fault | Lost before | Lost now | Stored twice, before and now |
+|---|---|---|---|---|
+| Concurrent | A follower pauses beyond the request's timeout | 2 | 0 | 2 |
+| Concurrent | The leader is killed | 2 | 0 | 2 |
+| Awaited, with one retry | A follower pauses until sends are rejected | 2 | 0 | 0 |
+
+Refusing the batch was rejected without being built. KafkaJS never raises its epoch, so it would repeat the number for ever once it has given up the stored batch.
+A refusal also rolls back the request's other partitions, so two sends could block each other. Nor can the batch wait for the retry, because the client holds a lock per broker.
+
+**Still open.**
+
+- The client retries the displaced batch with a new number, so it is stored twice. It cannot be told from a new batch with equal records.
+- Deleted and compacted records count as equal, because a true retry must not be stored again. A batch that differs only in those is still lost. That needs a stored digest of each recent batch.
+- A batch with another record count, or with the numbers of a batch before the last, gets a sequence error. Storing it would move the next sequence, although the batch may come from an abandoned connection.
+
+**Cost.** Such a client's retry of a stored batch needs a read and a worker's task, one at a time per broker. It gets a retriable error while that batch is unreadable.
+If such a client changes a record between attempts, as with a new tracing header, both versions are stored. Below the min ISR, later responses on the connection wait, by default up to 30 s.
+
+**Test.** `SequenceReuseTest`, in which the first two open cases are expected to fail, and `ProducerRetryTest.storesKafkaJsBatchesIfOutageIsLongerThanRequestTimeout`.

@@ -3,6 +3,7 @@ package io.quorumlog.replication;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.storage.ReadableLog;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -93,7 +94,7 @@ public interface Replica {
 
     /**
      * Returns the error that the batch gets unless it is a duplicate, or {@link Errors#NONE} if it
-     * may be stored. With an error, only the batch's header is read.
+     * may be stored. With an error, the leader reads only the batch's header.
      */
     default Errors getNewBatchError() {
       return Errors.NONE;
@@ -113,6 +114,22 @@ public interface Replica {
      */
     default boolean waitsBelowMinIsr() {
       return false;
+    }
+
+    /**
+     * Called for a batch that has the sequence numbers of the stored one at {@code storedOffset}.
+     * Returns false if it is that batch's duplicate. With true, this append ends without a result:
+     * the caller compares the records, and may then append the batch again.
+     *
+     * @param batch valid only during the call
+     */
+    default boolean startComparison(ByteBuf batch, long storedOffset) {
+      return false;
+    }
+
+    /** Returns the base offsets of the stored batches in which a comparison found other records. */
+    default Set<Long> getDifferentBatchOffsets() {
+      return Set.of();
     }
   }
 

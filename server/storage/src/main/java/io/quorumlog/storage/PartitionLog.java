@@ -1,6 +1,7 @@
 package io.quorumlog.storage;
 
 import io.netty.buffer.ByteBuf;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -158,9 +159,22 @@ public interface PartitionLog extends ReadableLog {
   /**
    * Checks the header of a batch from an idempotent producer against that producer's last five
    * batches.
+   *
+   * @param differentBatchOffsets the base offsets of stored batches that have the same sequence
+   *     numbers and other records. The batch is no duplicate of those. It is accepted after them if
+   *     that leaves the producer's next sequence unchanged.
    */
   SequenceCheck checkSequence(
-      long producerId, short producerEpoch, int baseSequence, int lastSequence);
+      long producerId,
+      short producerEpoch,
+      int baseSequence,
+      int lastSequence,
+      Set<Long> differentBatchOffsets);
+
+  default SequenceCheck checkSequence(
+      long producerId, short producerEpoch, int baseSequence, int lastSequence) {
+    return checkSequence(producerId, producerEpoch, baseSequence, lastSequence, Set.of());
+  }
 
   /**
    * Repeats a check that returned {@link SequenceCheck.NotInMemory}, with the state on disk as
@@ -172,7 +186,17 @@ public interface PartitionLog extends ReadableLog {
       short producerEpoch,
       int baseSequence,
       int lastSequence,
+      Set<Long> differentBatchOffsets,
       Consumer<SequenceCheck> callback);
+
+  default void checkSequenceOnDisk(
+      long producerId,
+      short producerEpoch,
+      int baseSequence,
+      int lastSequence,
+      Consumer<SequenceCheck> callback) {
+    checkSequenceOnDisk(producerId, producerEpoch, baseSequence, lastSequence, Set.of(), callback);
+  }
 
   /** The result of {@link #getDamage}. */
   enum Damage {

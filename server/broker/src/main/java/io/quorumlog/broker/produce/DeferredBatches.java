@@ -89,7 +89,8 @@ final class DeferredBatches {
   private boolean isDraining;
   private boolean isDrainRequested;
 
-  DeferredBatches(BrokerServices services, LeaderLookup leaders, Sink sink) {
+  DeferredBatches(
+      BrokerServices services, LeaderLookup leaders, ValidatorPool validators, Sink sink) {
     runtime = services.runtime();
     this.leaders = leaders;
     store = services.store();
@@ -102,7 +103,7 @@ final class DeferredBatches {
             .limitBytes(
                 MemoryBudget.Pool.DEFERRED_BATCHES,
                 services.settings().get(RequestSettings.MAX_DEFERRED_BYTES));
-    validators = new ValidatorPool(services);
+    this.validators = validators;
     services.metadata().addListener(ListenerStage.DEFERRED_BATCHES, this::handleDelta);
     store.addSyncListener(this::drainQueuesInSlices);
   }

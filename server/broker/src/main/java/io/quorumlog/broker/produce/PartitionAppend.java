@@ -1,5 +1,6 @@
 package io.quorumlog.broker.produce;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.broker.request.LeaderHint;
 import io.quorumlog.common.InvariantViolationException;
@@ -7,6 +8,7 @@ import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,9 @@ final class PartitionAppend implements Replica.AppendCallback {
   boolean hasResult;
   boolean awaitsRetry;
 
+  /** Set if the producer may have given the batch's sequence numbers to another batch before. */
+  RetryComparisons.@Nullable Comparison comparison;
+
   private boolean usesLogAppendTime;
 
   /** The result unless the leader finds that the batch is a duplicate. */
@@ -70,6 +75,11 @@ final class PartitionAppend implements Replica.AppendCallback {
   /** Passes {@code batch} to {@code leader}. It is fully validated, or has a pending refusal. */
   void appendTo(Replica leader, ByteBuffer batch, boolean usesLogAppendTime) {
     this.usesLogAppendTime = usesLogAppendTime;
+    submitToLeader(leader, batch);
+  }
+
+  /** Continues {@link #appendTo}, or repeats it after a comparison. */
+  void submitToLeader(Replica leader, ByteBuffer batch) {
     leaderEpoch = leader.getLeaderEpoch();
     topicId = leader.getPartitionId().topicId();
     logStartOffset = leader.getLog().getStartOffset();
@@ -89,12 +99,12 @@ final class PartitionAppend implements Replica.AppendCallback {
   }
 
   /**
-   * Refuses the batch with the valid {@code header}, unless an earlier attempt has stored it. The
+   * Refuses {@code batch}, whose header is valid, unless an earlier attempt has stored it. The
    * clock, the topic's configuration and the broker's limits may all have changed since then.
    */
   void refuseUnlessDuplicate(
       Replica leader,
-      ByteBuffer header,
+      ByteBuffer batch,
       boolean usesLogAppendTime,
       Validation.Invalid cause,
       List<RecordRules.RecordError> recordErrors) {
@@ -102,7 +112,7 @@ final class PartitionAppend implements Replica.AppendCallback {
     if (producerId < 0) {
       completeAppend(cause.error(), -1, -1);
     } else if (leader.isLeader()) {
-      appendTo(leader, header, usesLogAppendTime);
+      appendTo(leader, batch, usesLogAppendTime);
     } else {
       refuseBatch(Errors.NOT_LEADER_OR_FOLLOWER, null);
     }
@@ -120,13 +130,23 @@ final class PartitionAppend implements Replica.AppendCallback {
 
   /**
    * After a final error in any partition, librdkafka waits for its requests in flight, raises its
-   * epoch, and renumbers the batches that await a retry. A stored one would be stored again.
-   * KafkaJS gives the sequence of a failed batch to another one, which would be acknowledged as its
-   * duplicate. Only the Java producer is known to repeat the batch unchanged.
+   * epoch, and renumbers the batches that await a retry. A stored one would be stored again. So
+   * would that of KafkaJS, which gives a failed batch's sequence to a concurrent one. Only the Java
+   * producer is known to repeat the batch unchanged.
    */
   @Override
   public boolean waitsBelowMinIsr() {
     return producerId >= 0 && !request.context.getProducerProfile().isJavaClient();
+  }
+
+  @Override
+  public boolean startComparison(ByteBuf batch, long storedOffset) {
+    return comparison != null && comparison.startComparison(batch, storedOffset);
+  }
+
+  @Override
+  public Set<Long> getDifferentBatchOffsets() {
+    return comparison == null ? Set.of() : comparison.differentBatchOffsets;
   }
 
   @Override
@@ -139,6 +159,8 @@ final class PartitionAppend implements Replica.AppendCallback {
     if (error == Errors.NONE) {
       this.baseOffset = baseOffset;
       logAppendTimeMillis = usesLogAppendTime ? maxTimestampMillis : -1;
+    } else {
+      request.lastError = this.error;
     }
     request.finalRefusals.reportResult(this);
   }

@@ -34,6 +34,9 @@ final class PendingProduce extends Deadlines.Entry {
   /** How many batches arrived for partitions that this broker did not lead. */
   int parkedCount;
 
+  /** The error of the batch that failed last. */
+  Errors lastError = Errors.NONE;
+
   private final LeaderLookup leaders;
   private final RefusalLog refusalLog;
   private final SliceScheduler slices;

@@ -74,6 +74,7 @@ public final class ProduceHandler {
   private final TopicRules topicRules;
   private final ProducerIdLimit producerIdLimit;
   private final DeferredBatches deferredBatches;
+  private final RetryComparisons retryComparisons;
   private final BatchValidator validator = new BatchValidator();
   private final int brokerId;
   private final int inlineDecompressionBytes;
@@ -104,7 +105,9 @@ public final class ProduceHandler {
         Math.min(
             services.settings().get(RequestSettings.INLINE_DECOMPRESSION_BYTES),
             services.settings().get(RequestSettings.MAX_DECOMPRESSED_BYTES));
-    deferredBatches = new DeferredBatches(services, leaders, this::finishDeferredBatch);
+    var validators = new ValidatorPool(services);
+    retryComparisons = new RetryComparisons(services, leaders, validators);
+    deferredBatches = new DeferredBatches(services, leaders, validators, this::finishDeferredBatch);
   }
 
   public ApiBinding<ProduceRequestData> getApiBinding() {
@@ -228,6 +231,7 @@ public final class ProduceHandler {
       PartitionAppend append, @Nullable TopicImage topic, ByteBuffer batch, short version) {
     append.readProducerFields(batch);
     finalRefusals.addBatch(append);
+    append.comparison = retryComparisons.createComparison(append);
     Validation validation = topic == null ? null : TopicRules.checkSize(topic, batch);
     boolean mayBeDuplicate = append.producerId >= 0;
     if (validation == null || mayBeDuplicate) {
@@ -246,8 +250,8 @@ public final class ProduceHandler {
         append.refuseBatch(error, message);
         return;
       }
-      // Only the leader can detect a duplicate, for which it needs no records.
-      batch = batch.slice(0, BatchHeader.SIZE_BYTES);
+      // Only the leader can detect a duplicate.
+      batch = batch.slice(0, getIdentifyingBytes(append, batch));
     }
     Replica leader = leaders.findLeader(topic, append.partitionIndex, LeaderLookup.NO_EPOCH);
     if (topic != null
@@ -320,22 +324,21 @@ public final class ProduceHandler {
             ? topicRules.checkRecords(topic, records)
             : (Invalid) validation;
     if (refusal != null && validation instanceof Valid) {
-      ByteBuffer header = copyHeader(batch);
+      int sizeBytes = getIdentifyingBytes(append, batch);
+      ByteBuffer copy = ByteBuffer.allocate(sizeBytes).put(0, batch, 0, sizeBytes);
       deferredBatches.listRecordErrors(
           batch,
           topicRules.createRecordRules(config),
-          errors ->
-              append.refuseUnlessDuplicate(leader, header, usesLogAppendTime, refusal, errors));
+          errors -> append.refuseUnlessDuplicate(leader, copy, usesLogAppendTime, refusal, errors));
     } else if (refusal != null) {
-      append.refuseUnlessDuplicate(
-          leader, copyHeader(batch), usesLogAppendTime, refusal, List.of());
+      append.refuseUnlessDuplicate(leader, batch, usesLogAppendTime, refusal, List.of());
     } else if (store.isDiskNearlyFull()) {
       append.refuseBatch(
           Errors.KAFKA_STORAGE_ERROR,
           "the free disk space of broker %d is below log.disk.min.free.bytes".formatted(brokerId));
     } else if (!producerIdLimit.admitBatch(append)) {
       append.refuseUnlessDuplicate(
-          leader, copyHeader(batch), usesLogAppendTime, PRODUCER_ID_LIMIT_REFUSAL, List.of());
+          leader, batch, usesLogAppendTime, PRODUCER_ID_LIMIT_REFUSAL, List.of());
     } else {
       if (usesLogAppendTime) {
         validator.setLogAppendTime(batch, topicRules.getAppendTimeMillis());
@@ -349,7 +352,8 @@ public final class ProduceHandler {
     }
   }
 
-  private static ByteBuffer copyHeader(ByteBuffer batch) {
-    return ByteBuffer.allocate(BatchHeader.SIZE_BYTES).put(0, batch, 0, BatchHeader.SIZE_BYTES);
+  /** Returns how much of {@code batch} is needed to recognize a duplicate. */
+  private static int getIdentifyingBytes(PartitionAppend append, ByteBuffer batch) {
+    return append.comparison == null ? BatchHeader.SIZE_BYTES : batch.limit();
   }
 }

@@ -1,5 +1,7 @@
 package io.quorumlog.broker.produce;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.quorumlog.broker.produce.Validation.Invalid;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.RequestSettings;
@@ -82,6 +84,30 @@ final class ValidatorPool {
             return List.of();
           }
         },
+        callback);
+  }
+
+  /**
+   * Compares {@code batch}, which has a valid header, with {@code stored}.
+   *
+   * @param isValidated whether the records of {@code batch} are known to be valid
+   */
+  void compareRecords(
+      ByteBuffer batch, boolean isValidated, ByteBuf stored, Consumer<RecordComparison> callback) {
+    CodecMemory memory = CodecMemory.fromBudget(services.runtime().getMemoryBudget());
+    submitTask(
+        batch,
+        member ->
+            RecordComparison.compareBatches(
+                Unpooled.wrappedBuffer(batch),
+                stored,
+                () ->
+                    isValidated
+                        || checkRecords(
+                                member.validator,
+                                batch,
+                                memory.computeMaxDecompressedBytes(batch, false))
+                            instanceof Validation.Valid),
         callback);
   }
 

@@ -5,6 +5,7 @@ import io.quorumlog.replication.link.AppendEntry;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The checks that a batch passes before it enters a log. */
@@ -16,7 +17,8 @@ final class Batches {
   private Batches() {}
 
   /** Checks a client's batch against its producer's state, if the producer is idempotent. */
-  static PartitionLog.SequenceCheck checkSequence(PartitionLog log, ByteBuf batch) {
+  static PartitionLog.SequenceCheck checkSequence(
+      PartitionLog log, ByteBuf batch, Set<Long> differentBatchOffsets) {
     int batchIndex = batch.readerIndex();
     long producerId = batch.getLong(batchIndex + BatchHeader.PRODUCER_ID);
     if (producerId < 0) {
@@ -26,7 +28,8 @@ final class Batches {
         producerId,
         batch.getShort(batchIndex + BatchHeader.PRODUCER_EPOCH),
         batch.getInt(batchIndex + BatchHeader.BASE_SEQUENCE),
-        BatchHeader.getLastSequence(batch, batchIndex));
+        BatchHeader.getLastSequence(batch, batchIndex),
+        differentBatchOffsets);
   }
 
   /**

@@ -37,6 +37,7 @@ public final class DiskSequenceChecks {
             copy.getShort(BatchHeader.PRODUCER_EPOCH),
             copy.getInt(BatchHeader.BASE_SEQUENCE),
             BatchHeader.getLastSequence(copy, 0),
+            callback.getDifferentBatchOffsets(),
             check -> {
               heldBytes -= chargedBytes;
               leader.resumeAppend(check, copy, callback);

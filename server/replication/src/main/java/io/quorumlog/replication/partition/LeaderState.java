@@ -278,7 +278,8 @@ public final class LeaderState implements PartitionLeader {
       WaitingRequests.failAppend(callback, admissionError);
       return;
     }
-    applySequenceCheck(Batches.checkSequence(log, batch), batch, callback);
+    applySequenceCheck(
+        Batches.checkSequence(log, batch, callback.getDifferentBatchOffsets()), batch, callback);
   }
 
   /** Continues an append whose producer was not in memory. It has been admitted before. */
@@ -304,6 +305,9 @@ public final class LeaderState implements PartitionLeader {
           services.diskSequenceChecks().checkBatch(this, batch, callback);
       case PartitionLog.SequenceCheck.Accepted _ -> appendNewBatch(batch, callback);
       case PartitionLog.SequenceCheck.Duplicate original -> {
+        if (callback.startComparison(batch, original.baseOffset())) {
+          return;
+        }
         environment.runtime().countEvent("replication.duplicate_batch");
         waiting.addAppend(
             original.baseOffset(), original.endOffset(), original.maxTimestampMillis(), callback);

@@ -8,6 +8,7 @@ import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.StoredProducer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.io.IOException;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Tells one compaction which batches their producers may still retry. */
@@ -35,7 +36,8 @@ final class RecentBatches {
                 findProducer(producerId),
                 batch.getShort(BatchHeader.PRODUCER_EPOCH),
                 batch.getInt(BatchHeader.BASE_SEQUENCE),
-                BatchHeader.getLastSequence(batch, 0))
+                BatchHeader.getLastSequence(batch, 0),
+                Set.of())
             instanceof SequenceCheck.Duplicate;
   }
 

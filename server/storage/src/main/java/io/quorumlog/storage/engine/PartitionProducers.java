@@ -8,6 +8,7 @@ import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.SpillState;
 import io.quorumlog.storage.state.StoredProducer;
 import java.io.IOException;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,10 +54,16 @@ final class PartitionProducers {
   }
 
   SequenceCheck checkSequence(
-      long producerId, short producerEpoch, int baseSequence, int lastSequence) {
+      long producerId,
+      short producerEpoch,
+      int baseSequence,
+      int lastSequence,
+      Set<Long> differentBatchOffsets) {
     SequenceCheck result =
-        state.producers.checkHistory(producerId, producerEpoch, baseSequence, lastSequence);
-    if (result instanceof SequenceCheck.Accepted
+        state.producers.checkHistory(
+            producerId, producerEpoch, baseSequence, lastSequence, differentBatchOffsets);
+    // An earlier batch with reused sequence numbers may be on disk only.
+    if ((result instanceof SequenceCheck.Accepted && differentBatchOffsets.isEmpty())
         || result instanceof SequenceCheck.Duplicate
         || result instanceof SequenceCheck.StaleEpoch) {
       return result;
@@ -71,7 +78,8 @@ final class PartitionProducers {
     return result != null
         ? reclassifyGap(
             result, state.producers.copyProducer(producerId), producerEpoch, baseSequence)
-        : StoredProducer.checkSequence(null, producerEpoch, baseSequence, lastSequence);
+        : StoredProducer.checkSequence(
+            null, producerEpoch, baseSequence, lastSequence, differentBatchOffsets);
   }
 
   void checkSequenceOnDisk(
@@ -79,6 +87,7 @@ final class PartitionProducers {
       short producerEpoch,
       int baseSequence,
       int lastSequence,
+      Set<Long> differentBatchOffsets,
       Consumer<SequenceCheck> callback) {
     int plannedRemovalCount = removalCount;
     lookup.findProducer(
@@ -88,7 +97,13 @@ final class PartitionProducers {
         createLossHandler(),
         spilled -> {
           if (removalCount != plannedRemovalCount) {
-            checkSequenceOnDisk(producerId, producerEpoch, baseSequence, lastSequence, callback);
+            checkSequenceOnDisk(
+                producerId,
+                producerEpoch,
+                baseSequence,
+                lastSequence,
+                differentBatchOffsets,
+                callback);
             return;
           }
           StoredProducer producer =
@@ -96,7 +111,8 @@ final class PartitionProducers {
                   spilled.orElse(null), state.producers.copyProducer(producerId));
           SequenceCheck result =
               reclassifyGap(
-                  StoredProducer.checkSequence(producer, producerEpoch, baseSequence, lastSequence),
+                  StoredProducer.checkSequence(
+                      producer, producerEpoch, baseSequence, lastSequence, differentBatchOffsets),
                   producer,
                   producerEpoch,
                   baseSequence);

@@ -18,6 +18,7 @@ import io.quorumlog.storage.state.TimestampScan;
 import io.quorumlog.storage.state.WalEntry;
 import io.quorumlog.storage.wal.WriteAheadLog;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -152,8 +153,13 @@ final class WalPartitionLog implements PartitionLog {
 
   @Override
   public SequenceCheck checkSequence(
-      long producerId, short producerEpoch, int baseSequence, int lastSequence) {
-    return producers.checkSequence(producerId, producerEpoch, baseSequence, lastSequence);
+      long producerId,
+      short producerEpoch,
+      int baseSequence,
+      int lastSequence,
+      Set<Long> differentBatchOffsets) {
+    return producers.checkSequence(
+        producerId, producerEpoch, baseSequence, lastSequence, differentBatchOffsets);
   }
 
   @Override
@@ -162,8 +168,10 @@ final class WalPartitionLog implements PartitionLog {
       short producerEpoch,
       int baseSequence,
       int lastSequence,
+      Set<Long> differentBatchOffsets,
       Consumer<SequenceCheck> callback) {
-    producers.checkSequenceOnDisk(producerId, producerEpoch, baseSequence, lastSequence, callback);
+    producers.checkSequenceOnDisk(
+        producerId, producerEpoch, baseSequence, lastSequence, differentBatchOffsets, callback);
   }
 
   @Override

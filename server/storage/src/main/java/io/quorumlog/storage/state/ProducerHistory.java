@@ -6,6 +6,7 @@ import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * The recent batches of one idempotent producer in one partition: all uncommitted ones and the five
@@ -353,7 +354,8 @@ public final class ProducerHistory {
     }
   }
 
-  SequenceCheck checkSequence(short producerEpoch, int baseSequence, int lastSequence) {
+  SequenceCheck checkSequence(
+      short producerEpoch, int baseSequence, int lastSequence, Set<Long> differentBatchOffsets) {
     int newest = getBatchCount() - 1;
     if (producerEpoch < getProducerEpoch(newest)) {
       return new SequenceCheck.StaleEpoch();
@@ -365,13 +367,20 @@ public final class ProducerHistory {
     if (baseSequence == getNextSequence()) {
       return ACCEPTED;
     }
+    boolean reusesSequence = false;
     for (int index = newest; index >= 0; index--) {
       if (getProducerEpoch(index) == producerEpoch
           && getBaseSequence(index) == baseSequence
           && getLastSequence(index) == lastSequence) {
-        return new SequenceCheck.Duplicate(
-            getField(index, BASE_OFFSET), getEndOffset(index), getField(index, MAX_TIMESTAMP));
+        if (!differentBatchOffsets.contains(getField(index, BASE_OFFSET))) {
+          return new SequenceCheck.Duplicate(
+              getField(index, BASE_OFFSET), getEndOffset(index), getField(index, MAX_TIMESTAMP));
+        }
+        reusesSequence = true;
       }
+    }
+    if (reusesSequence) {
+      return lastSequence == getLastSequence(newest) ? ACCEPTED : new SequenceCheck.OutOfOrder();
     }
     return containsSequence(baseSequence) && precedesRecentBatches(producerEpoch, lastSequence)
         ? new SequenceCheck.OldDuplicate()

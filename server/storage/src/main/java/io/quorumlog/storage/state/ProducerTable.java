@@ -8,6 +8,7 @@ import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The idempotent producers of one partition, as far as they are in memory. */
@@ -136,11 +137,15 @@ public final class ProducerTable {
 
   /** Classifies a batch by its producer's history in memory, or returns null if there is none. */
   public @Nullable SequenceCheck checkHistory(
-      long producerId, short producerEpoch, int baseSequence, int lastSequence) {
+      long producerId,
+      short producerEpoch,
+      int baseSequence,
+      int lastSequence,
+      Set<Long> differentBatchOffsets) {
     ProducerHistory history = producers.findHistory(producerId);
     return history == null
         ? null
-        : history.checkSequence(producerEpoch, baseSequence, lastSequence);
+        : history.checkSequence(producerEpoch, baseSequence, lastSequence, differentBatchOffsets);
   }
 
   public int getProducerCount() {

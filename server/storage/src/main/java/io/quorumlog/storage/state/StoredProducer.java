@@ -2,6 +2,7 @@ package io.quorumlog.storage.state;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.storage.PartitionLog.SequenceCheck;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,12 +33,16 @@ public record StoredProducer(
 
   /** Classifies a batch by the whole history of its producer, which is null if there is none. */
   public static SequenceCheck checkSequence(
-      @Nullable StoredProducer producer, short producerEpoch, int baseSequence, int lastSequence) {
+      @Nullable StoredProducer producer,
+      short producerEpoch,
+      int baseSequence,
+      int lastSequence,
+      Set<Long> differentBatchOffsets) {
     if (producer == null) {
       return baseSequence == 0 ? ProducerHistory.ACCEPTED : new SequenceCheck.UnknownProducer();
     }
     return ProducerHistory.fromStored(producer)
-        .checkSequence(producerEpoch, baseSequence, lastSequence);
+        .checkSequence(producerEpoch, baseSequence, lastSequence, differentBatchOffsets);
   }
 
   /**

@@ -6,6 +6,7 @@ import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import io.quorumlog.storage.TestBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +31,7 @@ class ProducerArenaTest {
       assertHolds(new ProducerTable(copy), copiedBatches);
       for (int producerId = 0; producerId < PRODUCER_COUNT; producerId++) {
         int sequence = nextSequences[producerId];
-        assertThat(table.checkHistory(producerId, (short) 0, sequence, sequence))
+        assertThat(table.checkHistory(producerId, (short) 0, sequence, sequence, Set.of()))
             .isEqualTo(sequence == 0 ? null : ProducerHistory.ACCEPTED);
       }
     }
@@ -63,7 +64,11 @@ class ProducerArenaTest {
     for (TestBatch batch : expected) {
       assertThat(
               table.checkHistory(
-                  batch.producerId(), (short) 0, batch.baseSequence(), batch.baseSequence()))
+                  batch.producerId(),
+                  (short) 0,
+                  batch.baseSequence(),
+                  batch.baseSequence(),
+                  Set.of()))
           .isEqualTo(new SequenceCheck.Duplicate(batch.baseOffset(), batch.getEndOffset(), 7));
     }
   }

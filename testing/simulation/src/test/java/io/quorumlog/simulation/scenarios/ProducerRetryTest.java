@@ -29,6 +29,7 @@ class ProducerRetryTest {
   private final Scenario scenario = new Scenario(Scenario.createBuilder().voterCount(3));
   private final SimulatedClient client =
       scenario.cluster.createUncheckedClient(Duration.ofMillis(2 * REQUEST_TIMEOUT_MILLIS));
+  private int produceVersion = 11;
 
   @BeforeEach
   void stopCheckingHistory() {
@@ -88,7 +89,6 @@ class ProducerRetryTest {
   }
 
   @Test
-  @ExpectedToFail("KafkaJS gives the sequence of a timed-out batch to another batch")
   void storesKafkaJsBatchesIfOutageIsLongerThanRequestTimeout() {
     assertSequenceReuseLosesNoBatch(REQUEST_TIMEOUT_MILLIS + 5000);
   }
@@ -217,6 +217,7 @@ class ProducerRetryTest {
 
   /** After any error, KafkaJS gives the failed batch's sequence to the next batch that it sends. */
   private void assertSequenceReuseLosesNoBatch(int outageMillis) {
+    produceVersion = SequenceReuseTest.KAFKAJS_PRODUCE_VERSION;
     scenario.crashAndFence(3);
     scenario.getMachine(2).pause();
     var firstResponse = startProduce(0, 0);
@@ -252,7 +253,8 @@ class ProducerRetryTest {
                 .setPartitionData(
                     List.of(new ProduceRequestData.PartitionProduceData().setRecords(records))));
     return scenario.startOperation(
-        callback -> client.sendRequest(1, request, 11, ProduceResponseData.class, callback));
+        callback ->
+            client.sendRequest(1, request, produceVersion, ProduceResponseData.class, callback));
   }
 
   private static Errors waitForError(Pending<Outcome<ProduceResponseData>> response) {

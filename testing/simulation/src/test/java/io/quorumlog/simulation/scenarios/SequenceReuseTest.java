@@ -1,0 +1,293 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.simulation.client.Outcome;
+import io.quorumlog.simulation.client.SimulatedClient;
+import io.quorumlog.storage.PartitionLog;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** KafkaJS gives the sequence numbers of a failed request to the next batches that it sends. */
+class SequenceReuseTest {
+  static final int KAFKAJS_PRODUCE_VERSION = 7;
+
+  private final Scenario scenario =
+      new Scenario(
+          Scenario.createBuilder()
+              .voterCount(3)
+              .setting("log.retention.check.interval.ms", 500)
+              .setting("log.checkpoint.interval.ms", 500));
+  private final SimulatedClient client =
+      scenario.cluster.createUncheckedClient(Duration.ofSeconds(10));
+  private Compression compression = Compression.NONE;
+  private long producerId = 7;
+  private long timestampMillis = 1;
+
+  @BeforeEach
+  void prepareTopic() {
+    scenario.cluster.stopCheckingHistory();
+    alterTopic(Map.of("retention.ms", "-1"));
+  }
+
+  @Test
+  void storesOtherRecordsOnceAndContinuesTheSequenceAtTheNextLeader() {
+    assertThat(produceBatch(0, "a=1", "b=1")).isZero();
+    assertThat(produceBatch(0, "a=1", "b=2")).isEqualTo(2);
+    scenario.runForMillis(3000);
+    scenario.crashAndFence(1);
+    int leaderId = scenario.waitForLeaderOtherThan(1);
+    scenario.runForMillis(1000);
+
+    assertThat(produceBatch(0, "a=1", "b=1")).isZero();
+    assertThat(produceBatch(0, "a=1", "b=2")).isEqualTo(2);
+    assertThat(produceBatch(0, "a=1", "c=2")).isEqualTo(4);
+    assertThat(produceBatch(2, "d=1")).isEqualTo(6);
+    assertThat(scenario.readLog(leaderId)).containsExactly("a", "b", "a", "b", "a", "c", "d");
+  }
+
+  @Test
+  void comparesBatchesOnDiskAfterRestart() {
+    assertThat(produceBatch(0, "a=1")).isZero();
+    assertThat(produceBatch(0, "b=1")).isEqualTo(1);
+    scenario.runForMillis(3000);
+    List.of(1, 2, 3).forEach(scenario::crashAndFence);
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+
+    assertThat(produceBatch(0, "c=1")).isEqualTo(2);
+    assertThat(produceBatch(0, "a=1")).isZero();
+    assertThat(produceBatch(0, "b=1")).isEqualTo(1);
+    assertThat(produceBatch(1, "d=1")).isEqualTo(3);
+  }
+
+  @Test
+  void storesRecordThatDiffersOnlyInAHeader() {
+    for (byte index = 0; index < 2; index++) {
+      Header[] headers = {new RecordHeader("id", new byte[] {index})};
+      var record = new SimpleRecord(1, new byte[1], new byte[10_000], headers);
+      var batch =
+          MemoryRecords.withIdempotentRecords(compression, producerId, (short) 0, 0, record);
+      assertThat(waitForOffset(startProduce(batch))).isEqualTo(index);
+    }
+  }
+
+  @Test
+  void storesConcurrentCopiesOfReusingBatchOnce() {
+    assertThat(produceBatch(0, "a=1")).isZero();
+    var responses =
+        List.of(startProduce(createBatch(0, "b=1")), startProduce(createBatch(0, "b=1")));
+
+    assertThat(responses).map(SequenceReuseTest::waitForOffset).containsExactly(1L, 1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"producer", "uncompressed", "snappy", "lz4", "zstd"})
+  void recognizesRetryWithOtherTimestampsAndCodec(String codecName) {
+    alterTopic(Map.of("compression.type", codecName, "message.timestamp.type", "LogAppendTime"));
+    assertThat(produceBatch(0, "a=1", "b=1")).isZero();
+    alterTopic(Map.of("compression.type", "producer"));
+    compression = Compression.gzip().build();
+
+    assertThat(produceBatch(0, "a=1", "b=1")).isZero();
+    assertThat(produceBatch(0, "a=1", "b=2")).isEqualTo(2);
+  }
+
+  @Test
+  void acknowledgesOversizedBatchOnlyIfItWasStored() {
+    String value = "x".repeat(2000);
+    assertThat(produceBatch(0, "a=1", "b=" + value)).isZero();
+    alterTopic(Map.of("max.message.bytes", "1000"));
+
+    assertThat(produceBatch(0, "a=1", "b=" + value)).isZero();
+    assertThat(waitForError(startProduce(createBatch(0, "a=1", "c=" + value))))
+        .isEqualTo(Errors.MESSAGE_TOO_LARGE);
+  }
+
+  /** Such a batch may come from an abandoned connection. */
+  @Test
+  void refusesOtherRecordsThatWouldRewindTheSequence() {
+    assertThat(produceBatch(0, "a=1")).isZero();
+    assertThat(produceBatch(1, "b=1")).isEqualTo(1);
+
+    assertThat(waitForError(startProduce(createBatch(0, "c=1"))))
+        .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(produceBatch(2, "c=1")).isEqualTo(2);
+  }
+
+  @Test
+  void storesNoReusingBatchOfRequestThatFailsInAnotherPartition() {
+    assertThat(produceBatch(0, "a=1")).isZero();
+
+    assertThat(waitForError(startProduce(createBatch(0, "b=1"), MemoryRecords.EMPTY)))
+        .isEqualTo(Errors.INVALID_RECORD);
+    assertThat(scenario.readLog(1)).containsExactly("a");
+  }
+
+  @Test
+  void comparesTheRecordsThatCompactionHasKept() {
+    alterTopic(
+        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    assertThat(produceBatch(0, "a=1", "b=1")).isZero();
+    supersedeRecords(8, "a=3");
+    assertThat(produceBatch(0, "a=1", "b=1")).isZero();
+    assertThat(produceBatch(0, "a=1", "b=2")).isEqualTo(3);
+
+    supersedeRecords(9, "a=4", "b=4");
+    assertThat(produceBatch(0, "a=1", "b=2")).isEqualTo(3);
+  }
+
+  @Test
+  void recognizesRetryOfDeletedBatch() {
+    assertThat(produceBatch(0, "a=1", "b=1")).isZero();
+    deleteRecordsBefore(1);
+    assertThat(produceBatch(0, "a=1", "b=1")).isZero();
+    assertThat(produceBatch(0, "a=1", "b=2")).isEqualTo(2);
+
+    deleteRecordsBefore(4);
+    assertThat(produceBatch(0, "a=1", "b=2")).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("a deleted batch has no records to compare")
+  void storesOtherRecordsWithTheSequenceOfDeletedBatch() {
+    assertThat(produceBatch(0, "a=1")).isZero();
+    deleteRecordsBefore(1);
+
+    assertThat(produceBatch(0, "b=1")).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail("a renumbered batch is identical to a new batch with equal records")
+  void storesBatchOnceIfConcurrentSendHasTakenItsSequence() {
+    produceBatch(0, "a=1");
+    produceBatch(0, "b=1");
+    produceBatch(1, "a=1");
+
+    assertThat(scenario.readLog(1)).containsExactly("a", "b");
+  }
+
+  private void supersedeRecords(long otherProducerId, String... keyValuePairs) {
+    long originalProducerId = producerId;
+    producerId = otherProducerId;
+    long endOffset = produceBatch(0, keyValuePairs) + keyValuePairs.length;
+    producerId = originalProducerId;
+    scenario.cluster.waitUntil(
+        "the log is compacted",
+        () -> ((PartitionLog) scenario.getLog(1)).getCompactedOffset() >= endOffset);
+  }
+
+  private void deleteRecordsBefore(long offset) {
+    client.deleteRecords(1, scenario.partition, offset, _ -> {});
+    scenario.cluster.waitUntil(
+        "the records are deleted", () -> scenario.getLog(1).getStartOffset() == offset);
+  }
+
+  private void alterTopic(Map<String, String> config) {
+    var resource =
+        new IncrementalAlterConfigsRequestData.AlterConfigsResource()
+            .setResourceType(ConfigResource.Type.TOPIC.id())
+            .setResourceName(scenario.partition.topic());
+    new TreeMap<>(config)
+        .forEach(
+            (key, value) ->
+                resource
+                    .configs()
+                    .add(
+                        new IncrementalAlterConfigsRequestData.AlterableConfig()
+                            .setName(key)
+                            .setValue(value)));
+    var request = new IncrementalAlterConfigsRequestData();
+    request.resources().add(resource);
+    var response =
+        scenario.<IncrementalAlterConfigsResponseData>callClient(
+            callback ->
+                client.sendRequest(
+                    1, request, 1, IncrementalAlterConfigsResponseData.class, callback));
+    assertThat(response.getResult().responses().getFirst().errorCode()).isZero();
+    scenario.runForMillis(100);
+  }
+
+  /** Returns the acknowledged offset. */
+  private long produceBatch(int baseSequence, String... keyValuePairs) {
+    return waitForOffset(startProduce(createBatch(baseSequence, keyValuePairs)));
+  }
+
+  /** No two batches have the same timestamps or timestamp deltas. */
+  private MemoryRecords createBatch(int baseSequence, String... keyValuePairs) {
+    SimpleRecord[] records =
+        Arrays.stream(keyValuePairs)
+            .map(pair -> pair.split("=", 2))
+            .map(
+                fields ->
+                    new SimpleRecord(
+                        timestampMillis *= 2,
+                        fields[0].getBytes(StandardCharsets.UTF_8),
+                        fields[1].getBytes(StandardCharsets.UTF_8)))
+            .toArray(SimpleRecord[]::new);
+    return MemoryRecords.withIdempotentRecords(
+        compression, producerId, (short) 0, baseSequence, records);
+  }
+
+  /** Sends each batch to the partition with its index. */
+  private Pending<Outcome<ProduceResponseData>> startProduce(MemoryRecords... batches) {
+    var topic = new ProduceRequestData.TopicProduceData().setName(scenario.partition.topic());
+    for (int index = 0; index < batches.length; index++) {
+      topic
+          .partitionData()
+          .add(
+              new ProduceRequestData.PartitionProduceData()
+                  .setIndex(index)
+                  .setRecords(batches[index]));
+    }
+    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(5000);
+    request.topicData().add(topic);
+    int leaderId = scenario.waitForLeader();
+    return scenario.startOperation(
+        callback ->
+            client.sendRequest(
+                leaderId, request, KAFKAJS_PRODUCE_VERSION, ProduceResponseData.class, callback));
+  }
+
+  private static long waitForOffset(Pending<Outcome<ProduceResponseData>> response) {
+    assertThat(waitForError(response)).isEqualTo(Errors.NONE);
+    return waitForFirstPartition(response).baseOffset();
+  }
+
+  private static Errors waitForError(Pending<Outcome<ProduceResponseData>> response) {
+    return Errors.forCode(waitForFirstPartition(response).errorCode());
+  }
+
+  private static PartitionProduceResponse waitForFirstPartition(
+      Pending<Outcome<ProduceResponseData>> response) {
+    return response
+        .waitForResult()
+        .getResult()
+        .responses()
+        .iterator()
+        .next()
+        .partitionResponses()
+        .getFirst();
+  }
+}
