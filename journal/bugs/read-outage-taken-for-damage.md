@@ -14,8 +14,6 @@ A WAL or tail file whose batches a bad sector kept from being copied is renamed 
 **Cost.** A bad sector blocks start-up or a worker for 3.1 s for each file and reader. A node does not start while its device fails reads, and a broker halts after
 four checkpoints that failed so. The probe needs one free page, so on a full disk a bad sector counts as a device failure. An operator deletes `unreadable-*`.
 
-**Open.** If only some WAL sectors fail for more than 3.1 s and then recover, the bytes are kept, but nothing reads them back. Waiting for such a sector would stop
-all partitions of the broker, and the store does not know which logs have other replicas. Reading back was not attempted: it needs a checkpoint that records where each skipped batch was.
+The next start-up [reads those files back](retained-wal-never-read-back.md).
 
-**Test.** `ReadOutageTest` and `UnreadableMetadataTest.brokerRefusesToStartWhileItsDeviceFailsAllReads`. The open case,
-`servesBatchesOfWalSectorThatRecoversAfterAllRetries`, is expected to fail.
+**Test.** `ReadOutageTest` and `UnreadableMetadataTest.brokerRefusesToStartWhileItsDeviceFailsAllReads`.

@@ -123,7 +123,8 @@ public final class BrokerNode implements Node {
       MetadataLossMarker.markLogs(runtime.getDisk(), store);
     }
     history =
-        new IncarnationHistory(runtime, loop, identity, store.getSyncedPosition(), hasMetadataLog);
+        new IncarnationHistory(
+            runtime, loop, identity, store.getRecoveredPosition(), hasMetadataLog);
     // This sync listener must be the first, because the later ones send acknowledgements.
     store.addSyncListener(() -> history.recordSync(store.getSyncedPosition()));
     MetadataLoader metadata =

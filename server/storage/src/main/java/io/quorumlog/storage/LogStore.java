@@ -36,6 +36,12 @@ public interface LogStore {
   long getSyncedPosition();
 
   /**
+   * Returns the WAL position that the previous process left on this disk. The entries that start-up
+   * has restored from retained files lie above it, so they cannot hide a rollback.
+   */
+  long getRecoveredPosition();
+
+  /**
    * Starts writing and syncing all mutations so far, at once or when the running sync ends. The
    * caller decides how often.
    */

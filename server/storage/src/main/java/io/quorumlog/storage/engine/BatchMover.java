@@ -29,6 +29,13 @@ final class BatchMover {
   private record Run(
       PartitionId partitionId, LogState log, int firstTailIndex, int firstBatchIndex) {}
 
+  /** Learns of each batch that cannot be read, once. */
+  interface DamageHandler {
+    void skipBatch(
+        PartitionId partitionId, LogState log, int tailIndex, DamagedDataException cause);
+  }
+
+  private final DamageHandler damageHandler;
   private final List<WalFrame> frames;
   private final FrameReader reader;
   private final SegmentWriter writer;
@@ -44,7 +51,12 @@ final class BatchMover {
       new Int2ObjectOpenHashMap<>();
   private ByteBuffer window;
 
-  BatchMover(List<WalFrame> frames, FrameReader reader, SegmentWriter writer) {
+  BatchMover(
+      List<WalFrame> frames,
+      FrameReader reader,
+      SegmentWriter writer,
+      DamageHandler damageHandler) {
+    this.damageHandler = damageHandler;
     this.frames = frames;
     this.reader = reader;
     this.writer = writer;
@@ -107,13 +119,15 @@ final class BatchMover {
         log.tail.getMaxTimestamp(tailIndex),
         window.slice(0, 0),
         false);
+    boolean isDamaged = false;
     while (position < endPosition) {
       int pieceBytes = (int) Math.min(window.capacity(), endPosition - position);
-      boolean isDamaged = false;
       try {
         reader.readRange(frame, position, pieceBytes, endPosition, window, 0);
       } catch (DamagedDataException e) {
-        log.markUnreadable(partitionId, e);
+        if (!isDamaged) {
+          damageHandler.skipBatch(partitionId, log, tailIndex, e);
+        }
         isDamaged = true;
       }
       writer.extendBatch(window.slice(0, pieceBytes), isDamaged);
@@ -128,7 +142,7 @@ final class BatchMover {
       int tailIndex = run.firstTailIndex() + index - run.firstBatchIndex();
       DamagedDataException damage = damageByBatchIndex.get(index);
       if (damage != null) {
-        run.log().markUnreadable(run.partitionId(), damage);
+        damageHandler.skipBatch(run.partitionId(), run.log(), tailIndex, damage);
       }
       writer.indexBatch(
           run.partitionId(),

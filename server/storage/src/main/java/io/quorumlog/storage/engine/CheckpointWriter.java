@@ -42,6 +42,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,10 +87,10 @@ final class CheckpointWriter {
       int lostSpillNumber,
       boolean hasExpiredProducers) {}
 
-  private record TailBatch(PartitionId partitionId, LogState log, long position, int sizeBytes) {}
+  private record TailBatch(
+      PartitionId partitionId, LogState log, int tailIndex, long position, int sizeBytes) {}
 
   private static final int WINDOW_BUFFER_COUNT = 16;
-  private static final int HEAP_PIECE_BYTES = 64 * 1024;
 
   private final Disk disk;
   private final int indexIntervalBytes;
@@ -156,7 +157,8 @@ final class CheckpointWriter {
     List<WalFrame> frames = new ArrayList<>(previous.tailFrames());
     try (OpenFiles files = new OpenFiles(disk);
         EntryReplay replay = new EntryReplay(state, nowMillis)) {
-      WalScanner scanner = new WalScanner(disk, files, readBuffer, previous.walStart());
+      // Any early end is damage here, so no later file needs to prove it.
+      WalScanner scanner = new WalScanner(List.of(), files, readBuffer, previous.walStart());
       for (SyncedFrame known : knownFrames) {
         scanner.replaySyncedFrames(replay, frames, known.frame().position());
         Objects.requireNonNull(known.headers()).applyEntries(replay, known.frame().position());
@@ -188,6 +190,7 @@ final class CheckpointWriter {
       names.add(FileNames.getSegmentFileName(number));
       names.add(FileNames.getSegmentFileName(-number));
       names.add(FileNames.getFrameFileName(-number));
+      names.add(FileNames.getSkippedDataFileName(number));
     }
     names.removeAll(previous.listDataFileNames());
     for (String name : names) {
@@ -209,6 +212,16 @@ final class CheckpointWriter {
    */
   Result writeCheckpoint(List<WalFrame> frames, WalCursor walStart, long nowMillis)
       throws IOException {
+    return writeCheckpoint(frames, walStart, nowMillis, null);
+  }
+
+  /** Also records {@code skippedSuffix}, which a bad sector has kept from being replayed. */
+  Result writeCheckpoint(
+      List<WalFrame> frames,
+      WalCursor walStart,
+      long nowMillis,
+      SkippedData.@Nullable WalSuffix skippedSuffix)
+      throws IOException {
     SortedMap<PartitionId, LogState> logs = new TreeMap<>(state.logs);
     long cutoffMillis = nowMillis - producerExpirationMillis;
     Set<PartitionId> partitionsWithExpiry = new HashSet<>();
@@ -226,18 +239,38 @@ final class CheckpointWriter {
     long storedBytes = 0;
     long writtenBytes = frames.stream().mapToLong(WalFrame::getDiskBytes).sum();
     List<WalFrame> tailFrames;
-    Set<String> badSectorFileNames;
+    Set<String> badSectorFileNames = new TreeSet<>();
+    List<SkippedData.Batch> skippedBatches = new ArrayList<>();
     try (OpenFiles files = new OpenFiles(disk)) {
       FrameReader reader = new FrameReader(files, readBuffer);
+      BatchMover.DamageHandler damageHandler =
+          (partitionId, log, tailIndex, cause) -> {
+            log.markUnreadable(partitionId, cause);
+            WalFrame frame = WalFrame.findFrame(frames, log.tail.getPosition(tailIndex));
+            if (frame != null) {
+              skippedBatches.add(
+                  SkippedData.Batch.fromTail(partitionId, log.tail, tailIndex, frame));
+            }
+          };
       if (logs.values().stream().anyMatch(log -> countCommittedBatches(log) > 0)) {
-        Segment segment = writeSegment(number, logs, frames, reader);
+        Segment segment = writeSegment(number, logs, frames, reader, damageHandler);
         segmentSet.addSegment(segment);
         storedBytes = segment.indexFileOffset();
         writtenBytes += segment.getFileBytes();
       }
       logs.values().forEach(log -> updateExtents(number, log));
-      tailFrames = writeTailFile(number, logs, frames, reader);
-      badSectorFileNames = files.getBadSectorFileNames();
+      tailFrames = writeTailFile(number, logs, frames, reader, damageHandler);
+      badSectorFileNames.addAll(files.getBadSectorFileNames());
+    }
+    if (skippedSuffix != null) {
+      skippedSuffix
+          .generations()
+          .forEach(generation -> badSectorFileNames.add(FileNames.getFrameFileName(generation)));
+    }
+    if (!badSectorFileNames.isEmpty()) {
+      skippedBatches.sort(Comparator.comparing(SkippedData.Batch::partitionId));
+      new SkippedData(List.copyOf(badSectorFileNames), skippedBatches, skippedSuffix)
+          .writeFile(disk, number);
     }
     disk.syncDirectory();
 
@@ -334,7 +367,11 @@ final class CheckpointWriter {
   }
 
   private Segment writeSegment(
-      int number, SortedMap<PartitionId, LogState> logs, List<WalFrame> frames, FrameReader reader)
+      int number,
+      SortedMap<PartitionId, LogState> logs,
+      List<WalFrame> frames,
+      FrameReader reader,
+      BatchMover.DamageHandler damageHandler)
       throws IOException {
     try (SegmentWriter writer = new SegmentWriter(disk, number, indexIntervalBytes, window)) {
       writer.limitDiskUsage(minFreeBytes);
@@ -344,7 +381,7 @@ final class CheckpointWriter {
         }
         writer.setSpareWindow(spareWindow);
       }
-      BatchMover mover = new BatchMover(frames, reader, writer);
+      BatchMover mover = new BatchMover(frames, reader, writer, damageHandler);
       for (boolean isSparse : List.of(true, false)) {
         for (Map.Entry<PartitionId, LogState> entry : logs.entrySet()) {
           LogState log = entry.getValue();
@@ -390,7 +427,11 @@ final class CheckpointWriter {
    * Copies the uncommitted batches, so that a partition that cannot commit does not pin the WAL.
    */
   private List<WalFrame> writeTailFile(
-      int number, SortedMap<PartitionId, LogState> logs, List<WalFrame> frames, FrameReader reader)
+      int number,
+      SortedMap<PartitionId, LogState> logs,
+      List<WalFrame> frames,
+      FrameReader reader,
+      BatchMover.DamageHandler damageHandler)
       throws IOException {
     List<TailBatch> batches = new ArrayList<>();
     logs.forEach(
@@ -398,7 +439,11 @@ final class CheckpointWriter {
           for (int index = 0; index < log.tail.getBatchCount(); index++) {
             batches.add(
                 new TailBatch(
-                    partitionId, log, log.tail.getPosition(index), log.tail.getSizeBytes(index)));
+                    partitionId,
+                    log,
+                    index,
+                    log.tail.getPosition(index),
+                    log.tail.getSizeBytes(index)));
           }
         });
     if (batches.isEmpty()) {
@@ -413,34 +458,18 @@ final class CheckpointWriter {
       for (TailBatch batch : batches) {
         try {
           List<ByteBuffer> pieces =
-              readPieces(reader, frames, batch, window.slice(halfBytes, halfBytes));
+              reader.readPieces(
+                  WalFrame.findFrame(frames, batch.position()),
+                  batch.position(),
+                  batch.position() + batch.sizeBytes(),
+                  window.slice(halfBytes, halfBytes));
           tailFrames.add(writer.addFrame(batch.position(), pieces));
         } catch (DamagedDataException e) {
-          batch.log().markUnreadable(batch.partitionId(), e);
+          damageHandler.skipBatch(batch.partitionId(), batch.log(), batch.tailIndex(), e);
         }
       }
       writer.syncFile();
     }
     return tailFrames;
-  }
-
-  /**
-   * Reads {@code batch} into {@code firstBuffer}, and the rest into heap buffers that are small
-   * enough not to start a garbage collection cycle.
-   */
-  private static List<ByteBuffer> readPieces(
-      FrameReader reader, List<WalFrame> frames, TailBatch batch, ByteBuffer firstBuffer)
-      throws IOException {
-    WalFrame frame = WalFrame.findFrame(frames, batch.position());
-    long endPosition = batch.position() + batch.sizeBytes();
-    List<ByteBuffer> pieces = new ArrayList<>();
-    for (long position = batch.position(); position < endPosition; ) {
-      ByteBuffer piece = pieces.isEmpty() ? firstBuffer : ByteBuffer.allocate(HEAP_PIECE_BYTES);
-      int pieceBytes = (int) Math.min(piece.capacity(), endPosition - position);
-      reader.readRange(frame, position, pieceBytes, endPosition, piece, 0);
-      pieces.add(piece.limit(pieceBytes));
-      position += pieceBytes;
-    }
-    return pieces;
   }
 }

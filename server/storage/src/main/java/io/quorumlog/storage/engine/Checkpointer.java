@@ -138,7 +138,7 @@ final class Checkpointer {
   private @Nullable StoreState snapshot;
 
   /** These files are retained when they become obsolete. */
-  private final Set<String> badSectorFileNames = new HashSet<>();
+  private final Set<String> badSectorFileNames;
 
   private int failureCount;
   private boolean isDiskFullLogged;
@@ -180,6 +180,7 @@ final class Checkpointer {
     this.intervalNanos = settings.get(StorageSettings.CHECKPOINT_INTERVAL).toNanos();
     this.nextDelayNanos = loop.getRandom().nextLong(intervalNanos / 4, intervalNanos);
     this.recoveredCheckpoint = recovered.checkpoint();
+    this.badSectorFileNames = new HashSet<>(recovered.badSectorFileNames());
     this.lastWalStart = recovered.checkpoint().walStart();
     this.lastStartNanos = loop.getNanos();
     this.cleanerScheduler =

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -46,6 +47,8 @@ final class Recovery {
    * The recovered store.
    *
    * @param frames the checkpoint's tail frames and the replayed ones
+   * @param recoveredPosition see {@link io.quorumlog.storage.LogStore#getRecoveredPosition}
+   * @param badSectorFileNames the files in use that must be retained once they are obsolete
    */
   record Result(
       Disk disk,
@@ -53,7 +56,9 @@ final class Recovery {
       StoreState state,
       List<WalFrame> frames,
       WalCursor end,
-      WalFileWriter fileWriter) {}
+      WalFileWriter fileWriter,
+      long recoveredPosition,
+      Set<String> badSectorFileNames) {}
 
   private final NodeRuntime runtime;
   private final Disk disk;
@@ -68,6 +73,17 @@ final class Recovery {
   }
 
   Result recoverStore() throws IOException {
+    Result result = loadStore(Long.MAX_VALUE);
+    NavigableMap<Integer, SkippedData> skippedData = SkippedData.readFiles(disk);
+    if (skippedData.isEmpty()
+        || !new SkippedDataRestore(runtime, settings, result, buffer).restoreData(skippedData)) {
+      return result;
+    }
+    result.fileWriter().close();
+    return loadStore(result.recoveredPosition());
+  }
+
+  private Result loadStore(long maxRecoveredPosition) throws IOException {
     // A process that crashed may have left renames that this one can see but a power loss would
     // undo.
     disk.syncDirectory();
@@ -75,14 +91,17 @@ final class Recovery {
     if (checkpoint == null) {
       checkpoint = createFirstCheckpoint();
     }
+    SkippedData.deleteFilesAfter(disk, checkpoint.number());
     long nowMillis = checkpoint.runningMillis();
     StoreState state = checkpoint.createState();
     List<WalFrame> frames = new ArrayList<>(checkpoint.tailFrames());
     WalCursor end;
     boolean hasNewDamage = false;
     Set<String> retainedNames = new TreeSet<>();
+    SkippedData.WalSuffix skippedSuffix = null;
     try (OpenFiles files = new OpenFiles(disk)) {
-      WalScanner scanner = new WalScanner(disk, files, buffer, checkpoint.walStart());
+      List<Integer> generations = FileNames.listWalGenerations(disk);
+      WalScanner scanner = new WalScanner(generations, files, buffer, checkpoint.walStart());
       try {
         scanner.replayFrames(state, frames, Long.MAX_VALUE, nowMillis);
       } catch (DamagedDataException e) {
@@ -92,37 +111,64 @@ final class Recovery {
             state.logs.size(),
             e.getMessage());
         runtime.countEvent("storage.wal_damage_found");
+        SkippedData.recordWalLoss(disk);
+        if (!files.getBadSectorFileNames().isEmpty()) {
+          WalCursor start = scanner.getCursor();
+          skippedSuffix =
+              SkippedData.WalSuffix.fromState(
+                  start,
+                  generations.stream()
+                      .filter(generation -> generation >= start.generation())
+                      .toList(),
+                  state);
+        }
         state.hasUnacknowledgedLoss = true;
         state.logs.values().forEach(log -> log.applyEntry(WalEntry.Type.LOST_TAIL, 0));
         hasNewDamage = true;
-        if (!files.getBadSectorFileNames().isEmpty()) {
-          FileNames.listWalGenerations(disk).stream()
-              .filter(generation -> generation >= scanner.getCursor().generation())
-              .forEach(generation -> retainedNames.add(FileNames.getFrameFileName(generation)));
-        }
       }
       scanner.syncReplayedFrames();
       end = scanner.getCursor();
       hasNewDamage |= markUnreadableLogs(checkpoint, state, files);
     }
     if (hasNewDamage) {
-      end = startNewWal(end);
+      end = startNewWal(disk, end);
       retainedNames.addAll(
           new CheckpointWriter(disk, settings, runtime.getMemoryBudget(), checkpoint, state)
-              .writeCheckpoint(frames, end, nowMillis)
+              .writeCheckpoint(frames, end, nowMillis, skippedSuffix)
               .badSectorFileNames());
-      for (String name : retainedNames) {
-        UnreadableFiles.retainFile(disk, name);
-      }
       checkpoint = Checkpoint.loadAndRepair(disk);
       if (checkpoint == null) {
         throw new IOException("cannot read the checkpoint just written to " + disk.getPath());
       }
       frames = checkpoint.tailFrames();
     }
+    SkippedData.readFiles(disk).values().forEach(data -> retainedNames.addAll(data.fileNames()));
+    Set<String> badSectorFileNames = retainObsoleteFiles(retainedNames, checkpoint);
     WalFileWriter fileWriter = new WalFileWriter(disk, settings, end, buffer);
     deleteObsoleteFiles(checkpoint, fileWriter, hasNewDamage);
-    return new Result(disk, checkpoint, state, frames, end, fileWriter);
+    return new Result(
+        disk,
+        checkpoint,
+        state,
+        frames,
+        end,
+        fileWriter,
+        Math.min(maxRecoveredPosition, end.position()),
+        badSectorFileNames);
+  }
+
+  /** Renames the obsolete files among {@code names}, and returns those that are still in use. */
+  private Set<String> retainObsoleteFiles(Set<String> names, Checkpoint checkpoint)
+      throws IOException {
+    // A checkpoint reads no WAL file after that of its walStart, and replaces the tail file.
+    String liveName = FileNames.getFrameFileName(checkpoint.walStart().generation());
+    Set<String> liveNames = names.remove(liveName) ? Set.of(liveName) : Set.of();
+    for (String name : names) {
+      if (disk.containsFile(name)) {
+        UnreadableFiles.retainFile(disk, name);
+      }
+    }
+    return liveNames;
   }
 
   private Checkpoint createFirstCheckpoint() throws IOException {
@@ -140,13 +186,13 @@ final class Recovery {
       runtime.countEvent("storage.checkpoint_lost");
     }
     Checkpoint checkpoint =
-        Checkpoint.createEmpty(startNewWal(new WalCursor(0, 0, 0)), hasLostData);
+        Checkpoint.createEmpty(startNewWal(disk, new WalCursor(0, 0, 0)), hasLostData);
     checkpoint.writeCopies(disk);
     return checkpoint;
   }
 
   /** Creates a WAL file that no existing or missing file can be mistaken for the predecessor of. */
-  private WalCursor startNewWal(WalCursor end) throws IOException {
+  static WalCursor startNewWal(Disk disk, WalCursor end) throws IOException {
     int generation = end.generation();
     for (int existing : FileNames.listWalGenerations(disk)) {
       generation = Math.max(generation, existing);

@@ -76,7 +76,8 @@ public final class StoredLogs implements Closeable {
     this.segmentReader = new SegmentReader(OpenFiles.createUncached(disk), PAGE_CACHE_BYTES);
     this.onDamage = onDamage;
     this.state = checkpoint.createState();
-    WalScanner scanner = new WalScanner(disk, files, buffer, checkpoint.walStart());
+    WalScanner scanner =
+        new WalScanner(FileNames.listWalGenerations(disk), files, buffer, checkpoint.walStart());
     try {
       scanner.replayFrames(state, frames, Long.MAX_VALUE, 0);
     } catch (DamagedDataException | RuntimeException e) {

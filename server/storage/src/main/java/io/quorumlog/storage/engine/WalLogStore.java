@@ -64,6 +64,7 @@ public final class WalLogStore implements LogStore {
   private final Scrubber scrubber;
   private final long checkpointIntervalMillis;
   private final boolean hasLostSyncedData;
+  private final long recoveredPosition;
   private final NavigableMap<PartitionId, WalPartitionLog> logs = new TreeMap<>();
   private final ArrayDeque<WalPartitionLog> pendingHighWatermarks = new ArrayDeque<>();
   private final List<Runnable> checkpointListeners = new ArrayList<>();
@@ -148,6 +149,7 @@ public final class WalLogStore implements LogStore {
                 logs.put(partitionId, new WalPartitionLog(this, wal, partitionId, state)));
     this.scrubber = new Scrubber(loop, settings, recovered.disk(), checkpointer, coldReader, logs);
     this.hasUnacknowledgedLoss = recovered.state().hasUnacknowledgedLoss;
+    this.recoveredPosition = recovered.recoveredPosition();
     this.hasLostSyncedData =
         hasUnacknowledgedLoss
             || logs.values().stream().anyMatch(log -> log.getDamage() != PartitionLog.Damage.NONE);
@@ -230,6 +232,11 @@ public final class WalLogStore implements LogStore {
   @Override
   public long getSyncedPosition() {
     return wal.getSyncedCursor().position();
+  }
+
+  @Override
+  public long getRecoveredPosition() {
+    return recoveredPosition;
   }
 
   @Override

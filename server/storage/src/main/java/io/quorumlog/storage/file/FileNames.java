@@ -11,6 +11,7 @@ public final class FileNames {
   public static final String TAIL_PREFIX = "tail-";
   public static final String SEGMENT_PREFIX = "segment-";
   public static final String PRODUCERS_PREFIX = "producers-";
+  public static final String SKIPPED_DATA_PREFIX = "skipped-";
 
   private FileNames() {}
 
@@ -30,9 +31,21 @@ public final class FileNames {
 
   /** Returns the generations of the WAL files in {@code disk}, in ascending order. */
   public static List<Integer> listWalGenerations(Disk disk) throws IOException {
+    return listNumbers(disk, WAL_PREFIX);
+  }
+
+  public static String getSkippedDataFileName(int checkpointNumber) {
+    return formatName(SKIPPED_DATA_PREFIX, checkpointNumber);
+  }
+
+  public static List<Integer> listSkippedDataNumbers(Disk disk) throws IOException {
+    return listNumbers(disk, SKIPPED_DATA_PREFIX);
+  }
+
+  private static List<Integer> listNumbers(Disk disk, String prefix) throws IOException {
     return disk.listFiles().stream()
-        .filter(name -> name.matches(WAL_PREFIX + "[0-9]{10}"))
-        .map(name -> Integer.valueOf(name.substring(WAL_PREFIX.length())))
+        .filter(name -> name.startsWith(prefix) && name.matches(prefix + "[0-9]{10}"))
+        .map(name -> Integer.valueOf(name.substring(prefix.length())))
         .toList();
   }
 

@@ -17,6 +17,7 @@ public final class OpenFiles implements Closeable {
 
   private final Disk disk;
   private final boolean isUncached;
+  private final boolean readsRetainedFiles;
   private final LinkedHashMap<String, DiskFile> filesByName = new LinkedHashMap<>(16, 0.75f, true);
 
   /** Retries in these files have no delay, so that a bad sector blocks the worker only once. */
@@ -26,17 +27,23 @@ public final class OpenFiles implements Closeable {
   private boolean isDeviceFailing;
 
   public OpenFiles(Disk disk) {
-    this(disk, false);
+    this(disk, false, false);
   }
 
-  private OpenFiles(Disk disk, boolean isUncached) {
+  private OpenFiles(Disk disk, boolean isUncached, boolean readsRetainedFiles) {
     this.disk = disk;
     this.isUncached = isUncached;
+    this.readsRetainedFiles = readsRetainedFiles;
   }
 
   /** Returns a cache whose files are opened with {@link Disk#openUncachedFile}. */
   public static OpenFiles createUncached(Disk disk) {
-    return new OpenFiles(disk, true);
+    return new OpenFiles(disk, true, false);
+  }
+
+  /** Returns a cache that also finds {@link UnreadableFiles} by their former names. */
+  public static OpenFiles createWithRetainedFiles(Disk disk) {
+    return new OpenFiles(disk, false, true);
   }
 
   /**
@@ -98,13 +105,15 @@ public final class OpenFiles implements Closeable {
   public DiskFile getFile(String name) throws IOException {
     DiskFile file = filesByName.get(name);
     if (file == null) {
-      if (!disk.containsFile(name)) {
-        throw new DamagedDataException(name + " is missing");
+      String storedName =
+          readsRetainedFiles && !disk.containsFile(name) ? UnreadableFiles.PREFIX + name : name;
+      if (!disk.containsFile(storedName)) {
+        throw new DamagedDataException(storedName + " is missing");
       }
       if (filesByName.size() == MAX_OPEN_FILES) {
         filesByName.pollFirstEntry().getValue().close();
       }
-      file = isUncached ? disk.openUncachedFile(name) : disk.openFile(name);
+      file = isUncached ? disk.openUncachedFile(storedName) : disk.openFile(storedName);
       filesByName.put(name, file);
     }
     return file;

@@ -18,7 +18,7 @@ public final class UnreadableFiles {
     disk.renameFile(name, PREFIX + name);
     disk.syncDirectory();
     LOG.warn(
-        "Keeping {}/{}, which may hold the only copy of some batches: delete it once all partitions are repaired",
+        "Keeping {}/{}, which may hold the only copy of some batches: a restart reads it again. Delete it once all partitions are repaired",
         disk.getPath(),
         PREFIX + name);
   }

@@ -8,6 +8,7 @@ import io.quorumlog.storage.BatchHeader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Applies WAL entries to a {@link StoreState}, which is current once this is closed.
@@ -30,12 +31,19 @@ public final class EntryReplay implements AutoCloseable {
 
   private final StoreState state;
   private final long nowMillis;
+  private final Predicate<PartitionId> partitionFilter;
   private final Map<PartitionId, LogQueue> queuesByPartition = new HashMap<>();
   private final ByteBuf queuedBatches = Unpooled.buffer(0);
 
   /** {@code nowMillis} dates the producers' batches. */
   public EntryReplay(StoreState state, long nowMillis) {
+    this(state, nowMillis, _ -> true);
+  }
+
+  /** Applies only the entries whose partitions {@code partitionFilter} accepts. */
+  public EntryReplay(StoreState state, long nowMillis, Predicate<PartitionId> partitionFilter) {
     this.state = state;
+    this.partitionFilter = partitionFilter;
     this.nowMillis = nowMillis;
   }
 
@@ -46,6 +54,9 @@ public final class EntryReplay implements AutoCloseable {
   public void applyEntry(ByteBuf entries, int entryIndex, long position) {
     WalEntry.Type type = WalEntry.Type.fromCode(entries.getByte(entryIndex + WalEntry.TYPE));
     PartitionId partitionId = WalEntry.getPartitionId(entries, entryIndex);
+    if (!partitionFilter.test(partitionId)) {
+      return;
+    }
     if (type == WalEntry.Type.BATCH) {
       queueBatch(getQueue(partitionId), entries, entryIndex, position);
     } else if (type == WalEntry.Type.DELETE) {

@@ -14,6 +14,8 @@ import java.util.List;
  * else, so a frame can be applied atomically without holding its records in memory.
  */
 public final class FrameHeaders {
+  private static final int INITIAL_CAPACITY_BYTES = 1024;
+
   private byte[] bytes;
   private ByteBuf view;
   private int sizeBytes;
@@ -27,7 +29,7 @@ public final class FrameHeaders {
   private int bytesToSkip;
 
   FrameHeaders() {
-    this(1024);
+    this(INITIAL_CAPACITY_BYTES);
   }
 
   private FrameHeaders(int capacityBytes) {
@@ -40,6 +42,11 @@ public final class FrameHeaders {
     var headers = new FrameHeaders(headerBytes);
     sources.forEach(source -> headers.addBytes(source, source.position(), source.remaining()));
     return headers;
+  }
+
+  /** Extracts the headers from all bytes of a frame. */
+  public static FrameHeaders extractFrom(List<ByteBuffer> sources) {
+    return extractFrom(sources, INITIAL_CAPACITY_BYTES);
   }
 
   void clear() {

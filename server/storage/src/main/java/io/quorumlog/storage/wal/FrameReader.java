@@ -8,10 +8,14 @@ import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.file.OpenFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads byte ranges of frames and verifies their sectors. It belongs to one worker. */
 public final class FrameReader {
+  private static final int HEAP_PIECE_BYTES = 64 * 1024;
+
   private final OpenFiles files;
   private final ByteBuffer buffer;
   private final WalSector sectors;
@@ -82,6 +86,24 @@ public final class FrameReader {
           "no batch of sizeBytes=%d starts at WAL position=%d".formatted(sizeBytes, position));
     }
     return batch;
+  }
+
+  /**
+   * Reads like {@link #readRange} into {@code firstBuffer}, and the rest into heap buffers that are
+   * small enough not to start a garbage collection cycle.
+   */
+  public List<ByteBuffer> readPieces(
+      @Nullable WalFrame frame, long startPosition, long endPosition, ByteBuffer firstBuffer)
+      throws IOException {
+    List<ByteBuffer> pieces = new ArrayList<>();
+    for (long position = startPosition; position < endPosition; ) {
+      ByteBuffer piece = pieces.isEmpty() ? firstBuffer : ByteBuffer.allocate(HEAP_PIECE_BYTES);
+      int pieceBytes = (int) Math.min(piece.capacity(), endPosition - position);
+      readRange(frame, position, pieceBytes, endPosition, piece, 0);
+      pieces.add(piece.limit(pieceBytes));
+      position += pieceBytes;
+    }
+    return pieces;
   }
 
   private int loadSector(int generation, long fileOffset, long endFileOffset) throws IOException {

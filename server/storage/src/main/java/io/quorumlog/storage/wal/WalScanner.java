@@ -1,6 +1,5 @@
 package io.quorumlog.storage.wal;
 
-import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.file.FileNames;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Replays WAL frames into a {@link StoreState}, and tells a torn tail from damage. Blocks. */
 public final class WalScanner {
-  private final Disk disk;
+  private final List<Integer> generations;
   private final OpenFiles files;
   private final ByteBuffer buffer;
   private final WalSector sectors;
@@ -30,8 +29,10 @@ public final class WalScanner {
 
   private long lastWriteBytes;
 
-  public WalScanner(Disk disk, OpenFiles files, ByteBuffer buffer, WalCursor start) {
-    this.disk = disk;
+  /** Searches the files of {@code generations} for a write that follows an incomplete frame. */
+  public WalScanner(
+      List<Integer> generations, OpenFiles files, ByteBuffer buffer, WalCursor start) {
+    this.generations = generations;
     this.files = files;
     this.buffer = buffer;
     this.sectors = new WalSector(buffer);
@@ -57,7 +58,8 @@ public final class WalScanner {
     }
   }
 
-  private void replayFrames(EntryReplay replay, List<WalFrame> frames, long endPosition)
+  /** Like the overload with a state, for a caller that owns {@code replay}. */
+  public void replayFrames(EntryReplay replay, List<WalFrame> frames, long endPosition)
       throws IOException {
     while (cursor.position() < endPosition) {
       int sectorIndex = loadSector(cursor.generation(), cursor.fileOffset());
@@ -155,7 +157,7 @@ public final class WalScanner {
         offset += WalSector.PAGE_BYTES) {
       checkNoWriteStart(cursor.generation(), offset);
     }
-    for (int generation : FileNames.listWalGenerations(disk)) {
+    for (int generation : generations) {
       if (generation > cursor.generation() && getFileBytes(generation) >= WalSector.SIZE_BYTES) {
         checkNoWriteStart(generation, 0);
       }

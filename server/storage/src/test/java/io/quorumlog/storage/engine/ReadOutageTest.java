@@ -4,16 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.common.StartupException;
+import io.quorumlog.simulated.ProcessKilledError;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TestBatch;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.file.UnreadableFiles;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A device that fails all reads and then recovers loses nothing. */
 class ReadOutageTest {
@@ -104,15 +109,193 @@ class ReadOutageTest {
   }
 
   @Test
-  @ExpectedToFail("nothing reads a retained WAL file back")
   void servesBatchesOfWalSectorThatRecoversAfterAllRetries() {
     List<TestBatch> batches = harness.appendSynced(0, 3, 100);
     markBadWalSector();
     harness.restartAfterPowerLoss();
 
-    harness.listPaths("").forEach(harness.disk::clearBadSectors);
+    clearBadSectors();
 
     assertIntactAfterRestart(batches);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 100", "1, 100", "3, 100", "0, 600000", "3, 600000"})
+  void restoresBatchesThatCheckpointHasSkipped(int highWatermark, int valueBytes) {
+    harness.setValue(StorageSettings.CHECKPOINT_BYTES, 8 << 20);
+    harness.restartAfterPowerLoss();
+    List<TestBatch> batches = skipBatchAtCheckpoint(highWatermark, valueBytes);
+    harness.restartAfterPowerLoss();
+    assertThat(harness.readAll(harness.openLog(0))).isNull();
+    List<TestBatch> otherBatches = harness.appendCheckpointed(1, 40, 100);
+
+    clearBadSectors();
+    harness.restartAfterPowerLoss();
+
+    harness.assertContents(0, batches);
+    harness.assertContents(1, otherBatches);
+    assertThat(harness.listPaths(FileNames.SKIPPED_DATA_PREFIX)).isEmpty();
+  }
+
+  @Test
+  void restoresBatchesOfTailFileThatWereCommittedAfterTheyWereSkipped() {
+    List<TestBatch> batches = new ArrayList<>(harness.appendSynced(0, 3, 100));
+    harness.waitForCheckpoint();
+    harness.disk.markBadSector(harness.listPaths(FileNames.TAIL_PREFIX).getLast(), 0);
+    harness.restartAfterPowerLoss();
+    batches.addAll(harness.appendCheckpointed(0, 3, 100));
+    assertThat(harness.readAll(harness.openLog(0))).isNull();
+
+    clearBadSectors();
+    harness.restartAfterPowerLoss();
+
+    harness.assertContents(0, batches);
+  }
+
+  @Test
+  void restoresWalSuffixOnlyInUnchangedLogs() {
+    List<TestBatch> batches = new ArrayList<>(harness.appendCheckpointed(0, 2, 100));
+    batches.addAll(harness.appendSynced(0, 1, 100));
+    harness.restartAfterPowerLoss();
+    batches.add(createFirstBatch(3));
+    harness.openLog(0).appendBatches(batches.getLast().encode());
+    for (int partitionIndex = 1; partitionIndex <= 3; partitionIndex++) {
+      harness.appendSynced(partitionIndex, 2, 100);
+    }
+    markBadWalSector();
+    batches.addAll(harness.appendSynced(0, 5, 100));
+    harness.restartAfterPowerLoss();
+    assertThat(harness.openLog(0).getEndOffset()).isEqualTo(3);
+    List<TestBatch> copiedBatches = harness.appendSynced(1, 1, 50);
+    harness.openLog(2).setCaughtUpEpoch(7);
+    harness.store.acknowledgeLostSyncedData();
+    harness.syncStore();
+    long walPosition = harness.store.getSyncedPosition();
+
+    clearBadSectors();
+
+    assertIntactAfterRestart(batches);
+    assertThat(harness.store.getRecoveredPosition()).isEqualTo(walPosition);
+    assertThat(harness.checkSequence(harness.openLog(0), createFirstBatch(3)))
+        .isInstanceOf(SequenceCheck.Duplicate.class);
+    harness.assertContents(1, copiedBatches);
+    assertThat(harness.openLog(1).hasLostTail()).isTrue();
+    assertThat(harness.openLog(2).getEndOffset()).isZero();
+    assertThat(harness.store.listPartitions()).doesNotContain(StoreHarness.getPartitionId(3));
+  }
+
+  @Test
+  void restoredLogKeepsItsMarkIfLaterWalEntriesAreLost() {
+    List<TestBatch> batches = harness.appendSynced(0, 3, 100);
+    markBadWalSector();
+    harness.restartAfterPowerLoss();
+    harness.openLog(0).setCaughtUpEpoch(1);
+    harness.appendSynced(0, 5, 100);
+    harness.disk.flipBit(harness.listPaths(FileNames.WAL_PREFIX).getLast(), 30);
+    harness.restartAfterPowerLoss();
+
+    clearBadSectors();
+    harness.restartAfterPowerLoss();
+
+    harness.assertContents(0, batches);
+    assertThat(harness.openLog(0).hasLostTail()).isTrue();
+  }
+
+  @Test
+  void startsWithoutSpaceForRestoreAndRepeatsIt() {
+    List<TestBatch> batches = harness.appendSynced(0, 3, 100);
+    markBadWalSector();
+    harness.restartAfterPowerLoss();
+    clearBadSectors();
+
+    harness.disk.setFull(true);
+    harness.restartAfterPowerLoss();
+    assertThat(harness.openLog(0).hasLostTail()).isTrue();
+    harness.disk.setFull(false);
+
+    assertIntactAfterRestart(batches);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsWithoutUsableSkippedData(boolean deletesRetainedFile) {
+    harness.appendSynced(0, 3, 100);
+    markBadWalSector();
+    harness.restartAfterPowerLoss();
+    clearBadSectors();
+    if (deletesRetainedFile) {
+      harness.listPaths(UnreadableFiles.PREFIX).forEach(harness::deleteFile);
+    } else {
+      harness.disk.flipBit(harness.listPaths(FileNames.SKIPPED_DATA_PREFIX).getFirst(), 9);
+    }
+
+    harness.restartAfterPowerLoss();
+
+    assertThat(harness.openLog(0).hasLostTail()).isTrue();
+  }
+
+  /** Interrupts each disk operation in turn, from the read error to the end of the restore. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresSkippedDataDespitePowerLossAtAnyOperation(boolean skipsAtCheckpoint) {
+    int operationCount = 0;
+    while (new ReadOutageTest().restoreWithPowerLoss(skipsAtCheckpoint, operationCount)) {
+      operationCount++;
+    }
+    assertThat(operationCount).isGreaterThan(40);
+  }
+
+  /** Returns whether the power loss happened. */
+  private boolean restoreWithPowerLoss(boolean skipsAtCheckpoint, int operationCount) {
+    harness.startStore();
+    List<TestBatch> batches = harness.appendSynced(0, 3, 100);
+    markBadWalSector();
+    List<TestBatch> laterBatches = harness.appendSynced(1, 9, 100);
+    harness.openLog(0).advanceHighWatermark(2);
+    var hasLostPower = new AtomicBoolean();
+    harness.disk.interruptOperation(
+        operationCount,
+        () -> {
+          hasLostPower.set(true);
+          harness.machine.losePower();
+        });
+    if (skipsAtCheckpoint) {
+      harness.simulator.runFor(StoreHarness.CHECKPOINT_INTERVAL.multipliedBy(2));
+    }
+    restartUnlessInterrupted();
+    clearBadSectors();
+    restartUnlessInterrupted();
+    harness.disk.cancelInterruption();
+
+    clearBadSectors();
+    harness.restartAfterPowerLoss();
+
+    harness.assertContents(0, batches);
+    harness.assertContents(1, laterBatches);
+    assertThat(harness.openLog(1).getDamage()).isEqualTo(PartitionLog.Damage.NONE);
+    return hasLostPower.get();
+  }
+
+  private void restartUnlessInterrupted() {
+    try {
+      harness.restartAfterPowerLoss();
+    } catch (ProcessKilledError _) {
+      // The next start continues from the interrupted one.
+    }
+  }
+
+  private List<TestBatch> skipBatchAtCheckpoint(int highWatermark, int valueBytes) {
+    List<TestBatch> batches = harness.appendSynced(0, 3, valueBytes);
+    markBadWalSector();
+    harness.openLog(0).advanceHighWatermark(highWatermark);
+    harness.waitForCheckpoint();
+    harness.waitForCheckpoint();
+    assertThat(harness.openLog(0).hasUnreadableRange()).isTrue();
+    return batches;
+  }
+
+  private void clearBadSectors() {
+    harness.listPaths("").forEach(harness.disk::clearBadSectors);
   }
 
   private static TestBatch createFirstBatch(int producerId) {

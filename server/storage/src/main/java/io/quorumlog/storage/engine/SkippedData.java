@@ -1,0 +1,164 @@
+package io.quorumlog.storage.engine;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.VersionedFile;
+import io.quorumlog.storage.file.FileNames;
+import io.quorumlog.storage.state.LogState;
+import io.quorumlog.storage.state.StoreState;
+import io.quorumlog.storage.state.TailIndex;
+import io.quorumlog.storage.wal.WalCursor;
+import io.quorumlog.storage.wal.WalFrame;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Locates what one checkpoint has left out because of bad sectors, for {@link SkippedDataRestore}.
+ * Its file has that checkpoint's number, and is durable before it.
+ *
+ * @param fileNames the WAL and tail files that must be retained once they are obsolete
+ */
+record SkippedData(List<String> fileNames, List<Batch> batches, @Nullable WalSuffix walSuffix) {
+  private static final Logger LOG = LoggerFactory.getLogger(SkippedData.class);
+  private static final WireCodec<SkippedData> CODEC = WireCodec.forType(SkippedData.class);
+
+  /**
+   * A batch that its log still lists.
+   *
+   * @param fromOffset the end offset of the batch before it
+   */
+  record Batch(
+      PartitionId partitionId,
+      long fromOffset,
+      long endOffset,
+      WalFrame frame,
+      long position,
+      int sizeBytes) {
+    static Batch fromTail(PartitionId partitionId, TailIndex tail, int index, WalFrame frame) {
+      return new Batch(
+          partitionId,
+          tail.getPreviousEndOffset(index),
+          tail.getEndOffset(index),
+          frame,
+          tail.getPosition(index),
+          tail.getSizeBytes(index));
+    }
+  }
+
+  /**
+   * The WAL frames from {@code start} on, which a start-up could not replay.
+   *
+   * @param generations the WAL files that may hold them
+   * @param logs all logs at {@code start}
+   * @param incompletePartitionIds the logs that had lost their tails before
+   * @param hasOtherLoss whether any log may also lack entries that are not in these frames
+   */
+  record WalSuffix(
+      WalCursor start,
+      List<Integer> generations,
+      List<LogPosition> logs,
+      List<PartitionId> incompletePartitionIds,
+      boolean hasOtherLoss) {
+    static WalSuffix fromState(WalCursor start, List<Integer> generations, StoreState state) {
+      List<LogPosition> logs = new ArrayList<>();
+      List<PartitionId> incompletePartitionIds = new ArrayList<>();
+      new TreeMap<>(state.logs)
+          .forEach(
+              (partitionId, log) -> {
+                logs.add(LogPosition.fromLog(partitionId, log));
+                if (log.hasLostTail) {
+                  incompletePartitionIds.add(partitionId);
+                }
+              });
+      return new WalSuffix(
+          start, generations, logs, incompletePartitionIds, state.hasUnacknowledgedLoss);
+    }
+  }
+
+  /** While these values are unchanged, a {@link WalSuffix} continues the log. */
+  record LogPosition(
+      PartitionId partitionId,
+      long startOffset,
+      long endOffset,
+      long highWatermark,
+      int lastEpoch,
+      int caughtUpEpoch) {
+    static LogPosition fromLog(PartitionId partitionId, LogState log) {
+      return new LogPosition(
+          partitionId,
+          log.startOffset,
+          log.endOffset,
+          log.highWatermark,
+          log.epochs.getLastEpoch(),
+          log.caughtUpEpoch);
+    }
+  }
+
+  /** Returns the readable files by their numbers. */
+  static NavigableMap<Integer, SkippedData> readFiles(Disk disk) throws IOException {
+    NavigableMap<Integer, SkippedData> dataByNumber = new TreeMap<>();
+    for (int number : FileNames.listSkippedDataNumbers(disk)) {
+      try {
+        SkippedData data = getFile(number).read(disk);
+        if (data != null) {
+          dataByNumber.put(number, data);
+        }
+      } catch (MalformedMessageException e) {
+        LOG.warn("Ignoring the unreadable file {}: {}", getFile(number).name(), e.getMessage());
+      }
+    }
+    return dataByNumber;
+  }
+
+  /** Deletes the files of the checkpoints after {@code checkpointNumber}, which never completed. */
+  static void deleteFilesAfter(Disk disk, int checkpointNumber) throws IOException {
+    for (int number : FileNames.listSkippedDataNumbers(disk)) {
+      if (number > checkpointNumber) {
+        disk.deleteFile(getFile(number).name());
+      }
+    }
+  }
+
+  /** Records a new loss of WAL entries, after which no existing suffix completes a log. */
+  static void recordWalLoss(Disk disk) throws IOException {
+    NavigableMap<Integer, SkippedData> dataByNumber = readFiles(disk);
+    for (int number : FileNames.listSkippedDataNumbers(disk)) {
+      SkippedData data = dataByNumber.get(number);
+      if (data == null) {
+        disk.deleteFile(getFile(number).name());
+      } else if (data.walSuffix != null) {
+        WalSuffix suffix = data.walSuffix;
+        new SkippedData(
+                data.fileNames,
+                data.batches,
+                new WalSuffix(
+                    suffix.start,
+                    suffix.generations,
+                    suffix.logs,
+                    suffix.incompletePartitionIds,
+                    true))
+            .writeFile(disk, number);
+      }
+    }
+  }
+
+  void writeFile(Disk disk, int number) throws IOException {
+    getFile(number).write(disk, this);
+  }
+
+  boolean isEmpty() {
+    return batches.isEmpty() && walSuffix == null;
+  }
+
+  private static VersionedFile<SkippedData> getFile(int number) {
+    return new VersionedFile<>(FileNames.getSkippedDataFileName(number), 1, CODEC);
+  }
+}

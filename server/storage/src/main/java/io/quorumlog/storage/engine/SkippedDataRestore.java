@@ -1,0 +1,276 @@
+package io.quorumlog.storage.engine;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.DiskFile;
+import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.storage.cleaner.RangePatch;
+import io.quorumlog.storage.cleaner.SegmentCleaner;
+import io.quorumlog.storage.engine.SkippedData.Batch;
+import io.quorumlog.storage.engine.SkippedData.LogPosition;
+import io.quorumlog.storage.engine.SkippedData.WalSuffix;
+import io.quorumlog.storage.file.DamagedDataException;
+import io.quorumlog.storage.file.FileNames;
+import io.quorumlog.storage.file.OpenFiles;
+import io.quorumlog.storage.state.EntryReplay;
+import io.quorumlog.storage.state.LogState;
+import io.quorumlog.storage.state.StoreState;
+import io.quorumlog.storage.state.WalEntry;
+import io.quorumlog.storage.wal.FrameHeaders;
+import io.quorumlog.storage.wal.FrameReader;
+import io.quorumlog.storage.wal.FrameWriter;
+import io.quorumlog.storage.wal.WalCursor;
+import io.quorumlog.storage.wal.WalFrame;
+import io.quorumlog.storage.wal.WalScanner;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads {@link SkippedData} again at start-up, and writes one checkpoint with all of it that has
+ * become readable. A crash before that checkpoint changes no log. Blocks.
+ */
+final class SkippedDataRestore {
+  private static final Logger LOG = LoggerFactory.getLogger(SkippedDataRestore.class);
+  private static final int MAX_PATCH_BYTES = 4 << 20;
+
+  private final NodeRuntime runtime;
+  private final Recovery.Result recovered;
+  private final Disk disk;
+  private final StoreState state;
+  private final ByteBuffer buffer;
+  private final OpenFiles files;
+  private final CheckpointWriter writer;
+  private final SegmentCleaner cleaner;
+  private final List<WalFrame> frames;
+
+  /** Later entries have reused the WAL positions of a suffix, so its frames get new ones. */
+  private long endPosition;
+
+  private boolean hasChanges;
+
+  SkippedDataRestore(
+      NodeRuntime runtime, Settings settings, Recovery.Result recovered, ByteBuffer buffer) {
+    this.runtime = runtime;
+    this.recovered = recovered;
+    this.disk = recovered.disk();
+    this.state = recovered.state();
+    this.buffer = buffer;
+    this.files = OpenFiles.createWithRetainedFiles(disk);
+    this.writer =
+        new CheckpointWriter(
+            disk, settings, runtime.getMemoryBudget(), recovered.checkpoint(), state);
+    this.cleaner =
+        new SegmentCleaner(
+            runtime, disk, settings, state, writer.getSegmentSet(), writer.getProducerFiles());
+    this.frames = new ArrayList<>(recovered.frames());
+    this.endPosition = recovered.end().position();
+  }
+
+  /** Returns whether the recovered state is outdated, so that the store must be loaded again. */
+  boolean restoreData(NavigableMap<Integer, SkippedData> dataByNumber) throws IOException {
+    try (files) {
+      Map<Integer, SkippedData> remainders = applyReadableData(dataByNumber);
+      if (hasChanges) {
+        frames.sort(Comparator.comparingLong(WalFrame::position));
+        writer.writeCheckpoint(
+            frames,
+            Recovery.startNewWal(disk, new WalCursor(recovered.end().generation(), 0, endPosition)),
+            recovered.checkpoint().runningMillis());
+        LOG.info(
+            "Restored records from the files in {} that were kept because of bad sectors",
+            disk.getPath());
+        runtime.countEvent("storage.skipped_data_restored");
+      }
+      List<String> fileNames = disk.listFiles();
+      for (Map.Entry<Integer, SkippedData> entry : remainders.entrySet()) {
+        SkippedData remainder = entry.getValue();
+        if (remainder.isEmpty() && Collections.disjoint(remainder.fileNames(), fileNames)) {
+          disk.deleteFile(FileNames.getSkippedDataFileName(entry.getKey()));
+        } else if (!remainder.equals(dataByNumber.get(entry.getKey()))) {
+          remainder.writeFile(disk, entry.getKey());
+        }
+      }
+    } catch (IOException e) {
+      LOG.warn(
+          "Cannot restore the skipped records in {} until the next start: {}",
+          disk.getPath(),
+          e.toString());
+      writer.discardOutput(e);
+      return true;
+    }
+    return hasChanges;
+  }
+
+  /** Returns the data that is still needed and unreadable. */
+  private Map<Integer, SkippedData> applyReadableData(
+      NavigableMap<Integer, SkippedData> dataByNumber) throws IOException {
+    Map<Integer, SkippedData> remainders = new TreeMap<>();
+    // No checkpoint lists this tail file, so loading the store deletes it.
+    int generation = -writer.getSegmentSet().allocateNumber();
+    try (DiskFile file = disk.openFile(FileNames.getFrameFileName(generation))) {
+      var output =
+          new FrameWriter(disk, ByteBuffer.allocate(buffer.capacity()), file, generation, 0);
+      // If two suffixes continue one log, the later one has replaced the earlier one's history.
+      for (Map.Entry<Integer, SkippedData> entry : dataByNumber.descendingMap().entrySet()) {
+        SkippedData data = entry.getValue();
+        List<Batch> batches = restoreBatches(data.batches(), output);
+        WalSuffix suffix = data.walSuffix();
+        remainders.put(
+            entry.getKey(),
+            new SkippedData(
+                data.fileNames(),
+                batches,
+                suffix == null || restoreSuffix(suffix, output) ? null : suffix));
+      }
+      output.syncFile();
+    }
+    if (!hasChanges) {
+      disk.deleteFile(FileNames.getFrameFileName(generation));
+    }
+    return remainders;
+  }
+
+  /** Returns the {@code batches} that are still needed and unreadable. */
+  private List<Batch> restoreBatches(List<Batch> batches, FrameWriter output) throws IOException {
+    FrameReader reader = new FrameReader(files, buffer);
+    List<Batch> unreadableBatches = new ArrayList<>();
+    List<Batch> run = new ArrayList<>();
+    ByteBuf runBytes = Unpooled.buffer();
+    for (Batch batch : batches) {
+      LogState log = state.logs.get(batch.partitionId());
+      if (log == null || !log.hasUnreadableRange || batch.endOffset() <= log.startOffset) {
+        continue;
+      }
+      ByteBuf bytes;
+      try {
+        bytes = reader.readBatch(batch.frame(), batch.position(), batch.sizeBytes());
+      } catch (DamagedDataException _) {
+        unreadableBatches.add(batch);
+        continue;
+      }
+      if (batch.endOffset() > log.getCheckpointedOffset()) {
+        // The checkpoint reads this frame unless the log has been truncated below the batch.
+        frames.add(output.addFrame(batch.position(), List.of(bytes.nioBuffer())));
+        hasChanges = true;
+        continue;
+      }
+      if (!run.isEmpty()
+          && (!run.getLast().partitionId().equals(batch.partitionId())
+              || run.getLast().endOffset() != batch.fromOffset()
+              || runBytes.writerIndex() >= MAX_PATCH_BYTES)) {
+        patchLog(run.getFirst(), runBytes);
+        run.clear();
+        runBytes.clear();
+      }
+      run.add(batch);
+      runBytes.writeBytes(bytes);
+    }
+    if (!run.isEmpty()) {
+      patchLog(run.getFirst(), runBytes);
+    }
+    if (!unreadableBatches.isEmpty()) {
+      LOG.warn(
+          "{} skipped batches in {} are still unreadable",
+          unreadableBatches.size(),
+          disk.getPath());
+    }
+    return unreadableBatches;
+  }
+
+  /** Replaces the placeholders of the consecutive {@code batches} that start with {@code first}. */
+  private void patchLog(Batch first, ByteBuf batches) throws IOException {
+    LogState log = Objects.requireNonNull(state.logs.get(first.partitionId()));
+    long fromOffset = Math.max(first.fromOffset(), log.startOffset);
+    ByteBuf matching = RangePatch.selectMatchingBatches(log, fromOffset, batches);
+    if (matching.isReadable()) {
+      hasChanges |=
+          cleaner.applyPatch(new RangePatch(first.partitionId(), fromOffset, matching, 0, 0));
+    }
+  }
+
+  /** Returns false if {@code suffix} is still needed and unreadable. */
+  private boolean restoreSuffix(WalSuffix suffix, FrameWriter output) throws IOException {
+    Predicate<PartitionId> isUnchanged = selectUnchangedLogs(suffix);
+    if (!state.hasUnacknowledgedLoss && state.logs.keySet().stream().noneMatch(isUnchanged)) {
+      return true;
+    }
+    long nowMillis = recovered.checkpoint().runningMillis();
+    List<WalFrame> suffixFrames = new ArrayList<>();
+    try (var replay = new EntryReplay(state, nowMillis, _ -> false)) {
+      new WalScanner(suffix.generations(), files, buffer, suffix.start())
+          .replayFrames(replay, suffixFrames, Long.MAX_VALUE);
+    } catch (DamagedDataException e) {
+      LOG.warn(
+          "The skipped WAL entries after position={} are still unreadable: {}",
+          suffix.start().position(),
+          e.getMessage());
+      return false;
+    }
+    hasChanges = true;
+    setLostTails(
+        isUnchanged.and(Predicate.not(Set.copyOf(suffix.incompletePartitionIds())::contains)),
+        false);
+    FrameReader reader = new FrameReader(files, buffer);
+    ByteBuffer firstPiece = ByteBuffer.allocate(buffer.capacity());
+    try (var replay = new EntryReplay(state, nowMillis, isUnchanged)) {
+      for (WalFrame frame : suffixFrames) {
+        List<ByteBuffer> pieces =
+            reader.readPieces(frame, frame.position(), frame.getEndPosition(), firstPiece.clear());
+        FrameHeaders.extractFrom(pieces).applyEntries(replay, endPosition);
+        frames.add(output.addFrame(endPosition, pieces));
+        endPosition += frame.sizeBytes();
+      }
+    }
+    if (suffix.hasOtherLoss()) {
+      setLostTails(isUnchanged, true);
+    }
+    return true;
+  }
+
+  /**
+   * Selects the logs that are as they were at the start of {@code suffix}, including absent ones. A
+   * log that has led or caught up since then has lost its mark, and may have reused the offsets.
+   */
+  private Predicate<PartitionId> selectUnchangedLogs(WalSuffix suffix) {
+    Map<PartitionId, Boolean> results = new HashMap<>();
+    results.put(WalEntry.NO_PARTITION, false);
+    suffix.logs().forEach(position -> results.put(position.partitionId(), isLogAt(position)));
+    for (PartitionId partitionId : state.logs.keySet()) {
+      results.computeIfAbsent(
+          partitionId, _ -> isLogAt(LogPosition.fromLog(partitionId, new LogState())));
+    }
+    return partitionId -> results.getOrDefault(partitionId, state.hasUnacknowledgedLoss);
+  }
+
+  private boolean isLogAt(LogPosition position) {
+    LogState log = state.logs.get(position.partitionId());
+    return log != null
+        && log.hasLostTail
+        && LogPosition.fromLog(position.partitionId(), log).equals(position);
+  }
+
+  private void setLostTails(Predicate<PartitionId> filter, boolean hasLostTail) {
+    state.logs.forEach(
+        (partitionId, log) -> {
+          if (filter.test(partitionId)) {
+            log.hasLostTail = hasLostTail;
+          }
+        });
+  }
+}
