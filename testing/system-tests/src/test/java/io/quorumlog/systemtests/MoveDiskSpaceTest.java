@@ -68,12 +68,7 @@ class MoveDiskSpaceTest {
     try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
         Admin admin = Clients.createAdmin(cluster)) {
       fillFirstBroker(cluster, admin);
-      Path configFile = cluster.getDirectory().getConfigFile(2);
-      Map<String, String> values = new TreeMap<>(PropertiesReader.readValues(configFile));
-      values.put("log.disk.min.free.bytes", Long.toString(1L << 60));
-      PropertiesFiles.writeValues(configFile, values);
-      cluster.getProcesses().stopNodes(List.of(cluster.getNode(2)));
-      cluster.startStoppedNodes();
+      restartSecondBrokerWithFullDisk(cluster);
       var executor = new MoveExecutor(admin, 4, new Progress(_ -> {}, Duration.ofMinutes(2)));
       var move = new MovePlan.Move("orders", 0, List.of(1), List.of(2));
 
@@ -93,6 +88,38 @@ class MoveDiskSpaceTest {
                   .filter(partition -> partition.id().topic().equals("orders"))
                   .noneMatch(partition -> partition.replicaIds().contains(2)));
     }
+  }
+
+  @Test
+  void exitsWithStatusOneAfterItsMovesIfNoLayoutFits() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
+        Admin admin = Clients.createAdmin(cluster)) {
+      fillFirstBroker(cluster, admin);
+      restartSecondBrokerWithFullDisk(cluster);
+      Path directory = cluster.getDirectory().path();
+
+      for (Commands.Result result :
+          List.of(
+              Commands.runQuorumlog("rebalance", "--dir", directory, "--dry-run"),
+              Commands.runQuorumlog("rebalance", "--dir", directory))) {
+        result.assertFailsWith("Found no layout", "broker 2 has");
+        assertThat(result.exitStatus()).isEqualTo(1);
+        assertThat(result.output()).doesNotContain("The rebalance is complete.");
+      }
+      assertThat(ClusterState.readState(admin).partitions())
+          .filteredOn(partition -> partition.id().topic().equals("orders"))
+          .flatExtracting(partition -> partition.replicaIds())
+          .containsOnly(1, 3);
+    }
+  }
+
+  private static void restartSecondBrokerWithFullDisk(TemporaryCluster cluster) throws Exception {
+    Path configFile = cluster.getDirectory().getConfigFile(2);
+    Map<String, String> values = new TreeMap<>(PropertiesReader.readValues(configFile));
+    values.put("log.disk.min.free.bytes", Long.toString(1L << 60));
+    PropertiesFiles.writeValues(configFile, values);
+    cluster.getProcesses().stopNodes(List.of(cluster.getNode(2)));
+    cluster.startStoppedNodes();
   }
 
   private static void fillFirstBroker(TemporaryCluster cluster, Admin admin) throws Exception {

@@ -21,6 +21,9 @@ final class BrokerModel {
   /** How much more it may be given to store. */
   long availableBytes = Long.MAX_VALUE / 2;
 
+  /** The size of the largest partition that a rebalance may select for it. */
+  long maxPartitionBytes = Long.MAX_VALUE;
+
   /** The sums over the brokers of one machine. */
   static final class Host {
     int brokerCount;

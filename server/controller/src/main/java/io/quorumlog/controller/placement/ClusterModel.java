@@ -86,11 +86,7 @@ public final class ClusterModel {
    * {@code toModelIndex} maps a partition's index in the plan to that in {@link #listAssignments}.
    */
   CopySpace createCopySpace(IntUnaryOperator toModelIndex) {
-    long[] sizeBytes =
-        topics.stream()
-            .flatMapToLong(
-                topic -> Arrays.stream(topic.traffic.sizeBytes(), 0, topic.replicas.length))
-            .toArray();
+    long[] sizeBytes = listPartitionSizes();
     return new CopySpace() {
       @Override
       public long getSizeBytes(int partitionIndex) {
@@ -101,7 +97,19 @@ public final class ClusterModel {
       public long getAvailableBytes(int brokerId) {
         return getBroker(brokerId).availableBytes;
       }
+
+      @Override
+      public long getMaxPartitionBytes(int brokerId) {
+        return getBroker(brokerId).maxPartitionBytes;
+      }
     };
+  }
+
+  /** Returns the bytes of all partitions, in the order of {@link #listAssignments}. */
+  long[] listPartitionSizes() {
+    return topics.stream()
+        .flatMapToLong(topic -> Arrays.stream(topic.traffic.sizeBytes(), 0, topic.replicas.length))
+        .toArray();
   }
 
   /** Sets the CPU time that a load takes on each machine, as a multiple of the usual time. */

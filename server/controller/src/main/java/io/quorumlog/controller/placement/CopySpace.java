@@ -14,4 +14,9 @@ public interface CopySpace {
    * Returns how much the plan may copy to {@code brokerId}. A negative value excludes the broker.
    */
   long getAvailableBytes(int brokerId);
+
+  /** Returns the size of the largest partition that the plan may copy to {@code brokerId}. */
+  default long getMaxPartitionBytes(int brokerId) {
+    return Long.MAX_VALUE;
+  }
 }

@@ -44,24 +44,17 @@ final class CopysetTransfers {
   private record Transfer(Copyset copyset, int sourceId, int receiverId, int partitionCount) {}
 
   /**
-   * Plans for a whole cluster or cell.
+   * Moves only {@code assignments}, which {@code load} includes. The moves are applied to {@code
+   * load}.
    *
    * @param brokers all known brokers. Only the active ones receive replicas.
-   * @param assignments the replicas of every partition
+   * @param fixedBrokers the inactive brokers whose replicas count toward no share
    * @param tolerance the fraction by which a broker may differ from its share without being
    *     corrected
    */
-  CopysetTransfers(
-      List<BrokerLocation> brokers, List<int[]> assignments, CopySpace space, double tolerance) {
-    this(brokers, assignments, PlacementLoad.countPartitions(assignments), space, tolerance);
-  }
-
-  /**
-   * Moves only {@code assignments}, which {@code load} includes. The moves are applied to {@code
-   * load}.
-   */
-  CopysetTransfers(
+  private CopysetTransfers(
       List<BrokerLocation> brokers,
+      List<BrokerLocation> fixedBrokers,
       List<int[]> assignments,
       PlacementLoad load,
       CopySpace space,
@@ -71,11 +64,36 @@ final class CopysetTransfers {
     this.load = load;
     brokers.forEach(broker -> locationsById.put(broker.brokerId(), broker));
     receivers = locationsById.values().stream().filter(BrokerLocation::active).toList();
-    quotas = new ReplicaQuotas(receivers, load.countPartitionsByReplicationFactor(), tolerance);
+    quotas = new ReplicaQuotas(receivers, fixedBrokers, load, tolerance);
     load.listCopysets().forEach(this::recordPeers);
     for (int index = 0; index < assignments.size(); index++) {
       findOrCreateCopyset(assignments.get(index)).partitionIndexes.add(index);
     }
+  }
+
+  /**
+   * Plans for {@code assignments}, which {@code load} includes, and applies the moves to {@code
+   * load}.
+   */
+  static CopysetTransfers createForDraining(
+      List<BrokerLocation> brokers,
+      List<int[]> assignments,
+      PlacementLoad load,
+      CopySpace space,
+      double tolerance) {
+    return new CopysetTransfers(brokers, List.of(), assignments, load, space, tolerance);
+  }
+
+  /** Plans for a whole cluster or cell, whose inactive brokers keep their replicas. */
+  static CopysetTransfers createForBalancing(
+      List<BrokerLocation> brokers, List<int[]> assignments, CopySpace space, double tolerance) {
+    return new CopysetTransfers(
+        brokers,
+        brokers.stream().filter(broker -> !broker.active()).toList(),
+        assignments,
+        PlacementLoad.countPartitions(assignments),
+        space,
+        tolerance);
   }
 
   /** Returns the replicas of each partition after the moves planned so far. */
@@ -239,7 +257,7 @@ final class CopysetTransfers {
                                 : 0)
                     .thenComparingInt(broker -> countNewPeers(broker.brokerId(), copyset, sourceId))
                     .thenComparingDouble(broker -> getExcess(broker.brokerId())))
-            .filter(broker -> getAvailableBytes(broker.brokerId()) >= minSizeBytes)
+            .filter(broker -> canReceiveBytes(broker.brokerId(), minSizeBytes))
             .findFirst()
             .orElse(null);
     if (receiver == null || hasBetterUnreportedReceiver(receiver, copyset, sourceId)) {
@@ -271,7 +289,7 @@ final class CopysetTransfers {
     long availableBytes = getAvailableBytes(receiverId);
     for (int partitionIndex : copyset.partitionIndexes) {
       long sizeBytes = space.getSizeBytes(partitionIndex);
-      if (sizeBytes <= availableBytes) {
+      if (sizeBytes <= availableBytes && canReceiveBytes(receiverId, sizeBytes)) {
         availableBytes -= sizeBytes;
         fittingIndexes.add(partitionIndex);
       }
@@ -280,7 +298,12 @@ final class CopysetTransfers {
   }
 
   private boolean hasSpace(int brokerId, int partitionIndex) {
-    return space.getSizeBytes(partitionIndex) <= getAvailableBytes(brokerId);
+    return canReceiveBytes(brokerId, space.getSizeBytes(partitionIndex));
+  }
+
+  private boolean canReceiveBytes(int brokerId, long partitionBytes) {
+    return partitionBytes
+        <= Math.min(getAvailableBytes(brokerId), space.getMaxPartitionBytes(brokerId));
   }
 
   private long getAvailableBytes(int brokerId) {

@@ -1,6 +1,7 @@
 package io.quorumlog.controller.placement;
 
 import io.quorumlog.metadata.BrokerConfigs;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -26,6 +27,11 @@ import java.util.stream.IntStream;
 final class CountRebalancer {
   private static final int MAX_PASS_COUNT = 8;
 
+  /**
+   * The quantiles of the partition sizes that are tried as a limit for brokers with little space.
+   */
+  private static final List<Double> SIZE_QUANTILES = List.of(0.9, 0.7, 0.5, 0.3, 0.1);
+
   private final ClusterModel model;
   private final double tolerance;
 
@@ -35,6 +41,9 @@ final class CountRebalancer {
 
     /** The partitions that may move to another region, by topic name. */
     final List<LedPartitions> movable = new ArrayList<>();
+
+    /** Its number of active brokers, plus as many as would hold its inactive brokers' replicas. */
+    double weight;
 
     double share;
     int partitionCount;
@@ -64,12 +73,58 @@ final class CountRebalancer {
   }
 
   /**
+   * A few large partitions can take the space that a broker needs for its share. If the layout then
+   * stays outside the tolerance, it is planned again with ever smaller partitions for such brokers.
+   */
+  void rebalanceBrokers() {
+    separateReplicas();
+    List<int[]> initialAssignments = model.listAssignments();
+    balanceUntilStable();
+    long[] sizeBytes = Arrays.stream(model.listPartitionSizes()).sorted().toArray();
+    List<BrokerModel> limitedBrokers =
+        listBrokersShortOfSpace(Arrays.stream(sizeBytes).max().orElse(0));
+    if (limitedBrokers.isEmpty()) {
+      return;
+    }
+    for (long limitBytes :
+        SIZE_QUANTILES.stream()
+            .map(quantile -> sizeBytes[(int) (quantile * sizeBytes.length)])
+            .distinct()
+            .toList()) {
+      if (describeImbalances().isEmpty()) {
+        return;
+      }
+      List<int[]> bestAssignments = model.listAssignments();
+      long minImbalance = computeImbalance();
+      model.setAssignments(initialAssignments);
+      limitedBrokers.forEach(broker -> broker.maxPartitionBytes = limitBytes);
+      balanceUntilStable();
+      limitedBrokers.forEach(broker -> broker.maxPartitionBytes = Long.MAX_VALUE);
+      balanceUntilStable();
+      if (computeImbalance() >= minImbalance && !describeImbalances().isEmpty()) {
+        model.setAssignments(bestAssignments);
+      }
+    }
+  }
+
+  /** Returns the receivers that cannot be filled further with partitions of {@code sizeBytes}. */
+  private List<BrokerModel> listBrokersShortOfSpace(long sizeBytes) {
+    double meanCount = MeanCounts.computeMeans(model.activeBrokers).replicaCount;
+    return model.activeBrokers.stream()
+        .filter(
+            broker ->
+                broker.availableBytes >= 0
+                    && broker.availableBytes
+                        < sizeBytes * Math.max(1, meanCount - broker.replicaCount))
+        .toList();
+  }
+
+  /**
    * Ends at a layout that a further call keeps. One pass may not suffice. Where racks, hosts and
    * replication factors allow no layout within the tolerance, passes undo each other, and the most
    * even of their results stays.
    */
-  void rebalanceBrokers() {
-    separateReplicas();
+  private void balanceUntilStable() {
     List<int[]> bestAssignments = model.listAssignments();
     long minImbalance = computeImbalance();
     for (boolean hasImproved = true; hasImproved; ) {
@@ -127,11 +182,12 @@ final class CountRebalancer {
     var quotas =
         new ReplicaQuotas(
             brokers.stream().map(broker -> broker.location).toList(),
-            PlacementLoad.countPartitions(assignments).countPartitionsByReplicationFactor(),
+            listInactiveBrokers(),
+            PlacementLoad.countPartitions(assignments),
             tolerance);
     List<String> imbalances = new ArrayList<>();
     for (BrokerModel broker : brokers) {
-      // The quotas also distribute the replicas of cordoned brokers, which stay where they are.
+      // An equal count is no imbalance, even where the rack rule gives unequal shares.
       boolean hasReplicaShare =
           quotas.isWithinTolerance(broker.getId(), broker.replicaCount)
               || isWithinTolerance(broker.replicaCount, mean.replicaCount);
@@ -163,7 +219,7 @@ final class CountRebalancer {
 
   private void separateReplicas() {
     var transfers =
-        new CopysetTransfers(
+        CopysetTransfers.createForBalancing(
             model.locations, model.listAssignments(), model.createCopySpace(), tolerance);
     transfers.separateReplicas();
     model.setAssignments(transfers.getAssignments());
@@ -245,8 +301,10 @@ final class CountRebalancer {
                         }));
     double partitionCount =
         regions.values().stream().mapToInt(region -> region.partitionCount).sum();
+    assignWeights(regionsByCell, regions);
+    double totalWeight = regions.values().stream().mapToDouble(region -> region.weight).sum();
     for (Region region : regions.values()) {
-      region.share = partitionCount * region.brokers.size() / model.activeBrokers.size();
+      region.share = partitionCount * region.weight / totalWeight;
     }
     for (Region region : regions.values()) {
       if (isUnbalanced(region)) {
@@ -258,6 +316,21 @@ final class CountRebalancer {
         correctRegion(region, regions.values(), /* splitsGroups= */ true);
       }
     }
+  }
+
+  private void assignWeights(Map<Integer, Integer> regionsByCell, Map<Integer, Region> regions) {
+    regions.values().forEach(region -> region.weight = region.brokers.size());
+    double meanCount = Math.max(1, MeanCounts.computeMeans(model.activeBrokers).replicaCount);
+    for (BrokerLocation broker : listInactiveBrokers()) {
+      Region region = regions.get(getRegion(regionsByCell, broker.brokerId()));
+      if (region != null) {
+        region.weight += model.getBroker(broker.brokerId()).replicaCount / meanCount;
+      }
+    }
+  }
+
+  private List<BrokerLocation> listInactiveBrokers() {
+    return model.locations.stream().filter(broker -> !broker.active()).toList();
   }
 
   private boolean isUnbalanced(Region region) {
@@ -280,7 +353,7 @@ final class CountRebalancer {
         if (neededCount <= 0.5) {
           break;
         }
-        LedPartitions group = source.movable.get(index);
+        LedPartitions group = removeOversizedPartitions(source.movable.get(index), receiver);
         int groupSize = group.indexes().size();
         int movedCount =
             splitsGroups ? (int) Math.min(groupSize, Math.round(neededCount)) : groupSize;
@@ -315,6 +388,16 @@ final class CountRebalancer {
         }
       }
     }
+  }
+
+  private static LedPartitions removeOversizedPartitions(LedPartitions group, Region receiver) {
+    long limitBytes =
+        receiver.brokers.stream().mapToLong(broker -> broker.maxPartitionBytes).min().orElseThrow();
+    long[] sizeBytes = group.topic().traffic.sizeBytes();
+    return new LedPartitions(
+        group.topic(),
+        IntArrayList.toList(
+            group.indexes().intStream().filter(index -> sizeBytes[index] <= limitBytes)));
   }
 
   private void balanceWithinRegions(Map<Integer, Integer> regionsByCell) {
@@ -357,7 +440,7 @@ final class CountRebalancer {
   private boolean balancePartitions(
       List<BrokerLocation> brokers, List<Integer> indexes, List<int[]> assignments) {
     var transfers =
-        new CopysetTransfers(
+        CopysetTransfers.createForBalancing(
             brokers,
             indexes.stream().map(assignments::get).toList(),
             model.createCopySpace(indexes::get),

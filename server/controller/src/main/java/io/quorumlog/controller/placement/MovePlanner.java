@@ -19,9 +19,14 @@ public final class MovePlanner {
    * @param tolerance the fraction above its share up to which one receiver is filled at a time
    */
   public void drainBrokers(Collection<Integer> brokerIds, double tolerance) {
+    List<int[]> assignments = model.listAssignments();
     var transfers =
-        new CopysetTransfers(
-            model.locations, model.listAssignments(), model.createCopySpace(), tolerance);
+        CopysetTransfers.createForDraining(
+            model.locations,
+            assignments,
+            PlacementLoad.countPartitions(assignments),
+            model.createCopySpace(),
+            tolerance);
     brokerIds.forEach(transfers::drainBroker);
     model.setAssignments(transfers.getAssignments());
   }

@@ -5,9 +5,10 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * Counts the replicas and preferred leaderships of each broker, and the partitions of each copyset.
@@ -67,11 +68,12 @@ final class PlacementLoad {
     countPartition(replicas, 1);
   }
 
-  Map<Integer, Integer> countPartitionsByReplicationFactor() {
-    Map<Integer, Integer> counts = new TreeMap<>();
-    usageByHash
-        .values()
-        .forEach(usage -> counts.merge(usage.brokerIds.length, usage.partitionCount, Integer::sum));
+  /** Counts the partitions for each key that {@code classifier} derives from their replicas. */
+  <K> Map<K, Integer> countPartitionsByKey(Function<int[], K> classifier) {
+    Map<K, Integer> counts = new LinkedHashMap<>();
+    for (CopysetUsage usage : usageByHash.values()) {
+      counts.merge(classifier.apply(usage.brokerIds), usage.partitionCount, Integer::sum);
+    }
     return counts;
   }
 

@@ -145,7 +145,8 @@ public final class ReplicaPlacer {
       double tolerance) {
     startRequest(currentImage, 0);
     copysets = new Copysets(brokers, config.peerCount(), load);
-    var transfers = new CopysetTransfers(registeredBrokers, assignments, load, space, tolerance);
+    var transfers =
+        CopysetTransfers.createForDraining(registeredBrokers, assignments, load, space, tolerance);
     transfers.drainBroker(brokerId);
     return transfers.getAssignments();
   }

@@ -1,10 +1,13 @@
 package io.quorumlog.controller.placement;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,11 +32,30 @@ final class ReplicaQuotas {
     }
   }
 
+  /** How many replicas of a partition are distributed, and the sorted racks of the others. */
+  private record PartitionShape(int movableCount, List<String> fixedRacks) {
+    /** Returns how many movable replicas bring the rack of {@code members} up to {@code level}. */
+    int countMovableReplicas(List<BrokerLocation> members, int level) {
+      return Math.clamp(
+          level - Collections.frequency(fixedRacks, members.getFirst().rack()), 0, members.size());
+    }
+  }
+
+  /**
+   * Distributes the replicas of {@code load} over {@code brokers}, except those on {@code
+   * fixedBrokers}.
+   */
   ReplicaQuotas(
       List<BrokerLocation> brokers,
-      Map<Integer, Integer> partitionCountsByReplicationFactor,
+      List<BrokerLocation> fixedBrokers,
+      PlacementLoad load,
       double tolerance) {
     this.tolerance = tolerance;
+    Map<Integer, String> fixedRacksByBrokerId =
+        fixedBrokers.stream()
+            .collect(Collectors.toMap(BrokerLocation::brokerId, BrokerLocation::rack));
+    Map<PartitionShape, Integer> partitionCountsByShape =
+        load.countPartitionsByKey(replicas -> computeShape(replicas, fixedRacksByBrokerId));
     Collection<List<BrokerLocation>> brokersByRack =
         brokers.stream()
             .collect(Collectors.groupingBy(BrokerLocation::rack, TreeMap::new, Collectors.toList()))
@@ -42,16 +64,17 @@ final class ReplicaQuotas {
     for (List<BrokerLocation> members : brokersByRack) {
       double minCount = 0;
       double maxCount = 0;
-      for (var entry : partitionCountsByReplicationFactor.entrySet()) {
-        int level = findRackLevel(brokersByRack, entry.getKey());
-        minCount += (double) entry.getValue() * Math.min(members.size(), level - 1);
-        maxCount += (double) entry.getValue() * Math.min(members.size(), level);
+      for (var entry : partitionCountsByShape.entrySet()) {
+        PartitionShape shape = entry.getKey();
+        int level = findRackLevel(brokersByRack, shape);
+        minCount += (double) entry.getValue() * shape.countMovableReplicas(members, level - 1);
+        maxCount += (double) entry.getValue() * shape.countMovableReplicas(members, level);
       }
       racks.add(new Rack(members, minCount / members.size(), maxCount / members.size()));
     }
     double replicaCount =
-        partitionCountsByReplicationFactor.entrySet().stream()
-            .mapToDouble(entry -> (double) entry.getKey() * entry.getValue())
+        partitionCountsByShape.entrySet().stream()
+            .mapToDouble(entry -> (double) entry.getKey().movableCount * entry.getValue())
             .sum();
     double lowShare = 0;
     double highShare = replicaCount;
@@ -101,17 +124,31 @@ final class ReplicaQuotas {
         && replicaCount <= getMaxCount(brokerId, tolerance);
   }
 
+  private static PartitionShape computeShape(
+      int[] replicas, Map<Integer, String> fixedRacksByBrokerId) {
+    List<String> fixedRacks =
+        Arrays.stream(replicas)
+            .mapToObj(fixedRacksByBrokerId::get)
+            .filter(Objects::nonNull)
+            .sorted()
+            .toList();
+    return new PartitionShape(replicas.length - fixedRacks.size(), fixedRacks);
+  }
+
   /**
    * Returns the most replicas that one rack has of a partition that is spread as widely as
    * possible.
    */
   private static int findRackLevel(
-      Collection<List<BrokerLocation>> brokersByRack, int replicationFactor) {
+      Collection<List<BrokerLocation>> brokersByRack, PartitionShape shape) {
+    int replicationFactor = shape.movableCount + shape.fixedRacks.size();
     return IntStream.range(1, replicationFactor)
         .filter(
             level ->
-                brokersByRack.stream().mapToInt(members -> Math.min(members.size(), level)).sum()
-                    >= replicationFactor)
+                brokersByRack.stream()
+                        .mapToInt(members -> shape.countMovableReplicas(members, level))
+                        .sum()
+                    >= shape.movableCount)
         .findFirst()
         .orElse(replicationFactor);
   }

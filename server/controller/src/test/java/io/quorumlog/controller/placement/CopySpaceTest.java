@@ -10,8 +10,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A plan copies no more to a broker than its available bytes. */
 class CopySpaceTest {
@@ -49,7 +49,6 @@ class CopySpaceTest {
   }
 
   @Test
-  @ExpectedToFail("the replicas of a cordoned broker keep the others from being evened out")
   void fillsEmptyBrokerWhileCordonedBrokerKeepsItsReplicas() {
     int[][] replicas = new int[60][];
     Arrays.setAll(replicas, index -> new int[] {index % 4, (index + 1) % 4, (index + 2) % 4});
@@ -66,6 +65,71 @@ class CopySpaceTest {
     planner.rebalanceBrokers(0.1);
 
     assertThat(planner.describeImbalances(0.1)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 3", "2, 1", "2, 3", "4, 1", "4, 3"})
+  void balancesCellsAndRacksAroundCordonedBroker(int cellCount, int rackCount) {
+    List<BrokerLocation> brokers = createBrokers(cellCount, rackCount, /* cordonedId= */ 0);
+    int[][] replicas = new int[120 * cellCount][];
+    for (int index = 0; index < replicas.length; index++) {
+      int firstId = index / 120 * CELL_SIZE;
+      // Broker 5 is empty, and broker 2 has its replicas.
+      replicas[index] =
+          IntStream.range(index, index + 3)
+              .map(rank -> firstId + rank % CELL_SIZE)
+              .map(id -> id == 5 ? 2 : id)
+              .toArray();
+    }
+    ClusterModel model = createSingleTopicModel(brokers, replicas, new long[replicas.length]);
+
+    new MovePlanner(model).rebalanceBrokers(0.1);
+
+    assertThat(new MovePlanner(model).describeImbalances(0.1)).isEmpty();
+    assertThat(model.getBroker(0).replicaCount).isEqualTo(60);
+    assertThat(model.activeBrokers)
+        .allSatisfy(broker -> assertThat(broker.replicaCount).isBetween(54, 66));
+  }
+
+  /** A large partition either exceeds the space of an empty broker, or takes nearly all of it. */
+  @ParameterizedTest
+  @CsvSource({"1, 5, 2000", "1, 5, 990", "2, 6, 2000", "2, 6, 990"})
+  void fillsSmallDisksWithSmallPartitions(int cellCount, int sourceCount, long largeBytes) {
+    for (int seed = 0; seed < 50; seed++) {
+      List<BrokerLocation> brokers = createBrokers(cellCount, 1, /* cordonedId= */ -1);
+      int[][] replicas = new int[120][];
+      Arrays.setAll(replicas, index -> new int[] {index % sourceCount});
+      long[] sizeBytes =
+          new Random(seed)
+              .ints(replicas.length, 0, 4)
+              .mapToLong(value -> value == 0 ? largeBytes : 10)
+              .toArray();
+      ClusterModel model = createSingleTopicModel(brokers, replicas, sizeBytes);
+      IntStream.range(sourceCount, brokers.size()).forEach(id -> model.setAvailableBytes(id, 1000));
+
+      new MovePlanner(model).rebalanceBrokers(0.1);
+
+      assertThat(new MovePlanner(model).describeImbalances(0.1)).as("seed %d", seed).isEmpty();
+      assertThat(IntStream.range(sourceCount, brokers.size()))
+          .allMatch(id -> sumCopiedBytes(model, id) <= 1000);
+    }
+  }
+
+  private static List<BrokerLocation> createBrokers(int cellCount, int rackCount, int cordonedId) {
+    return IntStream.range(0, cellCount * CELL_SIZE)
+        .mapToObj(
+            id ->
+                new BrokerLocation(
+                    id, "rack-" + id % rackCount, "host-" + id, id / CELL_SIZE, id != cordonedId))
+        .toList();
+  }
+
+  private static ClusterModel createSingleTopicModel(
+      List<BrokerLocation> brokers, int[][] replicas, long[] sizeBytes) {
+    var topic =
+        new TopicModel(
+            "orders", replicas, PartitionRates.createIdle(sizeBytes), /* isPinned= */ false);
+    return new ClusterModel(PlacementConfig.DEFAULT, brokers, List.of(topic));
   }
 
   /** The first three brokers of each cell have all replicas. */

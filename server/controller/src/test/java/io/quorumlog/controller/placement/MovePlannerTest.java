@@ -193,7 +193,7 @@ class MovePlannerTest {
           }
         };
     var transfers =
-        new CopysetTransfers(
+        CopysetTransfers.createForDraining(
             brokers, before, PlacementLoad.countPartitions(before), space, TOLERANCE);
 
     transfers.drainBroker(0);
