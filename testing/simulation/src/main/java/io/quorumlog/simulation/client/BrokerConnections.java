@@ -16,8 +16,11 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's pipelined connections, one per broker. As in Kafka's clients, a request timeout closes
@@ -36,12 +39,18 @@ final class BrokerConnections {
   private final Duration requestTimeout;
   private final Map<Integer, Link> links = new HashMap<>();
   private int nextCorrelationId;
+  private @Nullable ApiVersionsRequestData announcement;
 
   BrokerConnections(
       SimulatedEventLoop loop, NavigableMap<Integer, Endpoint> endpoints, Duration requestTimeout) {
     this.loop = loop;
     this.endpoints = endpoints;
     this.requestTimeout = requestTimeout;
+  }
+
+  void announceSoftware(String name, String version) {
+    announcement =
+        new ApiVersionsRequestData().setClientSoftwareName(name).setClientSoftwareVersion(version);
   }
 
   /** Reports the response, or nothing if the connection ended first. */
@@ -51,7 +60,11 @@ final class BrokerConnections {
       int version,
       Class<R> responseType,
       Consumer<Optional<R>> callback) {
+    boolean isNewLink = !links.containsKey(brokerId);
     Link link = links.computeIfAbsent(brokerId, Link::new);
+    if (isNewLink && announcement != null) {
+      sendRequest(brokerId, announcement, 3, ApiVersionsResponseData.class, _ -> {});
+    }
     int correlationId = nextCorrelationId++;
     Timer timeout = loop.schedule(requestTimeout.toNanos(), link::failRequests);
     link.pending.add(

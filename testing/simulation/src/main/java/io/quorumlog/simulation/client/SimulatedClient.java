@@ -56,6 +56,11 @@ public final class SimulatedClient {
     this.connections = new BrokerConnections(loop, brokerEndpoints, requestTimeout);
   }
 
+  /** Starts each later connection with an ApiVersions request that names this client library. */
+  public void announceSoftware(String name, String version) {
+    connections.announceSoftware(name, version);
+  }
+
   /** Reports the base offset. {@code retried} says whether {@code batch} has been sent before. */
   public void produceBatch(
       int brokerId, ProducerBatch batch, boolean retried, Consumer<Outcome<Long>> callback) {

@@ -54,6 +54,10 @@ final class ProducerWorkload extends Workload {
     this.partition = partition;
     this.idempotent = idempotent;
     this.keyCount = keyCount;
+    // Brokers answer the Java producer differently below the min ISR.
+    if (idempotent && partition.partition() % 2 == 1) {
+      client.announceSoftware("apache-kafka-java", "4.4.0");
+    }
   }
 
   /** Returns an idempotent producer that overwrites and deletes {@code keyCount} keys at a time. */
