@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,8 +28,9 @@ import java.util.TreeMap;
  * a leader does not know the links between its followers. The successor does not meet the condition
  * for a move, so the leadership moves again only if a link changes.
  *
- * <p>It also replaces an unfenced leader that reaches no controller while its partition has an ELR.
- * That leader cannot release the ELR, so its writes wait for the failed replica.
+ * <p>It also replaces an unfenced leader that reaches no controller, if the partition has an ELR or
+ * the successor has not followed it in this leader epoch. That leader can neither release the ELR
+ * nor learn of the epoch, so writes wait.
  */
 public final class DisconnectedLeaderMoves {
   /** The peers that each healthy, active broker observes alive. */
@@ -59,13 +61,19 @@ public final class DisconnectedLeaderMoves {
       PartitionTracker tracker,
       Map<Integer, Heartbeat> healthyHeartbeats,
       Set<Integer> silentBrokerIds) {
-    if (tracker.getLedPartitionsWithElr().isEmpty()) {
+    Set<PartitionId> partitionIds = new LinkedHashSet<>(tracker.getLedPartitionsWithElr());
+    for (int brokerId : silentBrokerIds) {
+      image.listPartitionsOfBroker(brokerId).stream()
+          .filter(id -> Objects.requireNonNull(image.getPartition(id)).leaderId() == brokerId)
+          .forEach(partitionIds::add);
+    }
+    if (partitionIds.isEmpty()) {
       return Map.of();
     }
     var moves = new DisconnectedLeaderMoves(image, healthyHeartbeats);
     var batch = new ChangeBatch(image);
     Map<Integer, List<PartitionId>> partitionsBySuccessorId = new TreeMap<>();
-    for (PartitionId partitionId : tracker.getLedPartitionsWithElr()) {
+    for (PartitionId partitionId : partitionIds) {
       PartitionState state = image.getPartition(partitionId);
       if (state != null
           && (silentBrokerIds.contains(state.leaderId())
@@ -110,6 +118,7 @@ public final class DisconnectedLeaderMoves {
       PartitionState state = image.getPartition(partitionId);
       if (state != null
           && state.partitionEpoch() == earlierState.partitionEpoch()
+          && (state.elrMask() != 0 || position.caughtUpEpoch() < state.leaderEpoch())
           && !position.damaged()
           && RecoveryRule.hasProof(state, recovery, successorId, position)) {
         int isrMask =

@@ -15,11 +15,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Links between brokers and some of the controllers fail, and stay down. */
 class PartialCutTest {
@@ -29,7 +32,13 @@ class PartialCutTest {
     REJECT
   }
 
-  private final Scenario scenario = new Scenario(Scenario.createBuilder().brokerCount(12));
+  private static final long RESERVE_BYTES = 64 << 20;
+
+  private final Scenario scenario =
+      new Scenario(
+          Scenario.createBuilder()
+              .brokerCount(12)
+              .setting("log.disk.min.free.bytes", RESERVE_BYTES));
   private final PartitionState initialState = scenario.getState();
   private final ClusterNode active = scenario.waitForActiveController();
 
@@ -164,6 +173,46 @@ class PartialCutTest {
     scenario.produceValues("healthy");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void replacesLeaderOfNewPartitionWhileHalfOfBrokersReachNoController(Cut cut) {
+    cutHalfOfBrokersFromControllers(cut);
+    var topic =
+        new CreatableTopic().setName("new").setNumPartitions(-1).setReplicationFactor((short) -1);
+    topic.assignments().add(new CreatableReplicaAssignment().setBrokerIds(List.of(1, 2, 3)));
+    Outcome<String> creation =
+        scenario.callClient(
+            callback -> new AdminRequests(scenario.client, 2).createTopic(topic, callback));
+    assertThat(creation.isSuccess()).isTrue();
+    var partition = new TopicPartition("new", 0);
+
+    waitUntilWritable(partition, Duration.ofSeconds(4));
+    int leaderId = scenario.cluster.getLeaderId(partition);
+    assertThat(leaderId).isIn(2, 3);
+    for (String value : Scenario.createValues("after", 20)) {
+      var batch = new ProducerBatch(partition, List.of(value), 0, Acks.ALL, null);
+      assertThat(scenario.startProduce(leaderId, batch, false).waitForResult().isSuccess())
+          .isTrue();
+      scenario.runForMillis(1000);
+    }
+    assertThat(scenario.getEventCount("controller.broker_fenced")).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("only the leader's own heartbeats report its full disk")
+  void replacesFullLeaderWhileHalfOfBrokersReachNoController() {
+    cutHalfOfBrokersFromControllers(Cut.DROP);
+    var disk = scenario.getDisk(1);
+    disk.setCapacityBytes(
+        disk.listPaths().stream().mapToLong(disk::getSizeBytes).sum() + RESERVE_BYTES * 9 / 10);
+    scenario.runForMillis(1500);
+    // A write makes the broker check its free space.
+    scenario.startProduce(1, scenario.createBatch("check", null), false).waitForResult();
+    scenario.runForMillis(1500);
+
+    waitUntilWritable(Duration.ofSeconds(10));
+  }
+
   /** Each has a live peer, without which a rejected connection would count as a crash. */
   private void cutHalfOfBrokersFromControllers(Cut cut) {
     scenario.cluster.createPartition("shared", List.of(7, 8, 9, 10, 11, 12));
@@ -184,18 +233,24 @@ class PartialCutTest {
     }
   }
 
-  /** Sends a record to the committed leader every 20 ms, until one is acknowledged. */
   private void waitUntilWritable(Duration timeout) {
+    waitUntilWritable(scenario.partition, timeout);
+  }
+
+  /** Sends a record to the committed leader every 20 ms, until one is acknowledged. */
+  private void waitUntilWritable(TopicPartition partition, Duration timeout) {
     List<Outcome<Long>> outcomes = new ArrayList<>();
     Consumer<Outcome<Long>> callback = outcomes::add;
     long deadlineNanos = scenario.simulator.getNanos() + timeout.toNanos();
     while (outcomes.stream().noneMatch(Outcome::isSuccess)) {
       assertThat(scenario.simulator.getNanos())
-          .as("time without an acknowledgement in %s", scenario.getState())
+          .as("time without an acknowledgement in %s", partition)
           .isLessThan(deadlineNanos);
-      int leaderId = scenario.getState().leaderId();
+      int leaderId = scenario.cluster.getLeaderId(partition);
       if (leaderId != PartitionState.NO_LEADER) {
-        var batch = scenario.createBatch("probe-" + scenario.simulator.getNanos(), null);
+        var batch =
+            new ProducerBatch(
+                partition, List.of("probe-" + scenario.simulator.getNanos()), 0, Acks.ALL, null);
         scenario.client.produceBatch(leaderId, batch, false, callback);
       }
       scenario.runForMillis(20);
