@@ -7,8 +7,10 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 
 /** A bounded cache of files that one worker reads. */
@@ -20,7 +22,14 @@ public final class OpenFiles implements Closeable {
   private final boolean readsRetainedFiles;
   private final LinkedHashMap<String, DiskFile> filesByName = new LinkedHashMap<>(16, 0.75f, true);
 
-  /** Retries in these files have no delay, so that a bad sector blocks the worker only once. */
+  private record Range(long startOffset, long endOffset) {}
+
+  /**
+   * The last failed read of each file, until that range is read. Meanwhile retries in that file
+   * have no delay, so that a bad sector blocks the worker only once.
+   */
+  private final Map<String, Range> failedRangesByName = new HashMap<>();
+
   private final Set<String> badSectorFileNames = new HashSet<>();
 
   /** Likewise removes the delays, from a device failure until the next successful read. */
@@ -57,20 +66,28 @@ public final class OpenFiles implements Closeable {
       throw new DamagedDataException("fileOffset=%d is outside %s".formatted(fileOffset, name));
     }
     DiskFile file = getFile(name);
+    long endOffset = fileOffset + target.remaining();
     try {
       file.readWithBackoff(
           fileOffset,
           target,
-          isDeviceFailing || badSectorFileNames.contains(name)
+          isDeviceFailing || failedRangesByName.containsKey(name)
               ? 0
               : DiskFile.FIRST_RETRY_DELAY_MILLIS);
       isDeviceFailing = false;
+      Range failedRange = failedRangesByName.get(name);
+      if (failedRange != null
+          && fileOffset <= failedRange.startOffset()
+          && endOffset >= failedRange.endOffset()) {
+        failedRangesByName.remove(name);
+      }
     } catch (DeviceFailureException e) {
       isDeviceFailing = true;
       throw e;
     } catch (IOException e) {
       if (!(e instanceof EOFException)) {
         badSectorFileNames.add(name);
+        failedRangesByName.put(name, new Range(fileOffset, endOffset));
       }
       throw new DamagedDataException(
           "cannot read %s at fileOffset=%d: %s".formatted(name, fileOffset, e.getMessage()), e);

@@ -11,6 +11,7 @@ import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TestBatch;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.file.UnreadableFiles;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -82,6 +83,23 @@ class ReadOutageTest {
 
     assertThat(harness.checkSequence(harness.openLog(0), createFirstBatch(0)))
         .isInstanceOf(SequenceCheck.Duplicate.class);
+  }
+
+  @Test
+  void backsOffAgainAfterBadSectorHasRecovered() {
+    List<TestBatch> batches = harness.appendCheckpointed(0, 1, 40_000);
+    harness.restartAfterPowerLoss();
+    String path = harness.listPaths(FileNames.SEGMENT_PREFIX).getFirst();
+
+    for (int outageCount = 0; outageCount < 2; outageCount++) {
+      harness.disk.markBadSector(path, 0);
+      long startNanos = harness.simulator.getNanos();
+      assertThat(harness.readAll(harness.openLog(0))).isNull();
+      assertThat(Duration.ofNanos(harness.simulator.getNanos() - startNanos))
+          .isGreaterThan(Duration.ofSeconds(3));
+      harness.disk.clearBadSectors(path);
+      harness.assertContents(0, batches);
+    }
   }
 
   @Test
