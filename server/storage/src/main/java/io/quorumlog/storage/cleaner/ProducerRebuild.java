@@ -79,11 +79,16 @@ final class ProducerRebuild implements CleanerJob {
       return 0;
     }
     if (table == null) {
+      if (isStillBlocked()) {
+        abortJob();
+        return 0;
+      }
       offset = log.startOffset;
       table = new ProducerTable(listDeletedProducers());
     }
     long readBytes = 0;
     while (readBytes < maxBytes && offset < log.getCheckpointedOffset()) {
+      long badSectorReadCount = context.reader().getBadSectorReadCount();
       try {
         readBytes += addNextBatches(table);
       } catch (DamagedDataException e) {
@@ -92,7 +97,14 @@ final class ProducerRebuild implements CleanerJob {
           abortJob();
           return readBytes;
         }
-        offset = findNextIntactOffset();
+        long intactOffset = findNextIntactOffset();
+        if (context.reader().getBadSectorReadCount() > badSectorReadCount) {
+          // Unlike wrong bytes, a bad sector may recover, and a retry would then be stored twice.
+          log.rebuildFailureOffset = offset;
+          abortJob();
+          return readBytes;
+        }
+        offset = intactOffset;
       }
       readBytes += Disk.UNCACHED_ALIGNMENT_BYTES;
       if (table.getMemoryBytes() >= maxTableBytes) {
@@ -118,6 +130,21 @@ final class ProducerRebuild implements CleanerJob {
     for (int number : fileNumbers) {
       context.disk().deleteFile(FileNames.getSegmentFileName(-number));
       context.disk().deleteFile(FileNames.getSegmentFileName(-number - 1));
+    }
+  }
+
+  /** Repeats the read that stopped the last rebuild, which spares reading the log up to it. */
+  private boolean isStillBlocked() throws IOException {
+    if (log.rebuildFailureOffset < log.startOffset) {
+      return false;
+    }
+    long badSectorReadCount = context.reader().getBadSectorReadCount();
+    offset = log.rebuildFailureOffset;
+    try {
+      addNextBatches(new ProducerTable(List.of()));
+      return false;
+    } catch (DamagedDataException _) {
+      return context.reader().getBadSectorReadCount() > badSectorReadCount;
     }
   }
 

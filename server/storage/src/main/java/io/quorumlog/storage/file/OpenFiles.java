@@ -31,6 +31,7 @@ public final class OpenFiles implements Closeable {
   private final Map<String, Range> failedRangesByName = new HashMap<>();
 
   private final Set<String> badSectorFileNames = new HashSet<>();
+  private long badSectorReadCount;
 
   /** Likewise removes the delays, from a device failure until the next successful read. */
   private boolean isDeviceFailing;
@@ -86,6 +87,7 @@ public final class OpenFiles implements Closeable {
       throw e;
     } catch (IOException e) {
       if (!(e instanceof EOFException)) {
+        badSectorReadCount++;
         badSectorFileNames.add(name);
         failedRangesByName.put(name, new Range(fileOffset, endOffset));
       }
@@ -116,6 +118,10 @@ public final class OpenFiles implements Closeable {
   /** Returns the files in which a read has met a bad sector. */
   public Set<String> getBadSectorFileNames() {
     return Set.copyOf(badSectorFileNames);
+  }
+
+  public long getBadSectorReadCount() {
+    return badSectorReadCount;
   }
 
   /** Returns a handle that is valid until the next call. */

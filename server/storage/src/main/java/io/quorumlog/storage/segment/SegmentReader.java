@@ -67,6 +67,11 @@ public final class SegmentReader implements Closeable {
     files.close();
   }
 
+  /** Returns how many reads have met a bad sector so far. */
+  public long getBadSectorReadCount() {
+    return files.getBadSectorReadCount();
+  }
+
   /** Frees the cached pages that were not used since the previous call. */
   public void releaseUnusedPages() {
     pageCache.releaseUnusedPages();

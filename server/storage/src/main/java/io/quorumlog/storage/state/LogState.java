@@ -55,6 +55,9 @@ public final class LogState {
   /** The end of the last extent in which a compaction has met damage. It is not stored. */
   public long unreadableEndOffset;
 
+  /** Where a bad sector has stopped a rebuild of the producers, or -1. It is not stored. */
+  public long rebuildFailureOffset = -1;
+
   /**
    * The {@link SpillState#firstFileNumber} at the last loss of producer state, or 0. File numbers
    * only grow, so the loss ends exactly when the log no longer depends on those files.

@@ -322,6 +322,56 @@ class ProducerSpillTest {
   }
 
   @Test
+  void rebuildSkipsNoBatchesBehindReadError() {
+    runProducers(100);
+    loseProducerFiles();
+    String path = harness.listPaths(FileNames.SEGMENT_PREFIX).getFirst();
+    markAllSectorsBad(path);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      harness.openLog(0).requestProducerRebuild(true);
+      harness.waitForCheckpoint();
+    }
+    harness.disk.clearBadSectors(path);
+    rebuildProducers(true);
+
+    appends.removeIf(append -> append.partitionIndex() != 0);
+    assertRetriesAreDuplicates();
+  }
+
+  @Test
+  void rebuildsProducersOnceBatchesWithBadSectorsAreDeleted() {
+    runProducers(100);
+    loseProducerFiles();
+    markAllSectorsBad(harness.listPaths(FileNames.SEGMENT_PREFIX).getFirst());
+    PartitionLog log = harness.openLog(0);
+    log.requestProducerRebuild(true);
+    harness.waitForCheckpoint();
+    assertThat(log.hasLostProducers()).isTrue();
+
+    log.advanceStartOffset(log.getEndOffset());
+    harness.waitForCheckpoint();
+
+    rebuildProducers(true);
+  }
+
+  @Test
+  void badSectorsInProducerFilesAreDamageAndBlockNoCopy() {
+    runProducers(100);
+    harness.waitForCheckpoint();
+    harness.restartAfterPowerLoss();
+    harness.listPaths(FileNames.PRODUCERS_PREFIX).forEach(this::markAllSectorsBad);
+    PartitionLog log = harness.openLog(0);
+
+    assertThat(
+            harness.<byte[]>waitForResult(
+                callback -> log.encodeProducerBatches(log.getEndOffset(), callback)))
+        .isNotNull();
+
+    assertThat(log.hasLostProducers()).isTrue();
+  }
+
+  @Test
   void passesThousandBusyProducersToReplicaThatLacksTheirBatches() {
     harness.setValue(StorageSettings.CACHE_BYTES, 8 << 20);
     harness.setValue(StorageSettings.CHECKPOINT_BYTES, 32 << 20);
@@ -495,6 +545,12 @@ class ProducerSpillTest {
   }
 
   /** Truncates all producer files, and lets a retry to partition 0 find that. */
+  private void markAllSectorsBad(String path) {
+    for (long position = 0; position < harness.disk.getSizeBytes(path); position += 512) {
+      harness.disk.markBadSector(path, position);
+    }
+  }
+
   private void loseProducerFiles() {
     harness.waitForCheckpoint();
     harness.machine.losePower();
