@@ -9,6 +9,9 @@ and a ConsumerGroupHeartbeat to a group that its classic successor had made clas
 
 **Fix.** Both get `FENCED_INSTANCE_ID`. A successor that commits before it has joined is not fenced.
 
-**Cost.** None. A heartbeat that omits the instance id still gets `UNKNOWN_MEMBER_ID`. That member joins again, and its successor is fenced.
+librdkafka 2.14 omits the instance id from most heartbeats, so it still got `UNKNOWN_MEMBER_ID`, joined again and fenced its successor, in 2 of 2 runs. It keeps its member id.
+The id of a classic successor now contains a hash of that id, and the join gets the fatal `UNRELEASED_INSTANCE_ID`. In 2 of 2 runs the predecessor stopped, and the successor kept the partitions.
 
-**Test.** `ProtocolChangeTest.fencesCommitOfReplacedClassicMember`, `fencesHeartbeatOfReplacedMemberAfterGroupHasBecomeClassic` and `doesNotFenceStaticMemberThatCommitsBeforeItJoins`.
+**Cost.** None. A predecessor that is silent until its successor has restarted too is not recognized, and takes the instance id like a new process.
+
+**Test.** `ProtocolChangeTest.fencesCommitOfReplacedClassicMember`, `fencesHeartbeatOfReplacedMemberAfterGroupHasBecomeClassic`, `refusesJoinOfConsumerMemberThatAClassicOneHasReplaced` and `doesNotFenceStaticMemberThatCommitsBeforeItJoins`.

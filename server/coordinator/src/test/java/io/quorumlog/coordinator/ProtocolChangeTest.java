@@ -113,6 +113,45 @@ class ProtocolChangeTest {
     assertThat(successor.client.commitOffset(0, 1)).isEqualTo(Errors.NONE);
   }
 
+  /** librdkafka omits its instance id from heartbeats, and joins again after UNKNOWN_MEMBER_ID. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesJoinOfConsumerMemberThatAClassicOneHasReplaced(boolean isMixed) {
+    if (isMixed) {
+      consumerMembers.add(new ConsumerClient(fixture, "other"));
+    }
+    ConsumerClient predecessor = new ConsumerClient(fixture, "predecessor");
+    predecessor.instanceId = "instance";
+    assertThat(predecessor.sendHeartbeat()).isEqualTo(Errors.NONE);
+    ClassicConsumer successor = new ClassicConsumer(fixture, false);
+    successor.client.instanceId = "instance";
+    classicMembers.add(successor);
+    convergeGroup();
+    fixture.failOver();
+
+    predecessor.instanceId = null;
+    assertThat(predecessor.sendHeartbeat()).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    predecessor.instanceId = "instance";
+    predecessor.memberEpoch = 0;
+
+    assertThat(predecessor.sendHeartbeat()).isEqualTo(Errors.UNRELEASED_INSTANCE_ID);
+    assertThat(successor.client.sendHeartbeat()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void admitsConsumerMemberThatHadLeftBeforeAClassicOneTookItsInstanceId() {
+    ConsumerClient consumer = new ConsumerClient(fixture, "consumer");
+    consumer.instanceId = "instance";
+    ConsumerClient.convergeGroup(List.of(consumer));
+    consumer.leaveGroup();
+    classicMembers.add(new ClassicConsumer(fixture, false));
+    classicMembers.getFirst().client.instanceId = "instance";
+    convergeGroup();
+
+    consumer.memberEpoch = 0;
+    assertThat(consumer.sendHeartbeat()).isEqualTo(Errors.NONE);
+  }
+
   @Test
   void keepsStableMembersOfBothProtocolsAsNewLeaderBelowMinIsr() {
     ClassicConsumer classic = new ClassicConsumer(fixture, false);

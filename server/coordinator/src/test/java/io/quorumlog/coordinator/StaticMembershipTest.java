@@ -9,6 +9,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StaticMembershipTest {
@@ -63,6 +64,49 @@ class StaticMembershipTest {
     assertThat(delayedJoin.isConnected()).isFalse();
     assertThat(predecessor.joinGroup()).as("the retry of a live client").isEqualTo(Errors.NONE);
     assertThat(successor.sendHeartbeat()).isEqualTo(Errors.FENCED_INSTANCE_ID);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false,false,true",
+    "true,false,true",
+    "false,true,false",
+    "true,true,false",
+    "false,true,true",
+    "true,true,true"
+  })
+  void delayedJoinOfEitherProtocolDoesNotFenceClassicSuccessor(
+      boolean hasConsumerMember, boolean usesConsumerProtocol, boolean failsOver) {
+    leader.leaveGroup();
+    follower.leaveGroup();
+    if (hasConsumerMember) {
+      assertThat(new ConsumerClient(fixture, "other").sendHeartbeat()).isEqualTo(Errors.NONE);
+    }
+    long oldConnectionNanos = fixture.openConnection();
+    ClassicConsumer successor = new ClassicConsumer(fixture, false);
+    successor.client.instanceId = "b";
+    for (int step = 0; step < 30; step++) {
+      fixture.runForMillis(200);
+      successor.takeStep();
+    }
+    if (failsOver) {
+      fixture.failOver();
+    }
+    assertThat(successor.client.sendHeartbeat()).isEqualTo(Errors.NONE);
+
+    ConsumerClient consumer = new ConsumerClient(fixture, "predecessor");
+    consumer.instanceId = "b";
+    GroupClient classic = createStaticClient("b");
+    fixture.connectionOpenNanos = oldConnectionNanos;
+    Call<?> delayedJoin = usesConsumerProtocol ? consumer.startHeartbeat() : classic.startJoin();
+    fixture.connectionOpenNanos = null;
+
+    assertThat(successor.client.sendHeartbeat()).isEqualTo(Errors.NONE);
+    assertThat(delayedJoin.isConnected()).isFalse();
+    assertThat(usesConsumerProtocol ? consumer.sendHeartbeat() : classic.joinGroup())
+        .as("the retry of a live client")
+        .isEqualTo(Errors.NONE);
+    assertThat(successor.client.sendHeartbeat()).isEqualTo(Errors.FENCED_INSTANCE_ID);
   }
 
   @Test

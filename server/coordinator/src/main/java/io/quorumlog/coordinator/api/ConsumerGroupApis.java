@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.api;
 
+import io.quorumlog.coordinator.classic.MemberIds;
 import io.quorumlog.coordinator.consumer.ConsumerGroup;
 import io.quorumlog.coordinator.consumer.ConsumerMessages;
 import io.quorumlog.coordinator.group.Group;
@@ -112,6 +113,10 @@ public final class ConsumerGroupApis {
           context.containFailures(responder));
       return;
     }
+    if (request.memberEpoch() == ConsumerMessages.JOIN_EPOCH
+        && refusePredecessorJoin(shard.getGroup(request.groupId()), request, context)) {
+      return;
+    }
     ConsumerGroup group;
     try {
       group = openGroup(shard, request);
@@ -121,6 +126,23 @@ public final class ConsumerGroupApis {
       return;
     }
     group.handleHeartbeat(request, owned, context, responder);
+  }
+
+  /** Ends {@code request} and returns true if it might replace the sender's classic successor. */
+  private static boolean refusePredecessorJoin(
+      @Nullable Group group, ConsumerGroupHeartbeatRequestData request, RequestContext context) {
+    Group.InstanceOwner owner = group == null ? null : group.findClassicOwner(request.instanceId());
+    if (owner == null) {
+      return false;
+    }
+    if (!MemberIds.isSuccessorId(owner.memberId(), request.instanceId(), request.memberId())) {
+      return MemberIds.closeOlderConnection(context, owner.joinConnectionNanos());
+    }
+    context.sendResponse(
+        ConsumerMessages.createError(
+            Errors.UNRELEASED_INSTANCE_ID,
+            "another member with this instance id has replaced this one"));
+    return true;
   }
 
   /** Throws the {@link ApiException} that refuses the request. */

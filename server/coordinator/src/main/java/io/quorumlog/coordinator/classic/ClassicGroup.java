@@ -41,6 +41,7 @@ public final class ClassicGroup extends Group implements ClassicProtocolHandler 
     for (ClassicMembership.Member stored : membership.members()) {
       ClassicMember member = roster.addMember(stored.memberId(), stored.profile());
       member.assignment = stored.assignment();
+      member.joinConnectionNanos = host.getLoop().getNanos();
       // A static member may have missed the rebalance, and then only its session timeout removes
       // it.
       member.syncExpected =
@@ -116,6 +117,12 @@ public final class ClassicGroup extends Group implements ClassicProtocolHandler 
       rebalance.removeMembers(
           List.copyOf(leavingMembers), "left", error -> callback.accept(error, memberErrors));
     }
+  }
+
+  @Override
+  public @Nullable InstanceOwner findClassicOwner(@Nullable String instanceId) {
+    ClassicMember member = roster.getStaticMember(instanceId);
+    return member == null ? null : new InstanceOwner(member.memberId, member.joinConnectionNanos);
   }
 
   /** Returns whether the members are consumers, and a rebalance is in progress. */

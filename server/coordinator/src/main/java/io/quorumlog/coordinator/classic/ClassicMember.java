@@ -22,8 +22,8 @@ final class ClassicMember {
   /** Whether the member has yet to send SyncGroup in the current generation. */
   boolean syncExpected;
 
-  /** When the connection of the member's last JoinGroup was opened. */
-  long joinConnectionNanos = MemberIds.UNKNOWN_CONNECTION_NANOS;
+  /** When the connection of the member's last JoinGroup was opened, at the latest. */
+  long joinConnectionNanos;
 
   private final MemberSessions sessions;
   private boolean removed;

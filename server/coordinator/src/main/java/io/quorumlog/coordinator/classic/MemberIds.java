@@ -3,18 +3,20 @@ package io.quorumlog.coordinator.classic;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.coordinator.state.ClassicMembership.Profile;
 import io.quorumlog.protocol.RequestContext;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Issues the ids of members that use the classic protocol. */
 public final class MemberIds {
-  /** The connection of a member that joined an earlier coordinator. */
-  public static final long UNKNOWN_CONNECTION_NANOS = Long.MIN_VALUE;
-
   private static final int FIRST_VERSION_WITH_REQUIRED_MEMBER_ID = 4;
   private static final int MAX_MEMBER_ID_PREFIX_LENGTH = 64;
   private static final int UUID_LENGTH = 36;
+
+  /** The characters of a UUID's high half. */
+  private static final int PREDECESSOR_HASH_LENGTH = 18;
 
   private MemberIds() {}
 
@@ -25,7 +27,7 @@ public final class MemberIds {
   }
 
   /**
-   * Closes the connection of a JoinGroup that would replace a static member, and returns true, if
+   * Closes the connection of a request that would replace a static member, and returns true, if
    * that member joined on a newer one, opened at {@code memberConnectionNanos}. The request may be
    * from a process that has ended, and the fencing would stop its successor. A live client
    * reconnects.
@@ -43,12 +45,33 @@ public final class MemberIds {
     return createPrefix(name) + Uuids.createRandomUuid(random);
   }
 
+  /**
+   * Returns the id of a member that replaces the running {@code predecessorId}. It contains a hash
+   * of that id, so every later coordinator can recognize the predecessor.
+   */
+  public static String createSuccessorId(
+      String instanceId, String predecessorId, RandomGenerator random) {
+    return createSuccessorPrefix(instanceId, predecessorId)
+        + Uuids.createRandomUuid(random).toString().substring(PREDECESSOR_HASH_LENGTH);
+  }
+
+  public static boolean isSuccessorId(
+      String memberId, @Nullable String instanceId, String predecessorId) {
+    return instanceId != null
+        && memberId.startsWith(createSuccessorPrefix(instanceId, predecessorId));
+  }
+
   /** Returns whether {@code memberId} has the form that is issued for {@code instanceId}. */
   public static boolean isIssuedForInstance(String memberId, @Nullable String instanceId) {
     int prefixLength = memberId.length() - UUID_LENGTH;
     return instanceId != null
         && prefixLength > 0
         && memberId.substring(0, prefixLength).equals(createPrefix(instanceId));
+  }
+
+  private static String createSuccessorPrefix(String instanceId, String predecessorId) {
+    UUID hash = UUID.nameUUIDFromBytes(predecessorId.getBytes(StandardCharsets.UTF_8));
+    return createPrefix(instanceId) + hash.toString().substring(0, PREDECESSOR_HASH_LENGTH);
   }
 
   private static String createPrefix(String name) {

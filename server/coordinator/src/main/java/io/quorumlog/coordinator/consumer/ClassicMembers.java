@@ -98,6 +98,17 @@ record ClassicMembers(
     return mustJoin ? Errors.REBALANCE_IN_PROGRESS : Errors.NONE;
   }
 
+  private String createMemberId(ClassicMembership.Profile profile, @Nullable Member predecessor) {
+    String instanceId = profile.instanceId();
+    return instanceId != null
+            && predecessor != null
+            && !roster.isClassic(predecessor.memberId())
+            && predecessor.progress().memberEpoch() != ConsumerMessages.STATIC_LEAVE_EPOCH
+        ? MemberIds.createSuccessorId(
+            instanceId, predecessor.memberId(), host.getLoop().getRandom())
+        : MemberIds.createMemberId(profile, host.getLoop().getRandom());
+  }
+
   private JoinGroupResponseData applyJoin(
       String requestedId,
       String protocolType,
@@ -120,7 +131,7 @@ record ClassicMembers(
     }
     String memberId = requestedId;
     if (requestedId.isEmpty()) {
-      memberId = MemberIds.createMemberId(profile, host.getLoop().getRandom());
+      memberId = createMemberId(profile, previous);
       if (MemberIds.requiresSecondJoin(profile, context)) {
         return ClassicResponses.createJoinError(Errors.MEMBER_ID_REQUIRED, memberId);
       }

@@ -129,6 +129,14 @@ public final class ConsumerGroup extends Group {
   }
 
   @Override
+  public @Nullable InstanceOwner findClassicOwner(@Nullable String instanceId) {
+    String memberId = roster.findStaticMemberId(instanceId);
+    return memberId != null && roster.isClassic(memberId)
+        ? new InstanceOwner(memberId, lifecycle.getJoinConnectionNanos(memberId))
+        : null;
+  }
+
+  @Override
   public Errors validateCommit(
       String memberId, @Nullable String instanceId, int memberEpoch, List<TopicOffsets> offsets) {
     Member member = roster.getMember(memberId);

@@ -6,7 +6,6 @@ import static io.quorumlog.coordinator.consumer.ConsumerMessages.STATIC_LEAVE_EP
 import static io.quorumlog.coordinator.consumer.ConsumerMessages.createError;
 
 import io.quorumlog.common.Uuids;
-import io.quorumlog.coordinator.classic.MemberIds;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.group.GroupMemory;
@@ -49,7 +48,7 @@ final class MemberLifecycle {
 
   private final UnreportedPartitions unreported;
 
-  /** When the connection was opened on which each member joined this coordinator. */
+  /** When the connection was opened on which each member joined, at the latest. */
   private final Map<String, Long> joinConnectionsNanos = new HashMap<>();
 
   /** Whether a member may have been removed since the last join. */
@@ -72,6 +71,7 @@ final class MemberLifecycle {
 
   void restoreMember(Member member) {
     unreported.restoreMember(member.memberId());
+    joinConnectionsNanos.put(member.memberId(), host.getLoop().getNanos());
     sessions.restoreSession(member.memberId(), getSessionTimeoutNanos(member));
     updateRevocationDeadline(member);
   }
@@ -93,7 +93,7 @@ final class MemberLifecycle {
   }
 
   long getJoinConnectionNanos(String memberId) {
-    return joinConnectionsNanos.getOrDefault(memberId, MemberIds.UNKNOWN_CONNECTION_NANOS);
+    return Objects.requireNonNull(joinConnectionsNanos.get(memberId));
   }
 
   long getFirstRevocationDeadlineNanos() {

@@ -53,6 +53,12 @@ public abstract class Group {
   /** Returns whether a member has {@code memberId} or {@code instanceId}. */
   public abstract boolean hasMember(String memberId, @Nullable String instanceId);
 
+  /** A static member, which joined on a connection that was open at {@code joinConnectionNanos}. */
+  public record InstanceOwner(String memberId, long joinConnectionNanos) {}
+
+  /** Returns the member that has {@code instanceId}, if it uses the classic protocol. */
+  public abstract @Nullable InstanceOwner findClassicOwner(@Nullable String instanceId);
+
   /** Returns the error for an OffsetCommit request with these fields, or NONE. */
   public abstract Errors validateCommit(
       String memberId, @Nullable String instanceId, int generation, List<TopicOffsets> offsets);
