@@ -7,11 +7,11 @@
 **Cause.** `KeyCollisionGuard` allowed too few probes for adjacent hash codes. Each field was charged as if it had a result of its own.
 
 **Fix.** The guard admits 300,000 probes per distinct hash code, within the same total. Those three requests are charged half as much per field.
+Growing a table of 5,000 such names exceeded that total, so the worker decodes a request's top-level table at its final size (`PresizedTable`).
 
 Still open: a request above the field limit gets no error code. Concurrent requests that together exceed the client memory can [close each other's connections](concurrent-large-requests-close-connections.md) until they time out.
-CreateTopics with 5,000 names numbered in base 36 exceeds the total (`admitsFiveThousandTopicsNumberedInBase36`, expected to fail).
 A commit that exceeds the group memory gets a retriable error.
 
 **Cost.** A request with few colliding names can occupy the decoding worker for longer.
 
-**Test.** `KeyCollisionGuardTest.admitsTopicsNumberedInBase36`. The lower charge has no test in the suite.
+**Test.** `KeyCollisionGuardTest.admitsTopicsNumberedInBase36` and `decodesThousandsOfTopicsNumberedInBase36`. The lower charge has no test in the suite.

@@ -2,6 +2,7 @@ package io.quorumlog.protocol;
 
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -27,16 +28,23 @@ final class BodyDecoder {
   private final long maxHeapBytes;
   private final long fieldBytes;
   private final long maxProbeCount;
+  private final boolean presizesTables;
   private final Map<Integer, KeyCollisionGuard> collisionGuards = new HashMap<>();
 
   /** A decoded body, which refers to the record batches in its input. */
   record Body(ApiMessage message, long heapBytes) {}
 
-  private BodyDecoder(int maxFieldCount, long maxHeapBytes, long fieldBytes, long maxProbeCount) {
+  private BodyDecoder(
+      int maxFieldCount,
+      long maxHeapBytes,
+      long fieldBytes,
+      long maxProbeCount,
+      boolean presizesTables) {
     this.maxFieldCount = maxFieldCount;
     this.maxHeapBytes = maxHeapBytes;
     this.fieldBytes = fieldBytes;
     this.maxProbeCount = maxProbeCount;
+    this.presizesTables = presizesTables;
   }
 
   static BodyDecoder createForLoop(int maxFieldCount) {
@@ -44,14 +52,20 @@ final class BodyDecoder {
         Math.min(maxFieldCount, MAX_INLINE_FIELD_COUNT),
         Long.MAX_VALUE,
         FIELD_BYTES,
-        MAX_INLINE_PROBE_COUNT);
+        MAX_INLINE_PROBE_COUNT,
+        /* presizesTables= */ false);
   }
 
   /**
    * Lowers {@code maxFieldCount} so that a request and its response fit in {@code maxHeapBytes}.
    */
   static BodyDecoder createForWorker(int maxFieldCount, long maxHeapBytes) {
-    return new BodyDecoder(maxFieldCount, maxHeapBytes, LARGE_REQUEST_FIELD_BYTES, MAX_PROBE_COUNT);
+    return new BodyDecoder(
+        maxFieldCount,
+        maxHeapBytes,
+        LARGE_REQUEST_FIELD_BYTES,
+        MAX_PROBE_COUNT,
+        /* presizesTables= */ true);
   }
 
   /** Throws a {@link RuntimeException} of any type if {@code input} is invalid or too large. */
@@ -66,15 +80,34 @@ final class BodyDecoder {
           default -> fieldBytes;
         };
     int fieldLimit = (int) Math.min(maxFieldCount, maxHeapBytes / bytesPerField);
-    int bodyIndex = input.readerIndex();
-    ByteBufReader reader = new ByteBufReader(input, fieldLimit);
-    reader.setLargeInputCheck(
-        () ->
-            getCollisionGuard(header.apiKey(), header.version())
-                .checkBody(input.duplicate().readerIndex(bodyIndex), fieldLimit));
     ApiMessage message = header.apiKey().messageType.newRequest();
+    ByteBufReader reader = new ByteBufReader(input, fieldLimit);
+    if (presizesTables) {
+      PresizedTable table =
+          getCollisionGuard(header.apiKey(), header.version())
+              .checkBodyWithPresizing(input.duplicate(), fieldLimit);
+      if (table != null) {
+        List<ByteBufReader> readers =
+            table.readRequest(message, header.version(), input, fieldLimit);
+        return new Body(
+            message,
+            readers.stream()
+                .mapToLong(partReader -> estimateHeapBytes(partReader, bytesPerField))
+                .sum());
+      }
+    } else {
+      int bodyIndex = input.readerIndex();
+      reader.setLargeInputCheck(
+          () ->
+              getCollisionGuard(header.apiKey(), header.version())
+                  .checkBody(input.duplicate().readerIndex(bodyIndex), fieldLimit));
+    }
     message.read(reader, header.version());
-    return new Body(message, bytesPerField * reader.getFieldCount() + reader.getCopiedBytes());
+    return new Body(message, estimateHeapBytes(reader, bytesPerField));
+  }
+
+  private static long estimateHeapBytes(ByteBufReader reader, long bytesPerField) {
+    return bytesPerField * reader.getFieldCount() + reader.getCopiedBytes();
   }
 
   private KeyCollisionGuard getCollisionGuard(ApiKeys apiKey, short version) {

@@ -43,6 +43,9 @@ final class KeyCollisionGuard {
    */
   private static final long PROBES_PER_DISTINCT_HASH_CODE = 300_000;
 
+  /** Numbered names share hash codes only among a few of them, even in base 62. */
+  private static final int MAX_PRESIZED_ELEMENTS_PER_HASH_CODE = 8;
+
   /**
    * A field, with the fields of its structure or the element of its array as children.
    *
@@ -59,11 +62,14 @@ final class KeyCollisionGuard {
   private final boolean flexible;
   private final Field root;
   private final boolean containsTable;
+  private final @Nullable Method rootTableAccessor;
 
   // The totals of the request that is being checked.
   private long probeCount;
   private long elementCount;
   private long distinctHashCodeCount;
+  private boolean allowsPresizing;
+  private @Nullable PresizedTable presizedTable;
 
   KeyCollisionGuard(ApiKeys apiKey, short version, long maxProbeCount) {
     this.maxProbeCount = maxProbeCount;
@@ -74,10 +80,27 @@ final class KeyCollisionGuard {
             apiKey.messageType.requestSchemas()[version],
             apiKey.messageType.newRequest().getClass());
     containsTable = root.containsTable();
+    rootTableAccessor = findTableAccessor(apiKey.messageType.newRequest().getClass());
   }
 
   /** Throws a {@link WorkLimitException} if decoding {@code body} would take too long. */
   void checkBody(ByteBuf body, int maxFieldCount) {
+    allowsPresizing = false;
+    walkBody(body, maxFieldCount);
+  }
+
+  /**
+   * Like {@link #checkBody}, but without the work of growing the returned table, through which the
+   * caller must decode {@code body}.
+   */
+  @Nullable PresizedTable checkBodyWithPresizing(ByteBuf body, int maxFieldCount) {
+    allowsPresizing = true;
+    presizedTable = null;
+    walkBody(body, maxFieldCount);
+    return presizedTable;
+  }
+
+  private void walkBody(ByteBuf body, int maxFieldCount) {
     if (containsTable) {
       probeCount = 0;
       elementCount = 0;
@@ -90,9 +113,7 @@ final class KeyCollisionGuard {
   private static Field describeField(Type type, java.lang.reflect.Type javaType) {
     try {
       if (type.isArray()) {
-        var collection =
-            javaType instanceof Class<?> table ? table.getGenericSuperclass() : javaType;
-        var element = (Class<?>) ((ParameterizedType) collection).getActualTypeArguments()[0];
+        Class<?> element = findElementType(javaType);
         return new Field(
             type,
             List.of(describeField(type.arrayElementType().orElseThrow(), element)),
@@ -112,6 +133,22 @@ final class KeyCollisionGuard {
     } catch (NoSuchMethodException e) {
       throw new LinkageError("no decoding constructor for the elements of " + javaType, e);
     }
+  }
+
+  private static Class<?> findElementType(java.lang.reflect.Type javaType) {
+    var collection = javaType instanceof Class<?> table ? table.getGenericSuperclass() : javaType;
+    return (Class<?>) ((ParameterizedType) collection).getActualTypeArguments()[0];
+  }
+
+  /** Returns the accessor of the table of {@code requestType}, unless it has none or several. */
+  private static @Nullable Method findTableAccessor(Class<?> requestType) {
+    List<Method> accessors =
+        Arrays.stream(requestType.getDeclaredMethods())
+            .filter(
+                method ->
+                    ImplicitLinkedHashCollection.class.isAssignableFrom(method.getReturnType()))
+            .toList();
+    return accessors.size() == 1 ? accessors.getFirst() : null;
   }
 
   private static java.lang.reflect.Type findAccessorType(Class<?> owner, String fieldName) {
@@ -146,7 +183,9 @@ final class KeyCollisionGuard {
   }
 
   private void skipArray(Field field, ByteBuf body, ByteBufReader reader) {
+    int lengthIndex = body.readerIndex();
     int length = readLength(reader);
+    int elementsIndex = body.readerIndex();
     Constructor<?> decoder = length > MAX_UNCHECKED_ELEMENT_COUNT ? field.elementDecoder() : null;
     List<Integer> hashCodes = new ArrayList<>();
     for (int index = 0; index < length; index++) {
@@ -158,7 +197,21 @@ final class KeyCollisionGuard {
             computeHashCode(decoder, body.slice(startIndex, body.readerIndex() - startIndex)));
       }
     }
-    if (decoder != null) {
+    if (decoder == null) {
+      return;
+    }
+    int distinctCount = new HashSet<>(hashCodes).size();
+    elementCount += length;
+    distinctHashCodeCount += distinctCount;
+    if (allowsPresizing
+        && rootTableAccessor != null
+        && findElementType(rootTableAccessor.getReturnType()) == decoder.getDeclaringClass()
+        && length <= MAX_PRESIZED_ELEMENTS_PER_HASH_CODE * distinctCount) {
+      insertKeys(hashCodes, PresizedTable.computeSlotCount(length));
+      presizedTable =
+          new PresizedTable(
+              rootTableAccessor, decoder, flexible, lengthIndex, elementsIndex, length);
+    } else {
       countTableProbes(hashCodes);
     }
   }
@@ -179,8 +232,6 @@ final class KeyCollisionGuard {
    * Follows the growth of {@link ImplicitLinkedHashCollection}, whose table is at most half full.
    */
   private void countTableProbes(List<Integer> hashCodes) {
-    elementCount += hashCodes.size();
-    distinctHashCodeCount += new HashSet<>(hashCodes).size();
     int slotCount = 2 * Math.min(hashCodes.size(), MAX_INITIAL_ELEMENT_COUNT) + 1;
     for (; slotCount / 2 <= hashCodes.size(); slotCount = 2 * slotCount + 1) {
       countRemovalProbes(insertKeys(hashCodes.subList(0, slotCount / 2), slotCount));

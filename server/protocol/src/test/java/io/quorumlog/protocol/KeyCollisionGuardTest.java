@@ -6,19 +6,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeyCollisionGuardTest {
+  private static final List<String> BASE_36_PREFIXES = List.of("", "t", "topic-", "orders.region-");
+
   @ParameterizedTest
   @ValueSource(strings = {"%d", "t%d", "topic-%d", "load-%05d", "orders.%d.events", "%x"})
   void admitsManyNumberedTopics(String nameFormat) {
@@ -47,27 +54,77 @@ class KeyCollisionGuardTest {
     assertBase36NamesAreAdmitted(topicCount);
   }
 
-  @Test
-  @ExpectedToFail("Kafka's decoder would need more than MAX_PROBE_COUNT probes")
-  void admitsFiveThousandTopicsNumberedInBase36() {
-    assertBase36NamesAreAdmitted(5_000);
+  @ParameterizedTest
+  @CsvSource({"5000, 4", "5000, 7", "10000, 7"})
+  void decodesThousandsOfTopicsNumberedInBase36(int topicCount, short version) {
+    for (String prefix : BASE_36_PREFIXES) {
+      CreateTopicsRequestData request =
+          createBase36Request(prefix, topicCount).setTimeoutMs(1234).setValidateOnly(true);
+
+      assertThat(decodeOnWorker(request, version).message()).isEqualTo(request);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(shorts = {3, 9})
+  void keepsFieldsAndChargeOfRequestWithPresizedTable(short version) {
+    var request =
+        new ProduceRequestData().setTransactionalId("id").setAcks((short) -1).setTimeoutMs(1234);
+    for (int index = 0; index < 100; index++) {
+      var partition =
+          new ProduceRequestData.PartitionProduceData()
+              .setIndex(index)
+              .setRecords(
+                  MemoryRecords.readableRecords(ByteBuffer.wrap(new byte[] {(byte) index})));
+      request
+          .topicData()
+          .add(
+              new ProduceRequestData.TopicProduceData()
+                  .setName("topic-" + index % 90)
+                  .setPartitionData(List.of(partition)));
+    }
+    var reader = new ByteBufReader(encodeBody(request, version));
+    var expected = new ProduceRequestData(reader, version);
+
+    BodyDecoder.Body body = decodeOnWorker(request, version);
+
+    assertThat(body.message()).isEqualTo(expected);
+    assertThat(body.heapBytes()).isEqualTo(160L * reader.getFieldCount() + reader.getCopiedBytes());
+  }
+
+  private static BodyDecoder.Body decodeOnWorker(ApiMessage request, short version) {
+    return decodeOnWorker(ApiKeys.forId(request.apiKey()), version, encodeBody(request, version));
+  }
+
+  private static BodyDecoder.Body decodeOnWorker(ApiKeys apiKey, short version, ByteBuf body) {
+    return BodyDecoder.createForWorker(Integer.MAX_VALUE, Long.MAX_VALUE)
+        .decodeBody(new RequestHeader(apiKey, version, 0, "", /* isBareToken= */ false), body);
+  }
+
+  private static ByteBuf encodeBody(ApiMessage request, short version) {
+    ByteBuf body = Unpooled.buffer();
+    ByteBufWriter.writeMessage(body, request, version);
+    return body;
+  }
+
+  /** Unlike in Produce, the hash code of a topic in this request is that of its name. */
+  private static CreateTopicsRequestData createBase36Request(String prefix, int topicCount) {
+    var request =
+        new CreateTopicsRequestData()
+            .setTopics(new CreateTopicsRequestData.CreatableTopicCollection(topicCount + 1));
+    for (int index = 0; index < topicCount; index++) {
+      request
+          .topics()
+          .add(
+              new CreateTopicsRequestData.CreatableTopic()
+                  .setName(prefix + Integer.toString(index, 36)));
+    }
+    return request;
   }
 
   private static void assertBase36NamesAreAdmitted(int topicCount) {
-    for (String prefix : new String[] {"", "t", "topic-", "orders.region-"}) {
-      // Unlike in Produce, the hash code of a topic in this request is that of its name.
-      var request =
-          new CreateTopicsRequestData()
-              .setTopics(new CreateTopicsRequestData.CreatableTopicCollection(topicCount + 1));
-      for (int index = 0; index < topicCount; index++) {
-        request
-            .topics()
-            .add(
-                new CreateTopicsRequestData.CreatableTopic()
-                    .setName(prefix + Integer.toString(index, 36)));
-      }
-      ByteBuf body = Unpooled.buffer();
-      ByteBufWriter.writeMessage(body, request, (short) 7);
+    for (String prefix : BASE_36_PREFIXES) {
+      ByteBuf body = encodeBody(createBase36Request(prefix, topicCount), (short) 7);
       var guard =
           new KeyCollisionGuard(ApiKeys.CREATE_TOPICS, (short) 7, BodyDecoder.MAX_PROBE_COUNT);
       assertThatCode(() -> guard.checkBody(body, Integer.MAX_VALUE)).doesNotThrowAnyException();
@@ -114,27 +171,34 @@ class KeyCollisionGuardTest {
 
   @Test
   void refusesEqualKeys() {
-    assertThatThrownBy(() -> checkProduce(900, _ -> "a")).hasMessageContaining("colliding");
+    assertProduceIsRefused(900, _ -> "a");
   }
 
   @Test
   void refusesDistinctKeysWithEqualHashCodes() {
+    assertProduceIsRefused(
+        4096, index -> Integer.toBinaryString(4096 + index).replace("0", "Aa").replace("1", "BB"));
+  }
+
+  private static void assertProduceIsRefused(int topicCount, IntFunction<String> topicNames) {
+    assertThatThrownBy(() -> checkProduce(topicCount, topicNames))
+        .hasMessageContaining("colliding");
     assertThatThrownBy(
-            () ->
-                checkProduce(
-                    4096,
-                    index ->
-                        Integer.toBinaryString(4096 + index).replace("0", "Aa").replace("1", "BB")))
+            () -> decodeOnWorker(ApiKeys.PRODUCE, (short) 3, encodeProduce(topicCount, topicNames)))
         .hasMessageContaining("colliding");
   }
 
-  private static void checkProduce(int topicCount, IntFunction<String> topicNames) {
+  private static ByteBuf encodeProduce(int topicCount, IntFunction<String> topicNames) {
     ByteBuf body = Unpooled.buffer().writeShort(-1).writeShort(1).writeInt(0).writeInt(topicCount);
     for (int index = 0; index < topicCount; index++) {
       byte[] name = topicNames.apply(index).getBytes(StandardCharsets.UTF_8);
       body.writeShort(name.length).writeBytes(name).writeInt(0);
     }
+    return body;
+  }
+
+  private static void checkProduce(int topicCount, IntFunction<String> topicNames) {
     new KeyCollisionGuard(ApiKeys.PRODUCE, (short) 3, BodyDecoder.MAX_PROBE_COUNT)
-        .checkBody(body, Integer.MAX_VALUE);
+        .checkBody(encodeProduce(topicCount, topicNames), Integer.MAX_VALUE);
   }
 }
