@@ -1,14 +1,14 @@
-# Concurrent large requests close each other's connections (open)
+# Concurrent large requests closed each other's connections
 
 **Found by** a model-run test of clients.
 
-**Symptom.** At 512 MiB, concurrent requests that each name about 12,000 topics lose their connections, and their retries can do so until they time out.
+**Symptom.** At 512 MiB, concurrent requests that each name about 12,000 topics lost their connections, and their retries could do so until they timed out.
 
-**Cause.** `ClientMemory` reserves only a request's encoded size. The much larger decoded size is charged afterwards, and above the limit the largest holders are closed.
+**Cause.** `ClientMemory` reserves only a request's encoded size. The much larger decoded size was charged unconditionally, and above the limit the largest holders are closed.
 
-**Fix.** None was attempted. Decoding would have to wait for a reservation of the decoded size, with a timeout for holders that wait for long, such as a Fetch.
-Smaller requests or more memory avoid it.
+**Fix.** `DecodedRequestAdmission` queues a request whose decoded form takes over a sixteenth of the client memory and does not fit beside other such requests.
+It keeps only the encoded body, and is decoded again at its turn. A request that has run for 15 s makes no other wait, so a long Fetch cannot block the queue.
 
-**Cost.** None.
+**Cost.** A queued request is decoded twice. The limit still closes connections if such requests run for over 15 s, or if the encoded bodies alone fill the memory.
 
-**Test.** `LargeRequestDecodingTest.answersLargeRequestsThatTogetherExceedClientMemory`, expected to fail.
+**Test.** `LargeRequestDecodingTest.answersLargeRequestsThatTogetherExceedClientMemory`, and the two tests after it.

@@ -9,7 +9,7 @@
 **Fix.** The guard admits 300,000 probes per distinct hash code, within the same total. Those three requests are charged half as much per field.
 Growing a table of 5,000 such names exceeded that total, so the worker decodes a request's top-level table at its final size (`PresizedTable`).
 
-Still open: a request above the field limit gets no error code. Concurrent requests that together exceed the client memory can [close each other's connections](concurrent-large-requests-close-connections.md) until they time out.
+Still open: a request above the field limit gets no error code.
 A commit that exceeds the group memory gets a retriable error.
 
 **Cost.** A request with few colliding names can occupy the decoding worker for longer.

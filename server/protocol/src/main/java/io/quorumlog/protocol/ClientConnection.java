@@ -315,6 +315,7 @@ final class ClientConnection implements ConnectionHandler {
         sharedFrameBytes = transport.isWritable() ? 0 : response.heapBytes();
       }
       inFlightRequestBytes -= inFlightRequests.removeFirst().heapBytes;
+      server.getAdmission().releaseRequest(oldest);
       if (oldest.closeReason != null) {
         abortConnection("protocol.closed_by_handler", oldest.closeReason);
       }
@@ -364,6 +365,7 @@ final class ClientConnection implements ConnectionHandler {
     if (open) {
       open = false;
       inFlightRequests.forEach(ClientRequest::handleDisconnect);
+      inFlightRequests.forEach(server.getAdmission()::releaseRequest);
       inFlightRequests.clear();
       order.discardFrames();
       if (drainTimer != null) {
@@ -394,14 +396,30 @@ final class ClientConnection implements ConnectionHandler {
         large,
         request,
         decoded -> {
-          if (open) {
-            chargeRequest(request, decoded.heapBytes());
-            request.bodyCopied = true;
-            request.resumeReading();
-            runHandler(decoded, request);
-            handleBufferChange();
+          long heapBytes = decoded.heapBytes();
+          Runnable admissionListener = () -> repeatDecoding(large, request, heapBytes);
+          if (open && server.getAdmission().admitOrEnqueue(request, heapBytes, admissionListener)) {
+            chargeRequest(request, heapBytes);
+            startLargeRequest(decoded, request);
           }
         });
+  }
+
+  /** The first decoding of a request that has waited for memory only measured {@code heapBytes}. */
+  private void repeatDecoding(
+      RequestDecoder.LargeRequest large, ClientRequest request, long heapBytes) {
+    if (request.chargeMemory(heapBytes)) {
+      server.decodeOnWorker(large, request, decoded -> startLargeRequest(decoded, request));
+    }
+  }
+
+  private void startLargeRequest(RequestDecoder.DecodedRequest decoded, ClientRequest request) {
+    if (open) {
+      request.bodyCopied = true;
+      request.resumeReading();
+      runHandler(decoded, request);
+      handleBufferChange();
+    }
   }
 
   private ClientRequest enqueueRequest(RequestDecoder.Request decoded) {

@@ -34,7 +34,7 @@ final class ClientMemory {
 
   private static final int RESPONSE_ALLOWANCE_DIVISOR = 8;
 
-  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** One connection's share. */
   final class Account {
@@ -172,7 +172,12 @@ final class ClientMemory {
     return account;
   }
 
-  private int getLimitBytes() {
+  /** Returns whether a quarter of the limit stays free with {@code sizeBytes} more. */
+  boolean hasSpareBytes(long sizeBytes) {
+    return getUsedBytes() + sizeBytes <= getLimitBytes() - getLimitBytes() / 4;
+  }
+
+  int getLimitBytes() {
     return runtime
         .getMemoryBudget()
         .limitBytes(MemoryBudget.Pool.CLIENT_CONNECTIONS, configuredBytes);
@@ -210,9 +215,7 @@ final class ClientMemory {
                 Comparator.comparingLong(
                     account -> -account.heldBytes * (1 + account.holdingSweepCount)))
             .toList();
-    for (int index = 0;
-        index < holders.size() && getUsedBytes() > getLimitBytes() - getLimitBytes() / 4;
-        index++) {
+    for (int index = 0; index < holders.size() && !hasSpareBytes(0); index++) {
       Account account = holders.get(index);
       account.connection.abortConnection(
           "protocol.memory_limit",

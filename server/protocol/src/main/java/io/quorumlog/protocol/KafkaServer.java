@@ -46,6 +46,7 @@ public final class KafkaServer {
   private final BodyDecoder workerDecoder;
   private final ResponseWorker decodingWorker;
   private final ClientMemory memory;
+  private final DecodedRequestAdmission admission;
   private final int maxRequestBytes;
   private int maxConnectionCount;
   private final long sweepIntervalNanos;
@@ -89,6 +90,7 @@ public final class KafkaServer {
     loopDecoder = BodyDecoder.createForLoop(limits.maxRequestFields());
     decodingWorker = new ResponseWorker(loop, "request-decoder");
     memory = new ClientMemory(runtime, loop, settings);
+    admission = new DecodedRequestAdmission(loop, memory);
     workerDecoder =
         BodyDecoder.createForWorker(limits.maxRequestFields(), memory.getMaxReservedBytes());
     maxRequestBytes =
@@ -147,6 +149,10 @@ public final class KafkaServer {
   long allocateOpenNanos() {
     lastOpenNanos = Math.max(loop.getNanos(), lastOpenNanos + 1);
     return lastOpenNanos;
+  }
+
+  DecodedRequestAdmission getAdmission() {
+    return admission;
   }
 
   BodyDecoder getLoopDecoder() {

@@ -22,10 +22,11 @@ import java.util.Map;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeRequestDecodingTest {
   private static final Endpoint ENDPOINT = new Endpoint("broker", 9092);
+  private static final Map<String, String> SMALL_BROKER_SETTINGS =
+      Map.of("node.id", "1", "connections.max.memory.bytes", "20971520");
 
   private final Simulator simulator = new Simulator(1);
   private final List<Integer> handledSizes = new ArrayList<>();
@@ -51,17 +52,45 @@ class LargeRequestDecodingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a request is decoded without a reservation for its decoded size",
-      withExceptions = AssertionError.class)
   void answersLargeRequestsThatTogetherExceedClientMemory() {
     assertConcurrentRequestsAreAnswered(4);
   }
 
+  @Test
+  void delaysOnlyLargeRequestUntilHoldTimeoutOfUnansweredOnes() {
+    startServer(SMALL_BROKER_SETTINGS, Duration.ofMinutes(5));
+    for (int groupCount : List.of(48_000, 48_001, 48_002, 1)) {
+      sendRequests(List.of(groupCount));
+      simulator.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(handledSizes).containsExactly(48_000, 48_001, 1);
+
+    simulator.runFor(Duration.ofSeconds(13));
+
+    assertThat(handledSizes).containsExactly(48_000, 48_001, 1, 48_002);
+    assertThat(simulator.getEventCount("protocol.memory_limit")).isEqualTo(1);
+  }
+
+  @Test
+  void releasesAdmittedAndWaitingRequestsOfClosedConnections() {
+    startServer(SMALL_BROKER_SETTINGS, Duration.ofMinutes(5));
+    List<Connection> connections = new ArrayList<>();
+    for (int groupCount : List.of(60_000, 60_001, 60_002)) {
+      connections.add(sendRequests(List.of(groupCount)));
+      simulator.runFor(Duration.ofMillis(500));
+    }
+
+    for (int index : List.of(1, 0)) {
+      connections.get(index).close();
+      simulator.runFor(Duration.ofSeconds(6));
+    }
+
+    assertThat(handledSizes).containsExactly(60_000, 60_002);
+  }
+
   /** Uses the client memory of a broker with 512 MiB, and as many fields as 12,000 topics have. */
   private void assertConcurrentRequestsAreAnswered(int connectionCount) {
-    startServer(
-        Map.of("node.id", "1", "connections.max.memory.bytes", "20971520"), Duration.ofSeconds(1));
+    startServer(SMALL_BROKER_SETTINGS, Duration.ofSeconds(1));
 
     for (int index = 0; index < connectionCount; index++) {
       sendRequests(List.of(48_000));
@@ -94,7 +123,7 @@ class LargeRequestDecodingTest {
             (listener, _, _) -> listener::name);
   }
 
-  private void sendRequests(List<Integer> groupCounts) {
+  private Connection sendRequests(List<Integer> groupCounts) {
     Connection connection =
         clientLoop.connectAsClient(
             ENDPOINT,
@@ -111,5 +140,6 @@ class LargeRequestDecodingTest {
       var request = new DescribeGroupsRequestData().setGroups(Collections.nCopies(groupCount, "g"));
       connection.sendFrame(output -> ClientCodec.encodeRequest(output, request, (short) 6, 0, ""));
     }
+    return connection;
   }
 }
