@@ -13,6 +13,4 @@ state from which a successor decides again. An operator's request is never split
 
 **Test.** `DecisionPipelineTest`.
 
-**Still open**, without an attempted fix: with five nodes on four cores, deciding that fencing took longer than the controller loop may stall.
-No controller exited, but each resigned during the decision and its successor started again, for all 40 s of the run. It needs a raised `max.replicas.per.broker` if one broker fails.
-`ControllerOutageTest.completesFencingThatExceedsStallTimeout`, marked as expected to fail, shows it with a stall of 4 s in each epoch in place of the computation.
+Such a fencing then [outlasted the stall timeout](long-fencing-never-commits.md).

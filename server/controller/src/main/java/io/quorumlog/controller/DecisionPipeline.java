@@ -37,12 +37,15 @@ final class DecisionPipeline {
   private final Voter voter;
   private final int leaderEpoch;
   private final MetadataView committed;
+  private final Runnable progressListener;
   private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
   private ClusterImage pendingImage;
   private long pendingBytes;
   private boolean closed;
 
-  DecisionPipeline(Voter voter, int leaderEpoch, MetadataView committed) {
+  /** {@code progressListener} runs between the steps of a batch, each of which can take seconds. */
+  DecisionPipeline(Voter voter, int leaderEpoch, MetadataView committed, Runnable progressListener) {
+    this.progressListener = progressListener;
     this.voter = voter;
     this.leaderEpoch = leaderEpoch;
     this.committed = committed;
@@ -110,7 +113,9 @@ final class DecisionPipeline {
     if (records.isEmpty()) {
       return true;
     }
+    progressListener.run();
     byte[] payload = MetadataBatches.encode(records);
+    progressListener.run();
     if (payload.length > Voter.MAX_ENTRY_BYTES) {
       return false;
     }
@@ -120,6 +125,7 @@ final class DecisionPipeline {
     pendingBatches.add(new PendingBatch(payload, delta));
     pendingBytes += payload.length;
     voter.appendEntry(leaderEpoch, payload);
+    progressListener.run();
     PartitionChangeLog.logChanges(cause, delta);
     return true;
   }

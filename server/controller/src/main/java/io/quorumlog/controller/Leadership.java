@@ -56,7 +56,7 @@ final class Leadership {
 
   Leadership(ControllerContext context, int leaderEpoch) {
     this.context = context;
-    this.pipeline = new DecisionPipeline(context.voter(), leaderEpoch, context.committed());
+    this.pipeline = new DecisionPipeline(context.voter(), leaderEpoch, context.committed(), context.liveness()::recordProgress);
     this.observers = new ConsistentObservers(pipeline.getImage());
     this.isrProposals = new IsrProposalQueue(pipeline, context.tracker());
     this.originFilter = new OriginFilter(leaderEpoch);
@@ -221,7 +221,7 @@ final class Leadership {
         transitions.changeState(broker, State.ACTIVE, broker.walPosition());
       }
     }
-    List<MetadataRecord> records = transitions.buildRecords();
+    List<MetadataRecord> records = transitions.buildRecords(context.liveness()::recordProgress);
     pipeline.appendRecords(ChangeCause.FENCING, records);
     BatchSummary summary = BatchSummary.summarizeRecords(records);
     if (summary.changedCount() > 0) {
@@ -263,7 +263,7 @@ final class Leadership {
     BrokerTransitions transitions =
         new BrokerTransitions(pipeline.getImage(), context.tracker()::getLeaderCount);
     transitions.changeState(broker, State.SHUTTING_DOWN, broker.walPosition());
-    List<MetadataRecord> records = transitions.buildRecords();
+    List<MetadataRecord> records = transitions.buildRecords(context.liveness()::recordProgress);
     LOG.info(
         NodeEvent.BROKER_CHANGE_APPENDED.getMarker(),
         "Broker {} is shutting down: {}",

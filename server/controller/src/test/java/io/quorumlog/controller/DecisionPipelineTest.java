@@ -39,16 +39,19 @@ class DecisionPipelineTest {
                 Collections.nCopies(
                     PARTITION_COUNT, new MetadataRecord.NewPartition(new int[] {0, 1}, 0, 0b11)))));
     List<byte[]> payloads = new ArrayList<>();
+    List<Integer> entryCountsAtProgress = new ArrayList<>();
     var pipeline =
         new DecisionPipeline(
             createStub(Voter.class, arguments -> payloads.add((byte[]) arguments[1])),
             1,
-            createStub(MetadataView.class, _ -> fixture.image));
+            createStub(MetadataView.class, _ -> fixture.image),
+ () -> entryCountsAtProgress.add(payloads.size()));
     var transitions = new BrokerTransitions(fixture.image, _ -> 0);
     transitions.changeState(fixture.image.getBroker(0), State.FENCED, 0);
 
     pipeline.appendRecords(ChangeCause.FENCING, transitions.buildRecords());
 
+    assertThat(entryCountsAtProgress).containsAll(IntStream.rangeClosed(0, payloads.size()).boxed().toList());
     ClusterImage image = fixture.image;
     for (byte[] payload : payloads) {
       assertThat(payload.length).isLessThanOrEqualTo(Voter.MAX_ENTRY_BYTES);

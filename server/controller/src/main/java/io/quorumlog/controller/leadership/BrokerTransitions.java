@@ -101,6 +101,11 @@ public final class BrokerTransitions {
 
   /** Returns the batch. Call it once. */
   public List<MetadataRecord> buildRecords() {
+    return buildRecords(() -> {});
+  }
+
+  /** Like {@link #buildRecords()}, and runs {@code progressListener} after each partition. */
+  public List<MetadataRecord> buildRecords(Runnable progressListener) {
     IntSet visitedBrokerIds = new IntOpenHashSet();
     for (int brokerId : changedBrokerIds) {
       for (PartitionId partitionId : image.listPartitionsOfBroker(brokerId)) {
@@ -108,6 +113,7 @@ public final class BrokerTransitions {
         if (computeMask(state, visitedBrokerIds) == 0) {
           updatePartition(partitionId, state);
         }
+        progressListener.run();
       }
       visitedBrokerIds.add(brokerId);
     }

@@ -13,6 +13,9 @@ final class LoopWatchdog {
    */
   private static final int BLOCKED_TIMEOUT_DIVISOR = 6;
 
+  /** An extended timeout applies for this many of its periods, in which every voter gets a turn. */
+  private static final int EXTENSION_PERIOD_COUNT = 20;
+
   private final EventLoop loop;
   private final EventLoop watchedLoop;
   private final PauseAwareClock clock;
@@ -22,6 +25,12 @@ final class LoopWatchdog {
   private long timeoutStartNanos;
   private long lastCpuNanos;
   private long lastRunningNanos;
+
+  /** The timeout of the pending probe, and whether it has expired. */
+  private long probeTimeoutNanos;
+
+  private boolean hasProbeTimedOut;
+  private long extensionEndNanos;
 
   LoopWatchdog(EventLoop loop, EventLoop watchedLoop, PauseAwareClock clock, long timeoutNanos) {
     this.loop = loop;
@@ -41,12 +50,16 @@ final class LoopWatchdog {
   /**
    * Probes the watched loop, and returns true once for each {@code timeoutNanos} in which it has
    * not answered, or sooner if its thread is blocked. A pause of the whole process does not count.
+   * {@link #handleProbeAnswer} can extend that timeout.
    */
   boolean detectStall() {
     if (!probePending) {
       probePending = true;
       timeoutStartNanos = clock.getNanos();
-      watchedLoop.execute(() -> loop.execute(() -> probePending = false));
+      if (timeoutStartNanos > extensionEndNanos) {
+        probeTimeoutNanos = timeoutNanos;
+      }
+      watchedLoop.execute(() -> loop.execute(this::handleProbeAnswer));
       return false;
     }
     if (hasProgressed) {
@@ -59,11 +72,25 @@ final class LoopWatchdog {
       lastRunningNanos = clock.getNanos();
     }
     long blockedNanos = clock.getNanos() - Math.max(timeoutStartNanos, lastRunningNanos);
-    if (clock.getNanos() - timeoutStartNanos < timeoutNanos
-        && blockedNanos < timeoutNanos / BLOCKED_TIMEOUT_DIVISOR) {
+    boolean isTimedOut = clock.getNanos() - timeoutStartNanos >= probeTimeoutNanos;
+    if (!isTimedOut && blockedNanos < timeoutNanos / BLOCKED_TIMEOUT_DIVISOR) {
       return false;
     }
     timeoutStartNanos = clock.getNanos();
+    hasProbeTimedOut |= isTimedOut;
     return true;
+  }
+
+  /**
+   * A computation that ends after the timeout was no hang. Each successor repeats it, so the
+   * timeout doubles until one of them completes it in time.
+   */
+  private void handleProbeAnswer() {
+    probePending = false;
+    if (hasProbeTimedOut) {
+      hasProbeTimedOut = false;
+      probeTimeoutNanos *= 2;
+      extensionEndNanos = clock.getNanos() + EXTENSION_PERIOD_COUNT * probeTimeoutNanos;
+    }
   }
 }

@@ -8,21 +8,23 @@ import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
 import java.time.Duration;
 import java.util.Objects;
+import io.quorumlog.runtime.NodeRuntime;
 import org.junit.jupiter.api.Test;
 
 class LoopWatchdogTest {
   private static final Duration TICK = Duration.ofMillis(25);
 
-  @Test
-  void reportsUnansweredProbeOnlyOnceProgressEnds() {
-    Simulator simulator = new Simulator(1);
-    SimulatedMachine machine = simulator.addMachine("controller");
-    var runtime = Objects.requireNonNull(machine.start(process -> process));
-    EventLoop loop = runtime.createEventLoop("heartbeat");
-    var clock = new PauseAwareClock(loop, TICK.toNanos());
-    var watchdog =
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedMachine machine = simulator.addMachine("controller");
+  private final NodeRuntime runtime = Objects.requireNonNull(machine.start(process -> process));
+  private final EventLoop loop = runtime.createEventLoop("heartbeat");
+  private final PauseAwareClock clock = new PauseAwareClock(loop, TICK.toNanos());
+  private final LoopWatchdog watchdog =
         new LoopWatchdog(
             loop, runtime.createEventLoop("watched"), clock, TICK.multipliedBy(10).toNanos());
+
+  @Test
+  void reportsUnansweredProbeOnlyOnceProgressEnds() {
     machine.stallEventLoop("watched", Duration.ofHours(1));
 
     int tickCount = 0;
@@ -34,5 +36,25 @@ class LoopWatchdogTest {
       }
     }
     assertThat(tickCount).isBetween(109, 111);
+  }
+
+  @Test
+  void doublesTimeoutUntilRepeatedComputationFitsAndThenRestoresIt() {
+    assertThat(countStallReports(35, 50)).isEqualTo(3);
+    assertThat(countStallReports(35, 50)).isOne();
+    assertThat(countStallReports(35, 1000)).isZero();
+
+    assertThat(countStallReports(15, 50)).isOne();
+  }
+
+  private int countStallReports(int stalledTickCount, int tickCount) {
+    machine.stallEventLoop("watched", TICK.multipliedBy(stalledTickCount));
+    int reportCount = 0;
+    for (int index = 0; index < tickCount; index++) {
+      reportCount += watchdog.detectStall() ? 1 : 0;
+      simulator.runFor(TICK);
+      clock.recordTick(TICK.toNanos());
+    }
+    return reportCount;
   }
 }

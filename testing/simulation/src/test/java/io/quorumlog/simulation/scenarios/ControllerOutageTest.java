@@ -102,7 +102,6 @@ class ControllerOutageTest {
   }
 
   @Test
-  @ExpectedToFail("each controller resigns during the decision, and its successor starts again")
   void completesFencingThatExceedsStallTimeout() {
     assertSlowFencingCompletes(Duration.ofSeconds(4));
   }
