@@ -1,4 +1,4 @@
-# An idle broker whose disk hangs stays a witness
+# An idle broker whose disk hung stayed a witness
 
 **Found by** a model's review of the code.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A broker reports the stall of a WAL sync, and is then fenced and replaced. One without writes syncs no WAL.
 
-**Fix.** None: it is still open. Heartbeats could report a stalled write of the metadata log, and `WitnessMaintenance` could treat such a broker as stopped.
+**Fix.** Heartbeats report a write of the metadata log that has exceeded `broker.stall.timeout.ms`. `WitnessMaintenance` treats such a broker as stopped until the write ends. It is not fenced.
 
-**Test.** `BareMajorityTest.replacesIdleWitnessesWhoseDisksHang` is expected to fail.
+**Cost.** One metadata entry at the start and at the end of such a stall. The hang shows only once there is a metadata entry to write, so it stays unnoticed in a cluster without any writes or changes.
+
+**Test.** `BareMajorityTest.replacesIdleWitnessesWhoseDisksHang` and `restoresWitnessesWhoseDisksRecover`.

@@ -11,6 +11,7 @@ import java.util.UUID;
  *
  * @param syncStallNanos for how long the unfinished WAL sync, or a write that blocks new metadata,
  *     has been running, or 0
+ * @param metadataWriteAgeNanos for how long a write of the metadata log has been running, or 0
  * @param delays those of the latest heartbeat interval
  * @param voterIds the committed voters that the broker knows
  */
@@ -24,6 +25,7 @@ record HeartbeatSample(
     boolean requestsUnfencing,
     long registeredNanos,
     long syncStallNanos,
+    long metadataWriteAgeNanos,
     boolean isDiskNearlyFull,
     Delays delays,
     List<PeerObservation> peers,

@@ -39,6 +39,7 @@ final class HeartbeatSender {
   private final long sampleTimeoutNanos;
 
   private final long responseTimeoutNanos;
+  private final long stallTimeoutNanos;
   private final List<HeartbeatLink> links = new ArrayList<>();
   private final StallDetector stalls;
   private final LatencyMeter latency = new LatencyMeter();
@@ -63,7 +64,8 @@ final class HeartbeatSender {
     this.sampleTimeoutNanos = intervalNanos + intervalNanos / 4;
     this.responseTimeoutNanos = settings.get(SessionSettings.RESPONSE_TIMEOUT).toNanos();
     this.lastIntervalNanos = loop.getNanos();
-    this.stalls = new StallDetector(settings.get(SessionSettings.STALL_TIMEOUT).toNanos());
+    this.stallTimeoutNanos = settings.get(SessionSettings.STALL_TIMEOUT).toNanos();
+    this.stalls = new StallDetector(stallTimeoutNanos);
   }
 
   /** Returns what the latest answers say. Any thread may call it. */
@@ -220,6 +222,7 @@ final class HeartbeatSender {
         latestSample.walPosition(),
         latestSample.requestsUnfencing() && !isStalled,
         isStalled,
+        latestSample.metadataWriteAgeNanos() >= stallTimeoutNanos,
         latestSample.isDiskNearlyFull(),
         new LivenessMessage.Timing(
             nowNanos,

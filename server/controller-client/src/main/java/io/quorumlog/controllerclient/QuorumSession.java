@@ -323,6 +323,7 @@ public final class QuorumSession implements ControllerSession {
         reportedState == BrokerRegistration.State.FENCED && !stopping,
         reportedState == null ? 0 : nowNanos - registrationNanos,
         Math.max(localReplicas.getSyncStallNanos(), observer.getStallNanos()),
+        observer.getWriteAgeNanos(),
         localReplicas.isDiskNearlyFull(),
         delays,
         localReplicas.listPeerObservations(),

@@ -83,7 +83,7 @@ final class Leadership {
     new LeaderlessReport(context, pipeline, recovery).scheduleReport();
     this.witnesses = new WitnessMaintenance(context, pipeline);
     new MaintenanceTasks(context, pipeline, witnesses, spreadMeter, observers).scheduleRound();
-    new SlowBrokerMaintenance(context, pipeline).scheduleRound();
+    new SlowBrokerMaintenance(context, pipeline, witnesses).scheduleRound();
   }
 
   BalancerActions createBalancerActions() {

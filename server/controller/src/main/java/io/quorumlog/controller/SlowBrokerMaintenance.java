@@ -26,8 +26,10 @@ final class SlowBrokerMaintenance {
   private final DecisionPipeline pipeline;
   private final SlowBrokerDetector detector;
   private final FullBrokerMaintenance fullBrokers;
+  private final WitnessMaintenance witnesses;
 
-  SlowBrokerMaintenance(ControllerContext context, DecisionPipeline pipeline) {
+  SlowBrokerMaintenance(ControllerContext context, DecisionPipeline pipeline, WitnessMaintenance witnesses) {
+    this.witnesses = witnesses;
     this.context = context;
     this.pipeline = pipeline;
     this.fullBrokers = new FullBrokerMaintenance(context, pipeline);
@@ -75,6 +77,7 @@ final class SlowBrokerMaintenance {
                     == Failback.Capacity.HIGH));
     pipeline.appendRecords(ChangeCause.SLOW_BROKER, records);
     fullBrokers.runRound(heartbeats);
+    witnesses.handleHeartbeats(heartbeats.values());
     pipeline.runAfterCommit(this::scheduleRound);
   }
 

@@ -9,9 +9,11 @@ import io.quorumlog.raft.QuorumDescription;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Collection;
+import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import java.util.Set;
 
-/** Keeps the quorum's witnesses on running brokers, during one leadership. */
+/** Keeps the quorum's witnesses on running brokers whose disks complete writes, during one leadership. */
 final class WitnessMaintenance {
   private final ControllerContext context;
   private final DecisionPipeline pipeline;
@@ -41,6 +43,13 @@ final class WitnessMaintenance {
     }
   }
 
+  /** A broker without WAL writes stays unfenced while its disk hangs, so no delta shows that. */
+  void handleHeartbeats(Collection<Heartbeat> heartbeats) {
+    for (Heartbeat heartbeat : heartbeats) {
+      isUpdateDue |= heartbeat.isMetadataWriteStalled();
+    }
+  }
+
   /** Called in each round of {@link MaintenanceTasks}. */
   void updateWitnesses() {
     if (isUpdateDue && !isUpdateRunning) {
@@ -65,7 +74,7 @@ final class WitnessMaintenance {
     for (BrokerRegistration broker : image.getBrokers()) {
       if (broker.state() == BrokerRegistration.State.ACTIVE) {
         BrokerContact contact = contacts.get(broker.brokerId());
-        if (contact != null && contact.isHealthy()) {
+        if (contact != null && contact.isHealthy() && !contact.heartbeat().isMetadataWriteStalled()) {
           liveIds.add(broker.brokerId());
         } else {
           isUpdateDue = true;

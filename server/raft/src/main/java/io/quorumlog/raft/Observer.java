@@ -22,6 +22,9 @@ public interface Observer {
   /** Returns the age of the disk write that keeps the local metadata from advancing, or 0. */
   long getStallNanos();
 
+  /** Returns the age of the disk write behind which a vote as a witness would wait, or 0. */
+  long getWriteAgeNanos();
+
   /** Asks for the next entries before the other observers, because writes wait for them. */
   void prioritizeFetch();
 

@@ -17,6 +17,7 @@ public sealed interface LivenessMessage {
    * @param requestsUnfencing whether that image shows this incarnation fenced, and it is not
    *     stopping
    * @param stalled whether the main event loop or a WAL sync has exceeded the stall timeout
+   * @param isMetadataWriteStalled whether a write of the metadata log has exceeded that timeout
    * @param isDiskNearlyFull whether the broker refuses producers for lack of disk space
    */
   @WireTag(1)
@@ -27,6 +28,7 @@ public sealed interface LivenessMessage {
       long walPosition,
       boolean requestsUnfencing,
       boolean stalled,
+      boolean isMetadataWriteStalled,
       boolean isDiskNearlyFull,
       Timing timing,
       List<PeerObservation> peers,

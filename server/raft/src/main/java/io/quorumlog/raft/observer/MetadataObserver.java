@@ -134,6 +134,11 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
   }
 
   @Override
+  public long getWriteAgeNanos() {
+    return log.isWriteAwaitingSpace() ? 0 : log.getWriteAgeNanos();
+  }
+
+  @Override
   public void prioritizeFetch() {
     sendMessage(fetcher.getSelector().getSourceId(), new FetchMessage.PrioritizeFetch());
   }

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bare majority of controllers, of which some have restarted, serves while one rack is down. */
 class BareMajorityTest {
@@ -158,7 +157,6 @@ class BareMajorityTest {
   }
 
   @Test
-  @ExpectedToFail("a broker that syncs no WAL reports no stall, so it stays a witness")
   void replacesIdleWitnessesWhoseDisksHang() {
     Scenario scenario = createScenario(3, 6, 3);
     List.of(4, 5, 6)
@@ -171,6 +169,22 @@ class BareMajorityTest {
     scenario.runForMillis(15_000);
 
     scenario.waitForActiveController().getMachine().crash();
+
+    waitForElection(scenario);
+  }
+
+  /** Brokers 1 and 2 would be a majority of the witnesses that remain during the stall. */
+  @Test
+  void restoresWitnessesWhoseDisksRecover() {
+    Scenario scenario = createScenario(3, 6, 3);
+    List.of(4, 5, 6).forEach(brokerId -> scenario.getDisk(brokerId).setStalled(true));
+    scenario.cluster.createPartition("payments", List.of(1, 2, 3));
+    scenario.runForMillis(5000);
+    List.of(4, 5, 6).forEach(brokerId -> scenario.getDisk(brokerId).setStalled(false));
+    scenario.runForMillis(2000);
+
+    scenario.waitForActiveController().getMachine().crash();
+    List.of(1, 2).forEach(brokerId -> scenario.getMachine(brokerId).crash());
 
     waitForElection(scenario);
   }
