@@ -17,3 +17,7 @@ It now applies only if all its witnesses are live.
 
 **Test.** `BareMajorityTest.electsControllerWhileDisksOfHalfOfBrokersAreFull`, `electsControllerWhileDisksOfMostBrokersAreFull`,
 `keepsVoteOfFullDiskAcrossPowerLoss` and `replacesStoppedWitnessByNearlyFullBrokerOfItsRack`.
+
+**Still open.** A witness whose disk has had no free byte since its upgrade keeps the unpadded file of the earlier release, and cannot vote, as in that release.
+A vote can lengthen that file, which is not atomic. A bare majority then needs free space or one more controller.
+`BareMajorityTest.electsWithBareMajorityBesideUnpaddedStatesOnFullDisks` is expected to fail.

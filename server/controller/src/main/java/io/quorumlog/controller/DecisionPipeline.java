@@ -44,7 +44,8 @@ final class DecisionPipeline {
   private boolean closed;
 
   /** {@code progressListener} runs between the steps of a batch, each of which can take seconds. */
-  DecisionPipeline(Voter voter, int leaderEpoch, MetadataView committed, Runnable progressListener) {
+  DecisionPipeline(
+      Voter voter, int leaderEpoch, MetadataView committed, Runnable progressListener) {
     this.progressListener = progressListener;
     this.voter = voter;
     this.leaderEpoch = leaderEpoch;

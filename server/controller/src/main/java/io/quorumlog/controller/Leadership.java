@@ -56,7 +56,9 @@ final class Leadership {
 
   Leadership(ControllerContext context, int leaderEpoch) {
     this.context = context;
-    this.pipeline = new DecisionPipeline(context.voter(), leaderEpoch, context.committed(), context.liveness()::recordProgress);
+    this.pipeline =
+        new DecisionPipeline(
+            context.voter(), leaderEpoch, context.committed(), context.liveness()::recordProgress);
     this.observers = new ConsistentObservers(pipeline.getImage());
     this.isrProposals = new IsrProposalQueue(pipeline, context.tracker());
     this.originFilter = new OriginFilter(leaderEpoch);

@@ -28,7 +28,8 @@ final class SlowBrokerMaintenance {
   private final FullBrokerMaintenance fullBrokers;
   private final WitnessMaintenance witnesses;
 
-  SlowBrokerMaintenance(ControllerContext context, DecisionPipeline pipeline, WitnessMaintenance witnesses) {
+  SlowBrokerMaintenance(
+      ControllerContext context, DecisionPipeline pipeline, WitnessMaintenance witnesses) {
     this.witnesses = witnesses;
     this.context = context;
     this.pipeline = pipeline;

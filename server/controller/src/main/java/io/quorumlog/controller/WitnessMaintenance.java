@@ -2,18 +2,21 @@ package io.quorumlog.controller;
 
 import io.quorumlog.controller.liveness.BrokerContact;
 import io.quorumlog.controller.witness.WitnessSelector;
+import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.raft.QuorumDescription;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Collection;
-import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import java.util.Set;
 
-/** Keeps the quorum's witnesses on running brokers whose disks complete writes, during one leadership. */
+/**
+ * Keeps the quorum's witnesses on running brokers whose disks complete writes, during one
+ * leadership.
+ */
 final class WitnessMaintenance {
   private final ControllerContext context;
   private final DecisionPipeline pipeline;
@@ -74,7 +77,9 @@ final class WitnessMaintenance {
     for (BrokerRegistration broker : image.getBrokers()) {
       if (broker.state() == BrokerRegistration.State.ACTIVE) {
         BrokerContact contact = contacts.get(broker.brokerId());
-        if (contact != null && contact.isHealthy() && !contact.heartbeat().isMetadataWriteStalled()) {
+        if (contact != null
+            && contact.isHealthy()
+            && !contact.heartbeat().isMetadataWriteStalled()) {
           liveIds.add(broker.brokerId());
         } else {
           isUpdateDue = true;

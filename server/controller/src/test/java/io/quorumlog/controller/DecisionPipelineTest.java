@@ -45,13 +45,14 @@ class DecisionPipelineTest {
             createStub(Voter.class, arguments -> payloads.add((byte[]) arguments[1])),
             1,
             createStub(MetadataView.class, _ -> fixture.image),
- () -> entryCountsAtProgress.add(payloads.size()));
+            () -> entryCountsAtProgress.add(payloads.size()));
     var transitions = new BrokerTransitions(fixture.image, _ -> 0);
     transitions.changeState(fixture.image.getBroker(0), State.FENCED, 0);
 
     pipeline.appendRecords(ChangeCause.FENCING, transitions.buildRecords());
 
-    assertThat(entryCountsAtProgress).containsAll(IntStream.rangeClosed(0, payloads.size()).boxed().toList());
+    assertThat(entryCountsAtProgress)
+        .containsAll(IntStream.rangeClosed(0, payloads.size()).boxed().toList());
     ClusterImage image = fixture.image;
     for (byte[] payload : payloads) {
       assertThat(payload.length).isLessThanOrEqualTo(Voter.MAX_ENTRY_BYTES);

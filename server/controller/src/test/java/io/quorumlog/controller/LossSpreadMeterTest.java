@@ -63,8 +63,8 @@ class LossSpreadMeterTest {
             false,
             false,
             false,
-false,
- timing,
+            false,
+            timing,
             List.of(),
             /* maxHeapBytes= */ Long.MAX_VALUE);
     return new BrokerContact(heartbeat, silenceNanos, 0, true, 0);

@@ -3,12 +3,12 @@ package io.quorumlog.controller.liveness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.PauseAwareClock;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
 import java.time.Duration;
 import java.util.Objects;
-import io.quorumlog.runtime.NodeRuntime;
 import org.junit.jupiter.api.Test;
 
 class LoopWatchdogTest {
@@ -20,8 +20,8 @@ class LoopWatchdogTest {
   private final EventLoop loop = runtime.createEventLoop("heartbeat");
   private final PauseAwareClock clock = new PauseAwareClock(loop, TICK.toNanos());
   private final LoopWatchdog watchdog =
-        new LoopWatchdog(
-            loop, runtime.createEventLoop("watched"), clock, TICK.multipliedBy(10).toNanos());
+      new LoopWatchdog(
+          loop, runtime.createEventLoop("watched"), clock, TICK.multipliedBy(10).toNanos());
 
   @Test
   void reportsUnansweredProbeOnlyOnceProgressEnds() {

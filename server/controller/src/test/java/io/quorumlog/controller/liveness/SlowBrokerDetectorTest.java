@@ -85,7 +85,7 @@ class SlowBrokerDetectorTest {
         /* walPosition= */ latencyMillis == 0 ? 0 : nowNanos,
         /* requestsUnfencing= */ false,
         /* stalled= */ false,
-/* isMetadataWriteStalled= */ false,
+        /* isMetadataWriteStalled= */ false,
         /* isDiskNearlyFull= */ false,
         new LivenessMessage.Timing(
             nowNanos, 0, 0, nowNanos, 0, 0, MILLISECONDS.toNanos(latencyMillis), 0),

@@ -112,7 +112,7 @@ final class SimulatedBroker {
               /* walPosition= */ 0,
               /* requestsUnfencing= */ isRegistered,
               /* stalled= */ false,
-/* isMetadataWriteStalled= */ false,
+              /* isMetadataWriteStalled= */ false,
               /* isDiskNearlyFull= */ false,
               TIMING,
               List.of(),

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.raft.log.QuorumState;
+import io.quorumlog.runtime.VersionedFile;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.client.AdminRequests;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bare majority of controllers, of which some have restarted, serves while one rack is down. */
 class BareMajorityTest {
@@ -134,6 +137,28 @@ class BareMajorityTest {
     assertThat(readDurableState(scenario, 2)).isEqualTo(otherState);
   }
 
+  @Test
+  void electsWithAllControllersBesideUnpaddedStatesOnFullDisks() throws IOException {
+    waitForElection(restartWithUnpaddedStatesOnFullDisks(3));
+  }
+
+  @Test
+  void electsWithBareMajorityOnceDisksWithUnpaddedStatesHaveSpace() throws IOException {
+    Scenario scenario = restartWithUnpaddedStatesOnFullDisks(2);
+
+    List.of(1, 2, 3).forEach(brokerId -> scenario.getDisk(brokerId).setFull(false));
+
+    scenario.waitForActiveController();
+    scenario.startStoppedNodes();
+    scenario.assertReplicasHold("before");
+  }
+
+  @Test
+  @ExpectedToFail("a vote changes the size of an unpadded file, so it cannot be overwritten")
+  void electsWithBareMajorityBesideUnpaddedStatesOnFullDisks() throws IOException {
+    waitForElection(restartWithUnpaddedStatesOnFullDisks(2));
+  }
+
   /** Brokers 1 and 4 share a rack. */
   @Test
   void replacesStoppedWitnessByNearlyFullBrokerOfItsRack() {
@@ -187,6 +212,25 @@ class BareMajorityTest {
     List.of(1, 2).forEach(brokerId -> scenario.getMachine(brokerId).crash());
 
     waitForElection(scenario);
+  }
+
+  /** Earlier releases did not pad the varints of the file. */
+  private static Scenario restartWithUnpaddedStatesOnFullDisks(int controllerCount)
+      throws IOException {
+    Scenario scenario = createScenario(3, 3, 3);
+    scenario.produceValues("before");
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().crash());
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      new VersionedFile<>("quorum-state", 4, WireCodec.forType(QuorumState.class))
+          .write(
+              scenario.getDisk(brokerId).openRoot().openDirectory("metadata"),
+              readDurableState(scenario, brokerId));
+      scenario.getDisk(brokerId).setFull(true);
+    }
+    scenario.cluster.getControllers().subList(0, controllerCount).forEach(scenario::startNode);
+    scenario.cluster.getBrokers().forEach(scenario::startNode);
+    scenario.runForMillis(5000);
+    return scenario;
   }
 
   private static QuorumState readDurableState(Scenario scenario, int brokerId) {
