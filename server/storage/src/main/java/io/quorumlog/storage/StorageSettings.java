@@ -134,4 +134,9 @@ public final class StorageSettings {
           SCRUB_BYTES_PER_SECOND);
 
   private StorageSettings() {}
+
+  /** Returns whether a broker with {@code freeBytes} refuses replicated batches. */
+  public static boolean isDiskFull(long freeBytes, long minFreeBytes) {
+    return freeBytes < minFreeBytes / 4 * 3;
+  }
 }

@@ -196,6 +196,29 @@ class OperationReportsTest {
   }
 
   @Test
+  void countsNoFullIsrMemberInStopCheck() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
+        Admin admin = Clients.createAdmin(cluster)) {
+      configureFullDisk(cluster, 3);
+      cluster.getProcesses().stopNodes(List.of(cluster.getNode(3)));
+      cluster.startStoppedNodes();
+      Clients.waitUntil("broker 3 runs", () -> ClusterState.readState(admin).isRunning(3));
+      var topic = new NewTopic("orders", Map.of(0, List.of(1, 2, 3)));
+      admin.createTopics(List.of(topic.configs(Map.of("min.insync.replicas", "2")))).all().get();
+      var check = new StopCheck(admin, false);
+
+      Clients.waitUntil(
+          "the stop of broker 1 is refused",
+          () ->
+              check
+                  .findUnsafeReasons(Set.of(1))
+                  .contains(
+                      "partitions [orders-0] would be below min.insync.replicas, because brokers [3] lack disk space"));
+      assertThat(check.findUnsafeReasons(Set.of(3))).isEmpty();
+    }
+  }
+
+  @Test
   void rebalancesAwayFromFullBroker() throws Exception {
     try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
         Admin admin = Clients.createAdmin(cluster)) {

@@ -1,8 +1,11 @@
 package io.quorumlog.operations;
 
+import io.quorumlog.storage.StorageSettings;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.admin.LogDirDescription;
 import org.apache.kafka.clients.admin.ReplicaInfo;
 import org.apache.kafka.common.TopicPartition;
@@ -16,6 +19,7 @@ final class DiskUsage {
   private final Map<Integer, Long> headroomBytesByBrokerId = new HashMap<>();
 
   private final Map<Integer, Map<TopicPartition, ReplicaInfo>> replicasByBrokerId = new HashMap<>();
+  private final Set<Integer> refusingBrokerIds = new HashSet<>();
 
   void addBroker(int brokerId, LogDirDescription directory, long minFreeBytes) {
     replicasByBrokerId.put(brokerId, directory.replicaInfos());
@@ -25,6 +29,14 @@ final class DiskUsage {
             usableBytes ->
                 headroomBytesByBrokerId.put(
                     brokerId, Math.max(0, usableBytes - minFreeBytes) - minFreeBytes / 2));
+    if (StorageSettings.isDiskFull(directory.usableBytes().orElse(Long.MAX_VALUE), minFreeBytes)) {
+      refusingBrokerIds.add(brokerId);
+    }
+  }
+
+  /** Such a broker leaves an ISR at the partition's next write. */
+  boolean refusesReplicatedBatches(int brokerId) {
+    return refusingBrokerIds.contains(brokerId);
   }
 
   /** Returns whether {@code brokerId} is known to have too little space to receive a replica. */

@@ -110,12 +110,18 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
             .filter(partition -> !Collections.disjoint(partition.replicaIds(), runningIds))
             .toList();
     Map<String, Integer> minIsrs = ClusterState.readMinIsrs(admin, partitions);
+    DiskUsage usage =
+        state.readDiskUsage(
+            admin,
+            partitions.stream()
+                .flatMap(partition -> partition.isrIds().stream())
+                .collect(Collectors.toSet()));
     Map<String, List<TopicPartition>> partitionsByReason = new TreeMap<>();
     for (Partition partition : partitions) {
       int minIsr =
           Math.min(
               minIsrs.getOrDefault(partition.id().topic(), 0), partition.getOriginalReplicaCount());
-      String reason = findUnsafeReason(partition, minIsr, runningIds);
+      String reason = findUnsafeReason(partition, minIsr, runningIds, usage);
       if (reason != null) {
         partitionsByReason.computeIfAbsent(reason, _ -> new ArrayList<>()).add(partition.id());
       }
@@ -128,14 +134,23 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
   }
 
   private @Nullable String findUnsafeReason(
-      Partition partition, int minIsr, List<Integer> stoppedIds) {
+      Partition partition, int minIsr, List<Integer> stoppedIds, DiskUsage usage) {
     if (partition.leaderId() < 0) {
       return "have no leader, and their election may need the node";
     }
-    long remainingCount =
-        partition.isrIds().stream().filter(brokerId -> !stoppedIds.contains(brokerId)).count();
-    if (remainingCount >= minIsr) {
-      return null;
+    List<Integer> remainingIds =
+        partition.isrIds().stream().filter(brokerId -> !stoppedIds.contains(brokerId)).toList();
+    if (remainingIds.size() >= minIsr) {
+      List<Integer> fullIds =
+          remainingIds.stream().filter(usage::refusesReplicatedBatches).toList();
+      boolean stopsOnlyFullBrokers =
+          partition.isrIds().stream()
+              .filter(stoppedIds::contains)
+              .allMatch(usage::refusesReplicatedBatches);
+      return stopsOnlyFullBrokers || remainingIds.size() - fullIds.size() >= minIsr
+          ? null
+          : "would be below min.insync.replicas, because brokers %s lack disk space"
+              .formatted(fullIds);
     }
     List<Integer> laggingIds =
         partition.replicaIds().stream()

@@ -114,7 +114,7 @@ final class DiskSpaceMonitor {
     // The next checkpoint copies the WAL before it frees it.
     freeBytes = Math.max(0, usableBytes - checkpointBacklogBytes.getAsLong());
     isNearlyFull = freeBytes < minFreeBytes;
-    isFull = freeBytes < minFreeBytes / 4 * 3;
+    isFull = StorageSettings.isDiskFull(freeBytes, minFreeBytes);
     isPolling = false;
     lastPollNanos = loop.getNanos();
     if (!isTimerPending) {
