@@ -37,6 +37,9 @@ final class SegmentUsage {
   private final Set<Segment> unreadableSegments = new HashSet<>();
   private final Set<Segment> staleSegments = new LinkedHashSet<>();
 
+  /** Their indexes have bad sectors, which may recover, so each checkpoint makes them stale. */
+  private final Set<Segment> partlyMeasuredSegments = new LinkedHashSet<>();
+
   /** The block at which the last rewrite of each segment failed, until its log is repaired. */
   private final Map<Segment, SegmentBlock> unreadableBlocksBySegment = new LinkedHashMap<>();
 
@@ -81,6 +84,8 @@ final class SegmentUsage {
           }
         });
     staleIndexes.stream().mapToObj(segments::get).forEach(staleSegments::add);
+    staleSegments.addAll(partlyMeasuredSegments);
+    partlyMeasuredSegments.clear();
     // An idle log keeps its snapshot, so that a checkpoint creates few long-lived objects.
     snapshots.keySet().retainAll(state.logs.keySet());
     state.logs.forEach(
@@ -187,6 +192,11 @@ final class SegmentUsage {
    * Measures {@code segment} and returns its live blocks, which are complete if it is rewritable.
    */
   List<SegmentBlock> readLiveBlocks(SegmentReader reader, Segment segment) throws IOException {
+    long badSectorReadCount = reader.getBadSectorReadCount();
+    List<@Nullable SegmentBlock> index = reader.readIndex(segment);
+    if (reader.getBadSectorReadCount() > badSectorReadCount) {
+      partlyMeasuredSegments.add(segment);
+    }
     staleSegments.remove(segment);
     if (!unreadableBlocksBySegment.containsKey(segment)) {
       unreadableSegments.remove(segment);
@@ -195,7 +205,7 @@ final class SegmentUsage {
     SegmentBlock previous = null;
     boolean followsDamage = false;
     long liveBytes = 0;
-    for (SegmentBlock block : reader.readIndex(segment)) {
+    for (SegmentBlock block : index) {
       if (block == null) {
         followsDamage = true;
         continue;

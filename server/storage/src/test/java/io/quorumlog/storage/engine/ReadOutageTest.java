@@ -102,6 +102,35 @@ class ReadOutageTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void freesSpaceOfLogThatWasDeletedDuringOutage(boolean failsWholeDevice) {
+    List<TestBatch> batches = harness.appendSynced(1, 1, 100);
+    harness.appendSynced(0, 1, 40_000);
+    harness.openLog(0).advanceHighWatermark(1);
+    harness.openLog(1).advanceHighWatermark(1);
+    harness.waitForCheckpoint();
+    String path = harness.listPaths(FileNames.SEGMENT_PREFIX).getFirst();
+    if (failsWholeDevice) {
+      harness.disk.startReadOutageAt(path);
+    } else {
+      harness.disk.markBadSector(path, harness.disk.getSizeBytes(path) - 1);
+    }
+    harness.store.deleteLog(StoreHarness.getPartitionId(0));
+    harness.waitForCheckpoint();
+    harness.waitForCheckpoint();
+    assertThat(harness.sumFileBytes(FileNames.SEGMENT_PREFIX)).isGreaterThan(40_000);
+
+    harness.disk.endReadOutage();
+    clearBadSectors();
+    harness.appendCheckpointed(2, 1, 100);
+    harness.waitForCheckpoint();
+    harness.waitForCheckpoint();
+
+    assertThat(harness.sumFileBytes(FileNames.SEGMENT_PREFIX)).isLessThan(10_000);
+    harness.assertContents(1, batches);
+  }
+
   @Test
   void checkpointRetainsWalFileWithBadSector() {
     harness.appendSynced(0, 1, 100);
