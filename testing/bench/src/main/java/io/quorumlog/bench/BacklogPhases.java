@@ -2,7 +2,6 @@ package io.quorumlog.bench;
 
 import io.quorumlog.bench.backlog.Backlog;
 import io.quorumlog.bench.backlog.BacklogResult;
-import io.quorumlog.bench.backlog.PageCache;
 import io.quorumlog.bench.cluster.ClusterClient;
 import io.quorumlog.bench.cluster.ClusterView;
 import io.quorumlog.bench.cluster.LocalCluster;
@@ -15,6 +14,7 @@ import io.quorumlog.launcher.BrokerConnection;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.Directories;
 import io.quorumlog.node.NodeRole;
+import io.quorumlog.runtime.system.PageCache;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -89,10 +89,16 @@ final class SystemDisk implements Disk {
 
   @Override
   public DiskFile openUncachedFile(String name) throws IOException {
+    DiskFile file = openDirectFile(name);
+    return file != null ? file : openFile(name);
+  }
+
+  /** Returns null if the file system has no direct I/O. */
+  private @Nullable DiskFile openDirectFile(String name) {
     Path path = directory.resolve(name);
     try {
       if (UNCACHED_ALIGNMENT_BYTES % getFileStore().getBlockSize() != 0) {
-        return openFile(name);
+        return null;
       }
       return new SystemFile(
           path,
@@ -105,22 +111,34 @@ final class SystemDisk implements Disk {
           syncDurations,
           this::probeDevice);
     } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
-      // The platform has no direct I/O. Any other cause makes this attempt fail too.
-      return openFile(name);
+      // Any other cause makes the caller's buffered attempt fail too.
+      return null;
     }
   }
 
-  /** Writes a page of an unlinked file, and reads it back past the page cache. */
   private void probeDevice() throws IOException {
+    // All probes of a directory use one file name.
+    synchronized (SystemDisk.class) {
+      probeDevice(/* allowsDirectIo= */ true);
+    }
+  }
+
+  /** Writes a page of a temporary file, and reads it back from the device. */
+  void probeDevice(boolean allowsDirectIo) throws IOException {
     ByteBuffer page =
         ByteBuffer.allocateDirect(2 * UNCACHED_ALIGNMENT_BYTES)
             .alignedSlice(UNCACHED_ALIGNMENT_BYTES)
             .limit(UNCACHED_ALIGNMENT_BYTES);
-    try (DiskFile file = openUncachedFile(PROBE_FILE_NAME)) {
-      deleteFile(PROBE_FILE_NAME);
+    DiskFile directFile = allowsDirectIo ? openDirectFile(PROBE_FILE_NAME) : null;
+    try (DiskFile file = directFile != null ? directFile : openFile(PROBE_FILE_NAME)) {
       // A file system may store a page of zeros as a hole.
       file.write(0, page.put(0, (byte) 1));
+      if (directFile == null) {
+        PageCache.evictFiles(directory.resolve(PROBE_FILE_NAME));
+      }
       file.read(0, page.rewind());
+    } finally {
+      deleteFile(PROBE_FILE_NAME);
     }
   }
 

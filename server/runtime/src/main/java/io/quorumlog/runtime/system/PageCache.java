@@ -1,4 +1,4 @@
-package io.quorumlog.bench.backlog;
+package io.quorumlog.runtime.system;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
