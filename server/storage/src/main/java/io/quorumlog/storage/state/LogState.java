@@ -79,7 +79,7 @@ public final class LogState {
   /** The tombstone horizon that the batches copied from a leader already had. */
   public long inheritedHorizon;
 
-  /** The end of the last offset gap between the batches copied from a leader, or 0. */
+  /** The end of the last offset gap among the batches and headers copied from a leader, or 0. */
   public long lastGapEndOffset;
 
   public static LogState fromStored(Stored stored) {
@@ -188,6 +188,9 @@ public final class LogState {
   public void applyDeletedBatch(ByteBuf headers, int headerIndex, long nowMillis) {
     producers.addBatch(headers, headerIndex, highWatermark, nowMillis);
     spill = spill.withoutEndOffset();
+    // The source may have derived the header from a compacted log, with gaps below the start
+    // offset.
+    lastGapEndOffset = Math.max(lastGapEndOffset, startOffset);
   }
 
   /** Applies the type and value of a WAL entry. */

@@ -482,6 +482,45 @@ class ProducerSpillTest {
 
   @Test
   void copyOfCompactedLogLetsExpiredProducerContinue() {
+    copyCompactedLogOfExpiredProducer();
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      assertThat(checkSequence(1, 1, 3)).isEqualTo(new SequenceCheck.UnknownProducer());
+      assertThat(checkSequence(1, 1, 0)).isEqualTo(new SequenceCheck.Duplicate(0, 1, 5));
+      assertThat(checkSequence(1, 2, 3))
+          .as("a gap of a producer whose last batch follows all removed offsets")
+          .isEqualTo(new SequenceCheck.OutOfOrder());
+      harness.waitForCheckpoint();
+      harness.restartAfterPowerLoss();
+    }
+  }
+
+  @Test
+  void secondCopyLetsExpiredProducerContinueAfterItsBatchIsDeleted() {
+    copyCompactedLogOfExpiredProducer();
+    long startOffset = harness.openLog(1).getEndOffset();
+    byte[] headers =
+        harness.waitForResult(
+            callback -> harness.openLog(1).encodeProducerBatches(startOffset, callback));
+
+    harness.openLog(2).resetTo(startOffset);
+    harness.openLog(2).restoreProducerBatches(Unpooled.wrappedBuffer(headers));
+
+    assertThat(checkSequence(2, 1, 3)).isEqualTo(new SequenceCheck.UnknownProducer());
+    harness.syncStore();
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      harness.restartAfterPowerLoss();
+      assertThat(checkSequence(2, 1, 3)).isEqualTo(new SequenceCheck.UnknownProducer());
+      assertThat(checkSequence(2, 1, 0)).isEqualTo(new SequenceCheck.Duplicate(0, 1, 5));
+      assertThat(checkSequence(2, 2, 3))
+          .as("a gap of a producer whose last batch ends at the start offset")
+          .isEqualTo(new SequenceCheck.OutOfOrder());
+      harness.waitForCheckpoint();
+    }
+  }
+
+  /** Partition 1 gets the first of producer 1's three batches, and then a batch of producer 2. */
+  private void copyCompactedLogOfExpiredProducer() {
     harness.setValue(StorageSettings.PRODUCER_EXPIRATION, 60_000);
     harness.restartAfterPowerLoss();
     appendKeyedBatch(1, 0, new byte[2]);
@@ -493,16 +532,6 @@ class ProducerSpillTest {
     assertThat(checkSequence(0, 1, 3)).isEqualTo(new SequenceCheck.UnknownProducer());
 
     harness.openLog(1).appendBatches(harness.readAll(harness.openLog(0)));
-
-    for (int restartCount = 0; restartCount < 2; restartCount++) {
-      assertThat(checkSequence(1, 1, 3)).isEqualTo(new SequenceCheck.UnknownProducer());
-      assertThat(checkSequence(1, 1, 0)).isEqualTo(new SequenceCheck.Duplicate(0, 1, 5));
-      assertThat(checkSequence(1, 2, 3))
-          .as("a gap of a producer whose last batch follows all removed offsets")
-          .isEqualTo(new SequenceCheck.OutOfOrder());
-      harness.waitForCheckpoint();
-      harness.restartAfterPowerLoss();
-    }
   }
 
   private void assertFirstStoredSequence(int sequence) {
