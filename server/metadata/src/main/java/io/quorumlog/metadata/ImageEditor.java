@@ -347,8 +347,10 @@ final class ImageEditor {
         editTopic(topic.getId());
       }
     }
-    editedTopics.forEach(
-        (topicId, edit) -> configureTopic(topicId, edit.editor.getConfig().overrides()));
+    for (TopicEdit edit : editedTopics.values()) {
+      edit.editor.setConfig(
+          getTopicConfigs().replaceDefaults(edit.editor.getName(), edit.editor.getConfig()));
+    }
   }
 
   private void addPartitions(AddPartitions addition) {

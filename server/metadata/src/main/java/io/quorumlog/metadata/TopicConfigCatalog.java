@@ -6,7 +6,6 @@ import io.quorumlog.metadata.TopicConfigKey.ValueType;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -207,7 +206,8 @@ public final class TopicConfigCatalog {
           THROTTLED_LEADERS,
           THROTTLED_FOLLOWERS);
 
-  private static final TopicConfig DEFAULT_CONFIG = parseConfig(Map.of(), Map.of());
+  private static final TopicConfig DEFAULT_CONFIG =
+      parseConfig(Map.of(), Map.of(), ThrottledReplicas.NONE, ThrottledReplicas.NONE);
 
   private TopicConfigCatalog() {}
 
@@ -226,20 +226,39 @@ public final class TopicConfigCatalog {
    * @throws MalformedMessageException if a value is invalid, which the controller never stores
    */
   public static TopicConfig createConfig(TopicDefaults defaults, Map<String, String> overrides) {
+    return createConfig(
+        defaults, Collections.unmodifiableSortedMap(new TreeMap<>(overrides)), DEFAULT_CONFIG);
+  }
+
+  /** Shares {@code overrides}, and the equal throttles of {@code previous}, with the result. */
+  private static TopicConfig createConfig(
+      TopicDefaults defaults, Map<String, String> overrides, TopicConfig previous) {
     Map<String, String> values = new TreeMap<>(defaults.valuesByTopicKey());
     values.putAll(overrides);
     try {
       return values.isEmpty()
           ? DEFAULT_CONFIG
-          : parseConfig(Collections.unmodifiableSortedMap(new TreeMap<>(overrides)), values);
+          : parseConfig(
+              overrides, values, previous.throttledLeaders(), previous.throttledFollowers());
     } catch (IllegalArgumentException e) {
       throw new MalformedMessageException(
           "invalid topic configuration %s: %s".formatted(values, e.getMessage()), e);
     }
   }
 
+  /**
+   * Returns {@code previous} under {@code defaults}. Both are live for all topics at once, so they
+   * share their collections.
+   */
+  static TopicConfig replaceDefaults(TopicDefaults defaults, TopicConfig previous) {
+    return createConfig(defaults, previous.overrides(), previous);
+  }
+
   private static TopicConfig parseConfig(
-      Map<String, String> overrides, Map<String, String> values) {
+      Map<String, String> overrides,
+      Map<String, String> values,
+      ThrottledReplicas previousLeaders,
+      ThrottledReplicas previousFollowers) {
     List<String> cleanupPolicies = CLEANUP_POLICY.parseValue(values);
     return new TopicConfig(
         overrides,
@@ -259,8 +278,8 @@ public final class TopicConfigCatalog {
         MIN_DIRTY_RATIO.parseValue(values),
         SEGMENT_MILLIS.parseValue(values),
         SEGMENT_BYTES.parseValue(values),
-        new ThrottledReplicas(new HashSet<>(THROTTLED_LEADERS.parseValue(values))),
-        new ThrottledReplicas(new HashSet<>(THROTTLED_FOLLOWERS.parseValue(values))));
+        previousLeaders.withReplicas(THROTTLED_LEADERS.parseValue(values)),
+        previousFollowers.withReplicas(THROTTLED_FOLLOWERS.parseValue(values)));
   }
 
   private static @Nullable TopicCompression parseCompression(Map<String, String> values) {

@@ -46,6 +46,24 @@ class TopicDefaultsTest {
     }
   }
 
+  /** The images before and after the change are live together, for all topics. */
+  @Test
+  void copiesNoCollectionsOfTopicsWhenDefaultChanges() {
+    createTopic("plain", Map.of("retention.ms", "1"));
+    createTopic("throttled", Map.of("leader.replication.throttled.replicas", "0:1,0:2"));
+    TopicConfig before = image.getTopic("throttled").getConfig();
+
+    applyRecords(
+        new SetBrokerConfig(BrokerConfigs.CLUSTER_DEFAULT, Map.of("min.insync.replicas", "3")));
+
+    TopicConfig after = image.getTopic("throttled").getConfig();
+    assertThat(after.minInSyncReplicas()).isEqualTo(3);
+    assertThat(after.overrides()).isSameAs(before.overrides());
+    assertThat(after.throttledLeaders()).isSameAs(before.throttledLeaders());
+    assertThat(after.throttledFollowers())
+        .isSameAs(image.getTopic("plain").getConfig().throttledFollowers());
+  }
+
   private UUID createTopic(String name, Map<String, String> overrides) {
     UUID topicId = new UUID(1, image.getEndOffset() + 1);
     applyRecords(
