@@ -35,8 +35,7 @@ record HeapAdmission(NodeHeaps heaps, ReplicaPlacer placer) {
   private static final int MAX_EXEMPT_VALUE_LENGTH = 20;
 
   /**
-   * Returns {@code decision}, or one without records in which its successful items have failed. The
-   * placer must have counted its partitions.
+   * Returns {@code decision}, or one without records in which its successful items have failed.
    */
   Decision<List<TopicResult>> admitDecision(
       ClusterImage image, Decision<List<TopicResult>> decision) {
@@ -69,7 +68,8 @@ record HeapAdmission(NodeHeaps heaps, ReplicaPlacer placer) {
                         && entry.getValue().length() <= MAX_EXEMPT_VALUE_LENGTH);
   }
 
-  private @Nullable String findViolation(ClusterImage image, List<MetadataRecord> records) {
+  /** The placer must have counted the partitions of {@code records}. */
+  @Nullable String findViolation(ClusterImage image, List<MetadataRecord> records) {
     long growthBytes = 0;
     boolean addsPartitions = false;
     for (MetadataRecord record : records) {

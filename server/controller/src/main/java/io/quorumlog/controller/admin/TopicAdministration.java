@@ -1,5 +1,6 @@
 package io.quorumlog.controller.admin;
 
+import java.util.BitSet;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
@@ -102,26 +103,23 @@ public final class TopicAdministration implements AdminOperations {
           case GrowTopics(List<TopicGrowth> topics, boolean validateOnly) -> {
             var allocator = new PartitionAllocator(image, placer, limits, 0);
             yield finishAllocation(
-                image,
                 validateOnly,
                 allocator,
                 decideEach(
                     topics,
                     TopicGrowth::topicId,
                     growth ->
-                        growTopic(image, getTopic(image, growth.topicId()), growth, allocator)));
+                        growTopic(image, getTopic(image, growth.topicId()), growth, allocator), records -> heapAdmission.findViolation(image, records)));
           }
           case ConfigureResources(List<ResourceConfiguration> resources, boolean validateOnly) ->
               discardIfValidating(
                   validateOnly,
-                  heapAdmission.admitDecision(
-                      image,
                       decideEach(
                           resources,
                           TopicAdministration::getResourceId,
                           changes ->
                               new Decision<>(
-                                  planConfiguration(image, changes), TopicResult.SUCCESS))));
+                                  planConfiguration(image, changes), TopicResult.SUCCESS), records -> heapAdmission.findViolation(image, records)));
           case AdminRequest.ReassignPartitions(
                   List<PartitionReassignment> partitions,
                   boolean pinsTopics) ->
@@ -191,6 +189,17 @@ public final class TopicAdministration implements AdminOperations {
 
   private static <T> Decision<List<TopicResult>> decideEach(
       List<T> topics, Function<T, Object> keyFunction, Function<T, Decision<TopicResult>> decider) {
+    return decideEach(topics, keyFunction, decider, _ -> null);
+  }
+
+  /**
+   * A message of {@code violationFinder} fails the items that have records. The others, such as the
+   * retry of a creation, keep their results.
+   */
+  private static <T> Decision<List<TopicResult>> decideEach(
+      List<T> topics, Function<T, Object> keyFunction, Function<T, Decision<TopicResult>> decider,
+      Function<List<MetadataRecord>, @Nullable String> violationFinder) {
+    BitSet changingIndexes = new BitSet();
     Map<Object, Long> countsByKey =
         topics.stream().collect(Collectors.groupingBy(keyFunction, Collectors.counting()));
     List<MetadataRecord> records = new ArrayList<>();
@@ -203,19 +212,22 @@ public final class TopicAdministration implements AdminOperations {
         }
         Decision<TopicResult> decision = decider.apply(topic);
         records.addAll(decision.records());
+        changingIndexes.set(results.size(), !decision.records().isEmpty());
         results.add(decision.response());
       } catch (ApiException e) {
         results.add(TopicResult.createFailure(e));
       }
     }
     int batchSizeBytes = MetadataBatches.encode(records).length;
-    if (batchSizeBytes > Voter.MAX_ENTRY_BYTES) {
-      TopicResult failure =
-          TopicResult.createFailure(
-              Errors.POLICY_VIOLATION,
-              "The request needs %d bytes of metadata, and the limit is %d: split it."
-                  .formatted(batchSizeBytes, Voter.MAX_ENTRY_BYTES));
-      return new Decision<>(List.of(), Collections.nCopies(topics.size(), failure));
+    String violation =
+        batchSizeBytes > Voter.MAX_ENTRY_BYTES
+            ? "The request needs %d bytes of metadata, and the limit is %d: split it."
+                  .formatted(batchSizeBytes, Voter.MAX_ENTRY_BYTES)
+            : violationFinder.apply(records);
+    if (violation != null) {
+      TopicResult failure = TopicResult.createFailure(Errors.POLICY_VIOLATION, violation);
+      changingIndexes.stream().forEach(index -> results.set(index, failure));
+      return new Decision<>(List.of(), results);
     }
     return new Decision<>(records, results);
   }
@@ -244,11 +256,9 @@ public final class TopicAdministration implements AdminOperations {
   }
 
   private Decision<List<TopicResult>> finishAllocation(
-      ClusterImage image,
       boolean validateOnly,
       PartitionAllocator allocator,
-      Decision<List<TopicResult>> proposal) {
-    Decision<List<TopicResult>> decision = heapAdmission.admitDecision(image, proposal);
+      Decision<List<TopicResult>> decision) {
     if (validateOnly || decision.records().isEmpty()) {
       allocator.releasePartitions();
     }
@@ -263,13 +273,12 @@ public final class TopicAdministration implements AdminOperations {
     var allocator = new PartitionAllocator(image, placer, limits, partitionCount);
     var names = new NewTopicNames(image);
     return finishAllocation(
-        image,
         request.validateOnly(),
         allocator,
         decideEach(
             request.topics(),
             TopicCreation::name,
-            topic -> createTopic(image, topic, request, names, allocator)));
+            topic -> createTopic(image, topic, request, names, allocator), records -> heapAdmission.findViolation(image, records)));
   }
 
   private Decision<TopicResult> createTopic(
