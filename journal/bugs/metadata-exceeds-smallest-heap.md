@@ -9,7 +9,7 @@
 **Fix.** Brokers and standbys report their heap limits. `HeapAdmission` refuses growth that would raise a node's `MetadataFootprint` and replicas above five eighths of its heap.
 Brokers charge the footprint to their budget. A snapshot is encoded into one array, and written in chunks.
 
-Still open: [reassignments and repairs](reassignment-exceeds-heap-limit.md) are not checked, nor is a node that this controller process has never heard from.
+Still open: a node that this controller process has never heard from is not checked.
 
 **Cost.** At 512 MiB, about 38,500 ACLs with names of 440 characters fit. A slice of a request is refused as a whole. Each snapshot is encoded twice, on a worker.
 

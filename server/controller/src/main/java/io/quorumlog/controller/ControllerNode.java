@@ -87,7 +87,7 @@ public final class ControllerNode implements Node {
     AdminOperations adminOperations = new TopicAdministration(settings, loop.getRandom(), heaps);
     this.loadReports = new LoadReports(runtime.createEventLoop("balancer"), settings);
     this.balancer =
-        new BalancerService(loadReports, settings, TopicSettings.parsePlacement(settings));
+        new BalancerService(loadReports, settings, TopicSettings.parsePlacement(settings), heaps);
     MetadataLoader loader = new MetadataLoader(loop, NodeSettings.getSupportedLevels(settings));
     loader.addListener(this::handleDelta);
     LivenessMonitor liveness =

@@ -65,6 +65,14 @@ public record MemoryBudget(long heapBytes, long directBytes) {
     return maxHeapBytes / 8 * 5;
   }
 
+  /** Returns the most replicas that stay within {@link #computeStoredStateLimit}. */
+  public static int computeMaxReplicaCount(long maxHeapBytes, long metadataBytes) {
+    return Math.clamp(
+        (computeStoredStateLimit(maxHeapBytes) - metadataBytes) / REPLICA_HEAP_BYTES,
+        0,
+        Integer.MAX_VALUE);
+  }
+
   /**
    * Returns the budget that remains beside the replicas and the metadata. They are charged at most
    * half of the heap, so that a broker above its limit still serves clients.

@@ -2,6 +2,7 @@ package io.quorumlog.controller.admin;
 
 import io.quorumlog.controller.Decision;
 import io.quorumlog.controller.liveness.NodeHeaps;
+import io.quorumlog.controller.placement.ReplicaCapacity;
 import io.quorumlog.controller.placement.ReplicaPlacer;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataFootprint;
@@ -34,9 +35,7 @@ record HeapAdmission(NodeHeaps heaps, ReplicaPlacer placer) {
 
   private static final int MAX_EXEMPT_VALUE_LENGTH = 20;
 
-  /**
-   * Returns {@code decision}, or one without records in which its successful items have failed.
-   */
+  /** Returns {@code decision}, or one without records in which its successful items have failed. */
   Decision<List<TopicResult>> admitDecision(
       ClusterImage image, Decision<List<TopicResult>> decision) {
     String violation = findViolation(image, decision.records());
@@ -49,6 +48,10 @@ record HeapAdmission(NodeHeaps heaps, ReplicaPlacer placer) {
         decision.response().stream()
             .map(result -> result.errorCode() == Errors.NONE.code() ? failure : result)
             .toList());
+  }
+
+  ReplicaCapacity createReplicaCapacity(ClusterImage image) {
+    return new ReplicaCapacity(image, heaps.getHeapBytesByBrokerId());
   }
 
   /** Returns whether {@code record} only removes topic settings or sets exempt ones. */

@@ -3,6 +3,7 @@ package io.quorumlog.controller.admin;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controller.Decision;
 import io.quorumlog.controller.leadership.ReplicaChanges;
+import io.quorumlog.controller.placement.ReplicaCapacity;
 import io.quorumlog.controller.placement.ReplicaPlacer;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
@@ -22,7 +23,11 @@ final class ReassignmentAdministration {
   private ReassignmentAdministration() {}
 
   static Decision<TopicResult> reassignPartition(
-      ClusterImage image, ReplicaPlacer placer, PartitionReassignment request, boolean pinsTopic) {
+      ClusterImage image,
+      ReplicaPlacer placer,
+      ReplicaCapacity capacity,
+      PartitionReassignment request,
+      boolean pinsTopic) {
     PartitionId partitionId = request.partitionId();
     TopicImage topic = image.getTopic(partitionId.topicId());
     PartitionState state = image.getPartition(partitionId);
@@ -36,6 +41,7 @@ final class ReassignmentAdministration {
             : planStart(image, state, request);
     List<MetadataRecord> records = new ArrayList<>();
     if (change != null) {
+      reserveReplicas(capacity, state, request.replicas());
       placer.movePartition(state.getTargetReplicas(), request.replicas());
       records.add(change);
     }
@@ -43,6 +49,22 @@ final class ReassignmentAdministration {
       records.add(new MetadataRecord.PinTopic(topic.getId()));
     }
     return new Decision<>(records, TopicResult.SUCCESS);
+  }
+
+  private static void reserveReplicas(
+      ReplicaCapacity capacity, PartitionState state, int[] targetReplicas) {
+    int[] receiverIds =
+        Arrays.stream(targetReplicas)
+            .filter(brokerId -> state.getReplicaBit(brokerId) == 0)
+            .toArray();
+    for (int brokerId : receiverIds) {
+      if (capacity.getAvailableCount(brokerId) <= 0) {
+        throw Errors.POLICY_VIOLATION.exception(
+            "Broker %d would exceed the %d replicas that its heap allows beside the cluster's metadata. Give it more memory, or cordon it and plan the move again."
+                .formatted(brokerId, capacity.getMaxCount(brokerId)));
+      }
+    }
+    capacity.reserveReplicas(receiverIds);
   }
 
   private static @Nullable ChangeReplicas planStart(

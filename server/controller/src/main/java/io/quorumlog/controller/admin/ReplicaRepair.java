@@ -71,6 +71,7 @@ final class ReplicaRepair {
   List<MetadataRecord> planBatch(
       ClusterImage image,
       ReplicaPlacer placer,
+      HeapAdmission heapAdmission,
       Map<Integer, LoadReport> reportsByBrokerId,
       long nowNanos) {
     if (lastCheckNanos != null
@@ -85,7 +86,8 @@ final class ReplicaRepair {
     for (int brokerId : isSuspended ? List.<Integer>of() : downIds) {
       if (nowNanos - downSinceNanos.getOrDefault(brokerId, nowNanos) >= delayNanos
           && image.getBrokerConfigs().getValue(brokerId, BrokerConfigs.REPAIR_ENABLED)) {
-        List<MetadataRecord> records = planRepair(image, placer, reportsByBrokerId, brokerId);
+        List<MetadataRecord> records =
+            planRepair(image, placer, heapAdmission, reportsByBrokerId, brokerId);
         if (!records.isEmpty()) {
           LOG.warn(
               "Rebuilding {} replicas of broker {} on other brokers: it has been down for longer than {}={}",
@@ -123,6 +125,7 @@ final class ReplicaRepair {
   private static List<MetadataRecord> planRepair(
       ClusterImage image,
       ReplicaPlacer placer,
+      HeapAdmission heapAdmission,
       Map<Integer, LoadReport> reportsByBrokerId,
       int brokerId) {
     List<PartitionId> partitionIds = new ArrayList<>();
@@ -144,7 +147,11 @@ final class ReplicaRepair {
               image,
               brokerId,
               states.stream().map(PartitionState::getTargetReplicas).toList(),
-              new ReportedSpace(image, reportsByBrokerId, partitionIds),
+              new ReportedSpace(
+                  image,
+                  heapAdmission.createReplicaCapacity(image),
+                  reportsByBrokerId,
+                  partitionIds),
               TOLERANCE);
       for (int index = 0; index < states.size(); index++) {
         ChangeReplicas change =

@@ -2,6 +2,7 @@ package io.quorumlog.controller.admin;
 
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controller.placement.CopySpace;
+import io.quorumlog.controller.placement.ReplicaCapacity;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.protocol.load.LoadReport;
@@ -19,6 +20,7 @@ final class ReportedSpace implements CopySpace {
   private static final double MIN_FREE_SHARE = 0.1;
 
   private final ClusterImage image;
+  private final ReplicaCapacity capacity;
   private final Map<Integer, LoadReport> reportsByBrokerId;
   private final List<PartitionId> partitionIds;
   private final Map<Integer, Map<PartitionId, Long>> sizesByLeaderId = new HashMap<>();
@@ -26,9 +28,11 @@ final class ReportedSpace implements CopySpace {
 
   ReportedSpace(
       ClusterImage image,
+      ReplicaCapacity capacity,
       Map<Integer, LoadReport> reportsByBrokerId,
       List<PartitionId> partitionIds) {
     this.image = image;
+    this.capacity = capacity;
     this.reportsByBrokerId = reportsByBrokerId;
     this.partitionIds = partitionIds;
   }
@@ -42,6 +46,11 @@ final class ReportedSpace implements CopySpace {
   @Override
   public long getAvailableBytes(int brokerId) {
     return availableBytesByBrokerId.computeIfAbsent(brokerId, this::computeAvailableBytes);
+  }
+
+  @Override
+  public int getAvailableReplicaCount(int brokerId) {
+    return capacity.getAvailableCount(brokerId);
   }
 
   private long computeAvailableBytes(int brokerId) {

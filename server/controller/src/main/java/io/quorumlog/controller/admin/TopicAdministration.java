@@ -1,6 +1,5 @@
 package io.quorumlog.controller.admin;
 
-import java.util.BitSet;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
@@ -11,6 +10,7 @@ import io.quorumlog.controller.balancer.MoveStarts;
 import io.quorumlog.controller.balancer.QueuedMove;
 import io.quorumlog.controller.liveness.NodeHeaps;
 import io.quorumlog.controller.placement.PlacementHints;
+import io.quorumlog.controller.placement.ReplicaCapacity;
 import io.quorumlog.controller.placement.ReplicaPlacer;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataBatches;
@@ -45,7 +45,7 @@ import io.quorumlog.protocol.load.LoadReport;
 import io.quorumlog.raft.Voter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -109,26 +109,29 @@ public final class TopicAdministration implements AdminOperations {
                     topics,
                     TopicGrowth::topicId,
                     growth ->
-                        growTopic(image, getTopic(image, growth.topicId()), growth, allocator), records -> heapAdmission.findViolation(image, records)));
+                        growTopic(image, getTopic(image, growth.topicId()), growth, allocator),
+                    records -> heapAdmission.findViolation(image, records)));
           }
           case ConfigureResources(List<ResourceConfiguration> resources, boolean validateOnly) ->
               discardIfValidating(
                   validateOnly,
-                      decideEach(
-                          resources,
-                          TopicAdministration::getResourceId,
-                          changes ->
-                              new Decision<>(
-                                  planConfiguration(image, changes), TopicResult.SUCCESS), records -> heapAdmission.findViolation(image, records)));
+                  decideEach(
+                      resources,
+                      TopicAdministration::getResourceId,
+                      changes ->
+                          new Decision<>(planConfiguration(image, changes), TopicResult.SUCCESS),
+                      records -> heapAdmission.findViolation(image, records)));
           case AdminRequest.ReassignPartitions(
                   List<PartitionReassignment> partitions,
-                  boolean pinsTopics) ->
-              decideEach(
-                  partitions,
-                  PartitionReassignment::partitionId,
-                  partition ->
-                      ReassignmentAdministration.reassignPartition(
-                          image, placer, partition, pinsTopics));
+                  boolean pinsTopics) -> {
+            ReplicaCapacity capacity = heapAdmission.createReplicaCapacity(image);
+            yield decideEach(
+                partitions,
+                PartitionReassignment::partitionId,
+                partition ->
+                    ReassignmentAdministration.reassignPartition(
+                        image, placer, capacity, partition, pinsTopics));
+          }
           case AdminRequest.ChangeSecurity change ->
               heapAdmission.admitDecision(
                   image, security.decideChanges(image.getSecurity(), change));
@@ -174,12 +177,12 @@ public final class TopicAdministration implements AdminOperations {
   @Override
   public List<MetadataRecord> planRepairs(
       ClusterImage image, Map<Integer, LoadReport> reportsByBrokerId, long nowNanos) {
-    return repair.planBatch(image, placer, reportsByBrokerId, nowNanos);
+    return repair.planBatch(image, placer, heapAdmission, reportsByBrokerId, nowNanos);
   }
 
   @Override
   public List<MetadataRecord> planMoves(ClusterImage image, List<QueuedMove> moves) {
-    return MoveStarts.planBatch(image, placer, moves);
+    return MoveStarts.planBatch(image, placer, heapAdmission.createReplicaCapacity(image), moves);
   }
 
   @Override
@@ -197,7 +200,9 @@ public final class TopicAdministration implements AdminOperations {
    * retry of a creation, keep their results.
    */
   private static <T> Decision<List<TopicResult>> decideEach(
-      List<T> topics, Function<T, Object> keyFunction, Function<T, Decision<TopicResult>> decider,
+      List<T> topics,
+      Function<T, Object> keyFunction,
+      Function<T, Decision<TopicResult>> decider,
       Function<List<MetadataRecord>, @Nullable String> violationFinder) {
     BitSet changingIndexes = new BitSet();
     Map<Object, Long> countsByKey =
@@ -222,7 +227,7 @@ public final class TopicAdministration implements AdminOperations {
     String violation =
         batchSizeBytes > Voter.MAX_ENTRY_BYTES
             ? "The request needs %d bytes of metadata, and the limit is %d: split it."
-                  .formatted(batchSizeBytes, Voter.MAX_ENTRY_BYTES)
+                .formatted(batchSizeBytes, Voter.MAX_ENTRY_BYTES)
             : violationFinder.apply(records);
     if (violation != null) {
       TopicResult failure = TopicResult.createFailure(Errors.POLICY_VIOLATION, violation);
@@ -256,9 +261,7 @@ public final class TopicAdministration implements AdminOperations {
   }
 
   private Decision<List<TopicResult>> finishAllocation(
-      boolean validateOnly,
-      PartitionAllocator allocator,
-      Decision<List<TopicResult>> decision) {
+      boolean validateOnly, PartitionAllocator allocator, Decision<List<TopicResult>> decision) {
     if (validateOnly || decision.records().isEmpty()) {
       allocator.releasePartitions();
     }
@@ -278,7 +281,8 @@ public final class TopicAdministration implements AdminOperations {
         decideEach(
             request.topics(),
             TopicCreation::name,
-            topic -> createTopic(image, topic, request, names, allocator), records -> heapAdmission.findViolation(image, records)));
+            topic -> createTopic(image, topic, request, names, allocator),
+            records -> heapAdmission.findViolation(image, records)));
   }
 
   private Decision<TopicResult> createTopic(

@@ -5,6 +5,7 @@ import io.quorumlog.common.config.Setting;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.balancer.BalancerStatus.Change;
 import io.quorumlog.controller.balancer.BalancerStatus.State;
+import io.quorumlog.controller.liveness.NodeHeaps;
 import io.quorumlog.controller.placement.BalanceLimits;
 import io.quorumlog.controller.placement.BrokerLocation;
 import io.quorumlog.controller.placement.Cells;
@@ -14,6 +15,7 @@ import io.quorumlog.controller.placement.MovePlanner;
 import io.quorumlog.controller.placement.PartitionMove;
 import io.quorumlog.controller.placement.PlacementConfig;
 import io.quorumlog.controller.placement.PlannedChange;
+import io.quorumlog.controller.placement.ReplicaCapacity;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
@@ -55,6 +57,7 @@ public final class Balancer {
   private record Incarnation(long brokerEpoch, BrokerRegistration.State state, long sinceNanos) {}
 
   private final PlacementConfig config;
+  private final NodeHeaps heaps;
 
   /** The copies that may wait for one broker take this long. More would start on a stale plan. */
   private final long backlogNanos;
@@ -75,7 +78,8 @@ public final class Balancer {
   private State state = State.WAITING;
   private String detail = "It has too few load reports.";
 
-  public Balancer(Settings settings, PlacementConfig placement) {
+  public Balancer(Settings settings, PlacementConfig placement, NodeHeaps heaps) {
+    this.heaps = heaps;
     config = placement;
     long intervalNanos = settings.get(LoadReport.INTERVAL).toNanos();
     backlogNanos = LoadReport.getLifetimeNanos(settings);
@@ -162,6 +166,7 @@ public final class Balancer {
         new BalanceLimits(
             minLoad, blocker == null, (long) Math.ceil(copyRate * (backlogNanos / 1e9)));
     ClusterModel model = builder.buildModel(config, locations, reports, moves);
+    model.limitReplicaCounts(new ReplicaCapacity(image, heaps.getHeapBytesByBrokerId()));
     // A broker that has just started runs code that is not yet compiled.
     List<LoadReport> warmReports =
         reports.stream().filter(report -> !isSettling(report.brokerId(), nowNanos)).toList();

@@ -1,6 +1,7 @@
 package io.quorumlog.controller.balancer;
 
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.controller.liveness.NodeHeaps;
 import io.quorumlog.controller.load.LoadReports;
 import io.quorumlog.controller.placement.PlacementConfig;
 import io.quorumlog.metadata.ClusterImage;
@@ -25,6 +26,7 @@ public final class BalancerService {
   private final EventLoop loop;
   private final Settings settings;
   private final PlacementConfig placement;
+  private final NodeHeaps heaps;
   private final long intervalNanos;
   private volatile ClusterImage image = ClusterImages.createEmpty();
   private volatile Set<Integer> lateBrokerIds = Set.of();
@@ -42,14 +44,16 @@ public final class BalancerService {
     void countFailure();
   }
 
-  public BalancerService(LoadReports reports, Settings settings, PlacementConfig placement) {
+  public BalancerService(
+      LoadReports reports, Settings settings, PlacementConfig placement, NodeHeaps heaps) {
+    this.heaps = heaps;
     this.placement = placement;
     this.reports = reports;
     this.settings = settings;
     loop = reports.getLoop();
     intervalNanos = settings.get(LoadReport.INTERVAL).toNanos();
     // Fails at start-up, and not at a takeover, if a setting is invalid.
-    var _ = new Balancer(settings, placement);
+    var _ = new Balancer(settings, placement, heaps);
   }
 
   /** Publishes the committed image. Thread-safe. */
@@ -74,7 +78,7 @@ public final class BalancerService {
   }
 
   private void startBalancer(Actions actions) {
-    balancer = new Balancer(settings, placement);
+    balancer = new Balancer(settings, placement, heaps);
     schedulePlan(balancer, actions);
   }
 

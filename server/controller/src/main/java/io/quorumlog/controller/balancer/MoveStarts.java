@@ -2,6 +2,7 @@ package io.quorumlog.controller.balancer;
 
 import io.quorumlog.controller.leadership.ReplicaChanges;
 import io.quorumlog.controller.placement.PartitionMove;
+import io.quorumlog.controller.placement.ReplicaCapacity;
 import io.quorumlog.controller.placement.ReplicaPlacer;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -24,7 +25,7 @@ public final class MoveStarts {
 
   /** Returns the records that start the valid ones of {@code moves}, and counts those. */
   public static List<MetadataRecord> planBatch(
-      ClusterImage image, ReplicaPlacer placer, List<QueuedMove> moves) {
+      ClusterImage image, ReplicaPlacer placer, ReplicaCapacity capacity, List<QueuedMove> moves) {
     List<MetadataRecord> records = new ArrayList<>();
     for (QueuedMove queued : isEnabled(image) ? moves : List.<QueuedMove>of()) {
       TopicImage topic = image.getTopic(queued.partitionId().topicId());
@@ -37,10 +38,13 @@ public final class MoveStarts {
           && !image.getFullBrokerIds().contains(move.replicas()[0])
           && Arrays.equals(state.replicas(), move.previousReplicas())
           && Arrays.stream(move.listReceiverIds())
-              .allMatch(brokerId -> canReceive(image, brokerId))) {
+              .allMatch(
+                  brokerId ->
+                      canReceive(image, brokerId) && capacity.getAvailableCount(brokerId) > 0)) {
         records.add(
             Objects.requireNonNull(
                 ReplicaChanges.planStart(queued.partitionId(), state, move.replicas())));
+        capacity.reserveReplicas(move.listReceiverIds());
         placer.movePartition(state.replicas(), move.replicas());
       }
     }

@@ -42,7 +42,7 @@ public final class NodeHeaps {
     return ownHeapBytes;
   }
 
-  void recordBroker(int brokerId, long heapBytes) {
+  public void recordBroker(int brokerId, long heapBytes) {
     heapBytesByBrokerId = replaceEntry(heapBytesByBrokerId, brokerId, heapBytes);
   }
 

@@ -15,6 +15,9 @@ final class BrokerModel {
   int replicaCount;
   long storedBytes;
 
+  /** The most replicas that its heap allows. */
+  int maxReplicaCount = Integer.MAX_VALUE;
+
   /** What it has yet to copy for planned moves. */
   long backlogBytes;
 

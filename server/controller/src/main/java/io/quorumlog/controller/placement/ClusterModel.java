@@ -72,6 +72,10 @@ public final class ClusterModel {
     getBroker(brokerId).availableBytes = availableBytes;
   }
 
+  public void limitReplicaCounts(ReplicaCapacity capacity) {
+    activeBrokers.forEach(broker -> broker.maxReplicaCount = capacity.getMaxCount(broker.getId()));
+  }
+
   /** Makes the next move derive the copysets from the current assignments. */
   void resetCopysets() {
     copysets = null;

@@ -15,6 +15,11 @@ public interface CopySpace {
    */
   long getAvailableBytes(int brokerId);
 
+  /** Returns how many replicas the plan may add to {@code brokerId}. */
+  default int getAvailableReplicaCount(int brokerId) {
+    return Integer.MAX_VALUE;
+  }
+
   /** Returns the size of the largest partition that the plan may copy to {@code brokerId}. */
   default long getMaxPartitionBytes(int brokerId) {
     return Long.MAX_VALUE;

@@ -30,6 +30,7 @@ final class CopysetTransfers {
   private final PlacementLoad load;
   private final CopySpace space;
   private final Map<Integer, Long> copiedBytesByBrokerId = new HashMap<>();
+  private final Map<Integer, Integer> copiedCountsByBrokerId = new HashMap<>();
   private final ReplicaQuotas quotas;
   private final Map<Integer, BrokerLocation> locationsById = new TreeMap<>();
   private final List<BrokerLocation> receivers;
@@ -289,7 +290,9 @@ final class CopysetTransfers {
     long availableBytes = getAvailableBytes(receiverId);
     for (int partitionIndex : copyset.partitionIndexes) {
       long sizeBytes = space.getSizeBytes(partitionIndex);
-      if (sizeBytes <= availableBytes && canReceiveBytes(receiverId, sizeBytes)) {
+      if (sizeBytes <= availableBytes
+          && fittingIndexes.size() < getAvailableReplicaCount(receiverId)
+          && canReceiveBytes(receiverId, sizeBytes)) {
         availableBytes -= sizeBytes;
         fittingIndexes.add(partitionIndex);
       }
@@ -303,7 +306,13 @@ final class CopysetTransfers {
 
   private boolean canReceiveBytes(int brokerId, long partitionBytes) {
     return partitionBytes
-        <= Math.min(getAvailableBytes(brokerId), space.getMaxPartitionBytes(brokerId));
+            <= Math.min(getAvailableBytes(brokerId), space.getMaxPartitionBytes(brokerId))
+        && getAvailableReplicaCount(brokerId) > 0;
+  }
+
+  private int getAvailableReplicaCount(int brokerId) {
+    return space.getAvailableReplicaCount(brokerId)
+        - copiedCountsByBrokerId.getOrDefault(brokerId, 0);
   }
 
   private long getAvailableBytes(int brokerId) {
@@ -409,6 +418,7 @@ final class CopysetTransfers {
     for (int brokerId : replicas) {
       if (Arrays.stream(previous).noneMatch(previousId -> previousId == brokerId)) {
         copiedBytesByBrokerId.merge(brokerId, space.getSizeBytes(partitionIndex), Long::sum);
+        copiedCountsByBrokerId.merge(brokerId, 1, Integer::sum);
       }
     }
     findOrCreateCopyset(replicas).partitionIndexes.add(partitionIndex);

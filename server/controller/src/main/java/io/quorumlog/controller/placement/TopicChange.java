@@ -147,7 +147,8 @@ final class TopicChange {
         addedCount++;
         BrokerModel receiver = model.getBroker(brokerId);
         if (receiver.availableBytes < topic.traffic.sizeBytes()[partitionIndex]
-            || receiver.replicaCount >= model.config.maxReplicaCount()) {
+            || receiver.replicaCount
+                >= Math.min(receiver.maxReplicaCount, model.config.maxReplicaCount())) {
           return false;
         }
       }

@@ -29,13 +29,14 @@ import org.apache.kafka.common.protocol.Errors;
 /** A {@link TopicAdministration} whose decisions are applied to an image at once. */
 public final class AdminFixture {
   public ClusterImage image = ClusterImages.createEmpty();
+  public final NodeHeaps heaps = new NodeHeaps(0, Long.MAX_VALUE);
   private final Random random = new Random(7);
   private final Settings settings;
   private TopicAdministration administration;
 
   public AdminFixture(Map<String, String> settingValues) {
     settings = new Settings(settingValues);
-    administration = new TopicAdministration(settings, random, new NodeHeaps(0, Long.MAX_VALUE));
+    administration = new TopicAdministration(settings, random, heaps);
   }
 
   /** Adds an active broker on its own host for each element, which is the broker's rack. */
@@ -71,7 +72,7 @@ public final class AdminFixture {
 
   /** Replaces the administration with one that knows only the image. */
   void failOverController() {
-    administration = new TopicAdministration(settings, random, new NodeHeaps(0, Long.MAX_VALUE));
+    administration = new TopicAdministration(settings, random, heaps);
   }
 
   public void applyRecords(List<MetadataRecord> records) {

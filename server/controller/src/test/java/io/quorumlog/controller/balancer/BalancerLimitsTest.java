@@ -96,6 +96,19 @@ class BalancerLimitsTest {
   }
 
   @Test
+  void plansNoCopiesBeyondHeaps() {
+    cluster
+        .getImage()
+        .getBrokers()
+        .forEach(broker -> cluster.admin.heaps.recordBroker(broker.brokerId(), 1));
+
+    cluster.runForSeconds(120);
+
+    assertThat(cluster.copiedReplicaCount).isZero();
+    assertThat(cluster.getStatus().state()).isNotEqualTo(BalancerStatus.State.MOVING);
+  }
+
+  @Test
   void copiesNothingToFullDisks() {
     cluster.load.freeDiskBytes = 10 << 20;
 

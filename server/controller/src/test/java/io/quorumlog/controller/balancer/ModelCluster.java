@@ -217,7 +217,7 @@ final class ModelCluster {
     admin.applyRecords(records);
   }
 
-  private static Balancer createBalancer() {
-    return new Balancer(new Settings(Map.of()), PlacementConfig.DEFAULT);
+  private Balancer createBalancer() {
+    return new Balancer(new Settings(Map.of()), PlacementConfig.DEFAULT, admin.heaps);
   }
 }

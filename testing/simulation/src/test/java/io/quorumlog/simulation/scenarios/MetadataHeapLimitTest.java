@@ -20,7 +20,6 @@ import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The node with the smallest heap limits the metadata that clients can create. */
 class MetadataHeapLimitTest {
@@ -84,9 +83,6 @@ class MetadataHeapLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a reassignment is not checked against the heap",
-      withExceptions = AssertionError.class)
   void refusesReassignmentBeyondHeapOfReceiver() {
     restartWithSmallHeap(scenario.cluster.getBroker(4));
     var topic =
@@ -122,7 +118,7 @@ class MetadataHeapLimitTest {
     int replicaCount =
         (int) IntStream.range(0, 3000).filter(index -> moved.hasReplica(index, 4)).count();
     assertThat(MemoryBudget.computeStoredStateBytes(replicaCount, 0))
-        .isLessThanOrEqualTo(MemoryBudget.computeStoredStateLimit(HEAP_BYTES));
+        .isBetween(HEAP_BYTES / 2, MemoryBudget.computeStoredStateLimit(HEAP_BYTES));
   }
 
   private void restartWithSmallHeap(ClusterNode node) {

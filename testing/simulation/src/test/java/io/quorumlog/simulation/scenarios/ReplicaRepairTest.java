@@ -2,9 +2,13 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataFootprint;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.replica.ReplicaInvariants;
 import java.time.Duration;
+import java.util.List;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,6 +38,35 @@ class ReplicaRepairTest {
     assertThat(scenario.getState().selectReplicas(scenario.getState().isrMask())).hasSize(3);
     scenario.startStoppedNodes();
     scenario.assertReplicasHold("first");
+  }
+
+  @Test
+  void rebuildsNoMoreReplicasThanHeapsAllow() {
+    ClusterImage before = scenario.cluster.getImage();
+    List<Integer> receiverIds = List.of(2, 3, 4, 5);
+    for (int brokerId : receiverIds) {
+      int maxCount = before.listPartitionsOfBroker(brokerId).size() + (brokerId == 5 ? 1 : 0);
+      long limitBytes =
+          MemoryBudget.computeStoredStateBytes(
+              maxCount, MetadataFootprint.estimateImage(before) + 500);
+      scenario.getMachine(brokerId).crash();
+      scenario
+          .getMachine(brokerId)
+          .setMemoryBudget(new MemoryBudget(limitBytes * 8 / 5, 128L << 20));
+      scenario.startStoppedNodes();
+      scenario.runForMillis(5000);
+    }
+
+    scenario.crashAndFence(1);
+    scenario.runForMillis(30_000);
+
+    ClusterImage after = scenario.cluster.getImage();
+    assertThat(receiverIds)
+        .map(
+            id ->
+                after.listPartitionsOfBroker(id).size() - before.listPartitionsOfBroker(id).size())
+        .containsExactly(0, 0, 0, 1);
+    assertThat(after.listPartitionsOfBroker(1)).isNotEmpty();
   }
 
   /** Brokers 1 and 4 are the only ones of their rack. */

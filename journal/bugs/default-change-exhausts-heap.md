@@ -1,0 +1,13 @@
+# A change of a topic default exhausted the controllers' heaps
+
+**Found by** a model-run test of the core.
+
+**Symptom.** With 57,800 topics that each have settings of their own, which is the limit at 512 MiB, a change of the cluster-wide `min.insync.replicas` made the controllers exit in turn with `OutOfMemoryError`.
+
+**Cause.** Every topic got a new configuration with a copy of its settings and two new sets of throttled replicas, while the previous image was still live.
+
+**Fix.** The new configuration shares those collections with the previous one, and all topics without throttles share one empty set.
+
+**Cost.** None.
+
+**Test.** `TopicDefaultsTest.copiesNoCollectionsOfTopicsWhenDefaultChanges`.
