@@ -21,3 +21,5 @@ It now applies only if all its witnesses are live.
 **Still open.** A witness whose disk has had no free byte since its upgrade keeps the unpadded file of the earlier release, and cannot vote, as in that release.
 A vote can lengthen that file, which is not atomic. A bare majority then needs free space or one more controller.
 `BareMajorityTest.electsWithBareMajorityBesideUnpaddedStatesOnFullDisks` is expected to fail.
+A model-run test of the upgrade showed it on real processes, where `safe-to-stop` also counted those witnesses. Growing the file in place was rejected:
+a power loss between its data and its size would leave a checksum mismatch, which counts as a damaged disk.
