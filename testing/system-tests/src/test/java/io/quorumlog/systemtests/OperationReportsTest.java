@@ -219,6 +219,29 @@ class OperationReportsTest {
   }
 
   @Test
+  void continuesRollingRestartAfterFullBrokerThatCannotCatchUp() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
+        Admin admin = Clients.createAdmin(cluster);
+        var producer = Clients.createProducer(cluster, Map.of())) {
+      admin.createTopics(List.of(new NewTopic("orders", Map.of(0, List.of(2, 3, 1))))).all().get();
+      configureFullDisk(cluster, 1);
+      cluster.getProcesses().stopNodes(List.of(cluster.getNode(1)));
+      producer.send(new ProducerRecord<>("orders", "value")).get();
+
+      assertThat(
+              Commands.runQuorumlog(
+                      "rolling-restart",
+                      "--dir",
+                      cluster.getDirectory().path(),
+                      "--timeout=60",
+                      1,
+                      2)
+                  .getSuccessfulOutput())
+          .contains("Brokers [1] lack disk space to catch up.", "Restarting [2]");
+    }
+  }
+
+  @Test
   void rebalancesAwayFromFullBroker() throws Exception {
     try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
         Admin admin = Clients.createAdmin(cluster)) {

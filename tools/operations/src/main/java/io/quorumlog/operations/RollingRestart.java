@@ -166,22 +166,30 @@ public record RollingRestart(
     }
     while (true) {
       ClusterState state = ClusterState.readState(check.admin());
-      long laggingCount =
+      List<Integer> laggingIds =
           state.partitions().stream()
-              .filter(
+              .flatMap(
                   partition ->
                       brokerIds.stream()
-                          .anyMatch(
+                          .filter(
                               id ->
                                   partition.replicaIds().contains(id)
                                       && !partition.addedIds().contains(id)
                                       && !partition.isrIds().contains(id)))
-              .count();
-      if (laggingCount == 0 && brokerIds.stream().allMatch(state::isRunning)) {
-        return state;
+              .toList();
+      if (brokerIds.stream().allMatch(state::isRunning)) {
+        if (laggingIds.isEmpty()) {
+          return state;
+        }
+        Set<Integer> awaitedIds = new TreeSet<>(laggingIds);
+        DiskUsage usage = state.readDiskUsage(check.admin(), awaitedIds);
+        if (awaitedIds.stream().allMatch(usage::refusesReplicatedBatches)) {
+          progress.reportStep("Brokers %s lack disk space to catch up.".formatted(awaitedIds));
+          return state;
+        }
       }
       progress.waitForNextPoll(
-          "brokers %s lag in %d partitions".formatted(brokerIds, laggingCount));
+          "brokers %s lag in %d partitions".formatted(brokerIds, laggingIds.size()));
     }
   }
 
