@@ -21,4 +21,10 @@ has such a request pending, or a consumer's Metadata request from an administrat
 | Crashes | 1 to 2 s | 4 s |
 | Stays paused | 2 to 10 s, and one with 61 s | 4 to 9 s, and four with 46 to 60 s |
 
+The deadlock needs a pending request and a broker's omission, and the other ways to prevent either were rejected without being built:
+
+- Only the silent broker could answer the request or close its connection.
+- Listing it for a limited time must outlast the client's timeout of 60 s, so it has the same delays.
+- The client sends no such request if Metadata has no leader epochs, or if the API is not advertised. It then cannot detect a truncation after an unclean election, so a hang would become a wrong position.
+
 **Test.** `PendingEpochQueryTest` is expected to fail. It checks the trigger, because the deadlock is a race between the client's threads.

@@ -130,6 +130,13 @@ enum Driver {
         arguments.toArray(String[]::new));
   }
 
+  static List<String> createNodeCommand(String scriptPath, String... arguments) {
+    return concatenate(
+        List.of(
+            "env", "NODE_PATH=" + INSTALL_DIRECTORY.resolve("node_modules"), "node", scriptPath),
+        arguments);
+  }
+
   private static List<String> createToolCommand(String toolName, String... arguments) {
     return createJavaCommand("org.apache.kafka.tools." + toolName, arguments);
   }
@@ -144,12 +151,7 @@ enum Driver {
           case JAVA_2 -> createOldJavaCommand("2.8.2");
           case CONFLUENT_KAFKA -> List.of(python, "clients/confluent_kafka_driver.py");
           case KAFKA_PYTHON -> List.of(python, "clients/kafka_python_driver.py");
-          case KAFKAJS ->
-              List.of(
-                  "env",
-                  "NODE_PATH=" + INSTALL_DIRECTORY.resolve("node_modules"),
-                  "node",
-                  "clients/kafkajs_driver.js");
+          case KAFKAJS -> createNodeCommand("clients/kafkajs_driver.js");
           case SARAMA -> List.of(INSTALL_DIRECTORY.resolve("sarama-driver").toString());
           case KCAT, CONSOLE_TOOLS ->
               throw new IllegalStateException(this + " has no driver program");
