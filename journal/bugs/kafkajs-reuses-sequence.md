@@ -19,6 +19,8 @@ KafkaJS 2.2.4 wrote to two partitions, in one run for each figure:
 | Concurrent | The leader is killed | 2 | 0 | 2 |
 | Awaited, with one retry | A follower pauses until sends are rejected | 2 | 0 | 0 |
 
+With `compression.type=zstd` and `LogAppendTime`, the same three runs lost nothing. The first stored 8 duplicates: each failed attempt may now store its batch, as without idempotence.
+
 Refusing the batch was rejected without being built. KafkaJS never raises its epoch, so it would repeat the number for ever once it has given up the stored batch.
 A refusal also rolls back the request's other partitions, so two sends could block each other. Nor can the batch wait for the retry, because the client holds a lock per broker.
 
