@@ -14,7 +14,7 @@ The same loss hit a disk that was put back after its broker had answered the ele
 now saves what its first leader makes it truncate.
 
 A replica cannot tell whether its records above the high watermark were acknowledged, and saving them always would leave files after ordinary failovers. So by reading, a disk that is put back is not covered
-if its broker restarts again before it has followed a leader, or if it replaces an older copy of itself whose WAL is still shorter. Both need an undetected rollback of all other candidates.
+if it replaces an older copy of itself whose WAL is still shorter. That needs an undetected rollback of all other candidates. [Another restart](replaced-disk-forgotten-at-restart.md) is covered.
 
 **Cost.** An unregistration no longer drops the commit bound, so a log that ends below it needs `recover`. A move onto an unregistered candidate cannot be cancelled below the min ISR, only redirected.
 

@@ -67,15 +67,30 @@ public final class BrokerTransitions {
             broker.brokerId(),
             state,
             Math.max(walPosition, broker.walPosition()),
-            broker.rolledBack()));
+            staysRolledBack(image, broker)));
+  }
+
+  /**
+   * Returns whether {@code broker} has changed its disk, and may still have a log that no leader
+   * has compared since. It saves what it truncates for as long as its registration says so.
+   */
+  static boolean staysRolledBack(ClusterImage image, BrokerRegistration broker) {
+    return broker.rolledBack()
+        && image.listPartitionsOfBroker(broker.brokerId()).stream()
+            .map(partitionId -> Objects.requireNonNull(image.getPartition(partitionId)))
+            .anyMatch(
+                state ->
+                    ((state.isrMask() | state.elrMask() | state.unverifiedMask())
+                            & state.getReplicaBit(broker.brokerId()))
+                        == 0);
   }
 
   /** Replaces any previous incarnation with the fenced {@code registration}. */
-  void registerBroker(BrokerRegistration registration, boolean isDiskVerified) {
+  void registerBroker(BrokerRegistration registration, DiskCheck diskCheck) {
     recordState(registration.brokerId(), State.FENCED);
-    if (registration.rolledBack()) {
+    if (diskCheck instanceof DiskCheck.RolledBack) {
       rolledBackBrokerIds.add(registration.brokerId());
-    } else if (!isDiskVerified) {
+    } else if (diskCheck instanceof DiskCheck.Unverified) {
       restartedBrokerIds.add(registration.brokerId());
     }
     batch.addBrokerRecord(new MetadataRecord.RegisterBroker(registration));

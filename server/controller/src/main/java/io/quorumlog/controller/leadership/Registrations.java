@@ -63,7 +63,11 @@ public final class Registrations {
             request.rack(),
             State.FENCED,
             request.walPosition(),
-            diskCheck instanceof DiskCheck.RolledBack);
+            diskCheck instanceof DiskCheck.RolledBack
+                || (previous != null
+                    // The flag would keep an absent log from revealing a lost move.
+                    && !hasDiscardedHistory(previous, request)
+                    && BrokerTransitions.staysRolledBack(image, previous)));
     LOG.info(
         "Registering broker {} at {} with brokerEpoch={}, isDiskVerified={}",
         request.brokerId(),
@@ -82,7 +86,7 @@ public final class Registrations {
           request.brokerId());
     }
     BrokerTransitions transitions = new BrokerTransitions(image, leaderCounts);
-    transitions.registerBroker(registration, diskCheck instanceof DiskCheck.Verified);
+    transitions.registerBroker(registration, diskCheck);
     if (previous != null) {
       transitions.exchangeDisk(previous, diskCheck, disk -> DiskCheck.isDiskBack(disk, request));
     }

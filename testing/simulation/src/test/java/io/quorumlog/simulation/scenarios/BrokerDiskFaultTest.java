@@ -166,6 +166,30 @@ class BrokerDiskFaultTest {
   /** Every candidate has answered, so the metadata does not mark the election as unclean. */
   @Test
   void savesRecordsOfDiskThatIsPutBackAfterElection() {
+    assertSavesRecordsOfDiskThatIsPutBack(() -> {});
+  }
+
+  @Test
+  void savesRecordsOfDiskThatIsPutBackIfItsBrokerRestartsBeforeFollowing() {
+    assertSavesRecordsOfDiskThatIsPutBack(
+        () -> {
+          scenario.cutLink(1, 3);
+          scenario.cutLink(2, 3);
+          scenario.startBrokers(3);
+          scenario.runForMillis(5000);
+          scenario.crashAndFence(3);
+          scenario.network.heal();
+        });
+
+    scenario.runForMillis(10_000);
+    scenario.crashAndFence(3);
+    scenario.startBrokers(3);
+    scenario.waitForIsr(1, 2, 3);
+    assertThat(scenario.cluster.getImage().getBroker(3))
+        .matches(broker -> !broker.rolledBack(), "later truncations are not saved");
+  }
+
+  private void assertSavesRecordsOfDiskThatIsPutBack(Runnable beforeLastStart) {
     var recovery = new RecoveryScenario(scenario);
     recovery.crashAndForget(2);
     scenario.runForMillis(2500);
@@ -181,6 +205,7 @@ class BrokerDiskFaultTest {
 
     scenario.crashAndFence(3);
     scenario.getDisk(3).restoreSnapshot(intactDisk);
+    beforeLastStart.run();
     scenario.startBrokers(3);
     scenario.waitForIsr(1, 2, 3);
 
