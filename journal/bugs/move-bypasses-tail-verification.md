@@ -3,14 +3,16 @@
 **Found by** a model's review of the code.
 
 **Symptom.** In the simulator, with a min ISR of 1, a move to the leader and a stopped replica removed the only ELR member. The leader then acknowledged records after one that no follower could copy.
+So did a cancellation that removed the last follower from the ISR and, with any min ISR, a move to the leader alone.
 
 **Cause.** The leader [verifies its tail](undetected-tail-damage-committed-alone.md) before its own proposals, but the controller completes a move without one.
 
-**Fix.** A move to several replicas, of which only one is electable, waits until the leader has released the ELR.
+**Fix.** A move whose only electable target is the sole ISR member waits until the leader has released the ELR. If no other replica remains, the leader may do that below the min ISR.
+A cancellation to several replicas keeps an added ISR member until a second original one is electable, or the leader removes that member.
 
-Two completions still verify nothing. A move to the leader alone gives up all other copies, as their unregistration does. And a cancellation can remove the last follower from the ISR
-before any read has detected damage in a record that this follower has yet to receive.
+**Cost.** Such a move waits for one proposal. If the tail is unreadable, it waits until an ELR member runs or all are unregistered. Such a cancellation stays in progress while the other original replicas are down.
 
-**Cost.** Such a move waits for one proposal. If the tail is unreadable, it waits until an ELR member runs or all are unregistered.
+**Limits.** A move to a single replica that removes a follower from the ISR verifies nothing. Damage in the records then in flight has the effect of any later damage to an unreplicated partition.
 
-**Test.** `ElectionEvidenceTest.doesNotCommitUnreadableTailAfterReassignmentWithoutElrMembers`.
+**Test.** `ElectionEvidenceTest`: `doesNotCommitUnreadableTailAfterReassignmentWithoutElrMembers`, `doesNotCommitUnreadableTailAfterMoveToLeaderAlone`,
+`doesNotCommitUnreadableTailAfterMoveToLeaderAloneBelowMinIsr` and `doesNotCommitUnreadableTailAfterCancellation`.

@@ -72,6 +72,13 @@ public record PartitionState(
     return reassignment == null ? replicas : reassignment.targetReplicas();
   }
 
+  /** Returns whether the leader is the only ISR member, and the only target of a reassignment. */
+  public boolean isMovingToSoleIsrMember() {
+    return reassignment != null
+        && Integer.bitCount(isrMask) == 1
+        && isrMask == computeMask(reassignment.targetReplicas());
+  }
+
   /** Returns the mask of those of {@code brokerIds} that are replicas. */
   public int computeMask(int[] brokerIds) {
     int mask = 0;

@@ -61,10 +61,11 @@ public final class ReplicaChanges {
       return false;
     }
     int targetMask = state.computeMask(reassignment.targetReplicas());
-    if (state.elrMask() != 0
-        && Integer.bitCount(targetMask) > 1
+    int cancelledIsrMask = state.isrMask() & state.getAddedMask() & ~targetMask;
+    if ((state.elrMask() | cancelledIsrMask) != 0
+        && (Integer.bitCount(targetMask) > 1 || state.isMovingToSoleIsrMember())
         && Integer.bitCount((state.isrMask() | state.elrMask()) & targetMask) == 1) {
-      // The leader releases the ELR once it has verified that followers can copy its tail.
+      // The leader releases those replicas once it has verified that followers can copy its tail.
       return false;
     }
     int requiredCount =

@@ -74,7 +74,7 @@ public final class IsrState {
    * Returns whether commits wait for ELR members that a proposal of the current ISR would release.
    */
   public boolean needsConfirmation() {
-    return state.elrMask() != 0 && !isBelowMinimum();
+    return state.elrMask() != 0 && (!isBelowMinimum() || state.isMovingToSoleIsrMember());
   }
 
   /** Returns whether the other ISR members reach the minimum, and hold at least two copies. */
@@ -193,7 +193,7 @@ public final class IsrState {
       }
       targetMask = state.isrMask() & ~getLeaderBit();
     }
-    if (minIsr == 1
+    if ((minIsr == 1 || state.isMovingToSoleIsrMember())
         && targetMask == getLeaderBit()
         && getElectableMask() != targetMask
         && !leader.verifyTail()) {

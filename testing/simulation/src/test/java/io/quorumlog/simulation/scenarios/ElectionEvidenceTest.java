@@ -197,6 +197,74 @@ class ElectionEvidenceTest {
     assertThat(recovery.fetchValues(0)).isEqualTo(VALUES);
   }
 
+  @Test
+  void doesNotCommitUnreadableTailAfterMoveToLeaderAlone() {
+    assertMoveToLeaderCommitsNoUnreadableTail(1);
+  }
+
+  @Test
+  void doesNotCommitUnreadableTailAfterMoveToLeaderAloneBelowMinIsr() {
+    assertMoveToLeaderCommitsNoUnreadableTail(2);
+  }
+
+  /** Broker 2 is down, so the cancellation removes the only follower in the ISR. */
+  @Test
+  void doesNotCommitUnreadableTailAfterCancellation() {
+    restartScenario(RecoveryScenario.createBuilder().setting("log.scrub.interval.ms", 3_600_000));
+    recovery.configureTopic("min.insync.replicas", "1");
+    TopicPartition other = scenario.cluster.createPartition("other", List.of(1));
+    scenario.produceValues(VALUES);
+    var admin = new AdminRequests(scenario.client, 4);
+    admin.reassignPartition(scenario.partition, List.of(1, 2), _ -> {});
+    scenario.waitForIsr(1, 2);
+    recovery.crashAndForget(2);
+    scenario.cutLink(1, 5);
+    admin.reassignPartition(scenario.partition, List.of(1, 3, 5), _ -> {});
+    scenario.waitForIsr(1, 3);
+    admin.reassignPartition(scenario.partition, null, _ -> {});
+    scenario.cluster.waitUntil(
+        "the move is cancelled", () -> scenario.getState().getReplicaBit(5) == 0);
+    scenario.waitForIsr(1, 3);
+    scenario.runForMillis(5);
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    scenario.cutLink(1, 3);
+    scenario.startProduce(1, "uncommitted");
+    for (String value : Scenario.createValues("other", 10)) {
+      produceToPartition(1, other, value);
+      scenario.runForMillis(1000);
+    }
+    recovery.corruptValue(1, "tail-", "uncommitted");
+    assertThat(scenario.getState().getReplicaBit(3)).isNotZero();
+
+    scenario.cluster.getControllers().forEach(scenario::startNode);
+    scenario.runForMillis(15_000);
+    scenario.network.heal();
+    scenario.startBrokers(2);
+
+    scenario.waitForIsr(1, 2);
+    scenario.runForMillis(1000);
+    assertThat(recovery.fetchValues(0)).isEqualTo(VALUES);
+  }
+
+  private void assertMoveToLeaderCommitsNoUnreadableTail(int minIsr) {
+    restartScenario(RecoveryScenario.createBuilder().setting("log.scrub.interval.ms", 3_600_000));
+    scenario.produceValues(VALUES);
+    restartLeaderWithUncommittedRecord(2, 3);
+    recovery.corruptValue(1, "tail-", "uncommitted");
+    recovery.configureTopic("min.insync.replicas", Integer.toString(minIsr));
+
+    new AdminRequests(scenario.client, 4)
+        .reassignPartition(scenario.partition, List.of(1), _ -> {});
+    scenario.runForMillis(5000);
+
+    assertThat(scenario.getLog(1).getHighWatermark()).isEqualTo(VALUES.size());
+    scenario.startBrokers(2, 3);
+    scenario.cluster.waitUntil(
+        "the move has completed", () -> scenario.getState().replicas().length == 1);
+    scenario.runForMillis(1000);
+    assertThat(recovery.fetchValues(0)).isEqualTo(VALUES);
+  }
+
   private void restartLeaderWithUncommittedRecord(int... followerIds) {
     recovery.losePower(followerIds);
     scenario.startProduce(1, "uncommitted");
