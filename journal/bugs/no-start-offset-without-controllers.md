@@ -14,6 +14,9 @@ Nor do the witnesses alone, because four of five controllers commit without them
 any answer is therefore stale in a run that the leader cannot distinguish. The same holds for the end offset.
 
 A proof exists only while some controllers run: those and half of the witnesses intersect every quorum, and could confirm that nothing newer is committed. That needs a new request to the witnesses, and a rule for
-uncommitted entries and voter changes. It was not built.
+uncommitted entries and voter changes. It was not built, and would not help in the test below, where no controller runs.
+
+Two other designs give up more than they gain. A lease that a successor must wait for would bound the outage that it covers by the failover time, and make safety depend on clocks. A DeleteRecords that waits for
+every former replica would keep the answer current, but would stall while any of them is down, and retention raises the start offset too.
 
 **Test** `UnconfirmedLeaderTest.reportsStartOffsetWithoutControllersAndOneFollower` is expected to fail.
