@@ -105,7 +105,7 @@ final class SegmentRewrite implements CleanerJob {
       bytes =
           context.reader().readBlock(input.segment(), block, Integer.MAX_VALUE).nioBuffer().slice();
     } catch (DamagedDataException e) {
-      if (context.usage().retainUnreadableBlock(input.segment(), block, e)) {
+      if (context.usage().retainUnreadableBlock(context.reader(), input.segment(), block, e)) {
         return false;
       }
       // The copy keeps a wrong checksum, so that readers fail instead of skipping offsets.

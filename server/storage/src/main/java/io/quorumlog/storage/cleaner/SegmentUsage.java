@@ -30,6 +30,9 @@ final class SegmentUsage {
   /** A log at the previous checkpoint. A reset or a deletion replaces {@code tail}. */
   private record LogSnapshot(TailIndex tail, long startOffset, List<Extent> extents) {}
 
+  /** The batches of an unreadable block up to {@code endOffset}. */
+  private record UnreadableBlock(PartitionId partitionId, long endOffset) {}
+
   private final StoreState state;
   private final SegmentSet segmentSet;
   private final Map<PartitionId, LogSnapshot> snapshots = new HashMap<>();
@@ -41,7 +44,7 @@ final class SegmentUsage {
   private final Set<Segment> partlyMeasuredSegments = new LinkedHashSet<>();
 
   /** The block at which the last rewrite of each segment failed, until its log is repaired. */
-  private final Map<Segment, SegmentBlock> unreadableBlocksBySegment = new LinkedHashMap<>();
+  private final Map<Segment, UnreadableBlock> unreadableBlocksBySegment = new LinkedHashMap<>();
 
   SegmentUsage(StoreState state, SegmentSet segmentSet) {
     this.state = state;
@@ -106,21 +109,61 @@ final class SegmentUsage {
    *
    * @return false if a patch has replaced the block, or its log has discarded it
    */
-  boolean retainUnreadableBlock(Segment segment, SegmentBlock block, DamagedDataException cause) {
-    LogState log = findReadingLog(segment, block);
+  boolean retainUnreadableBlock(
+      SegmentReader reader, Segment segment, SegmentBlock block, DamagedDataException cause)
+      throws IOException {
+    var unreadableBlock =
+        new UnreadableBlock(block.partitionId(), findUsedEndOffset(reader, segment, block));
+    LogState log = findReadingLog(segment, unreadableBlock);
     if (log == null) {
       return false;
     }
     log.markUnreadable(block.partitionId(), cause);
-    unreadableBlocksBySegment.put(segment, block);
+    unreadableBlocksBySegment.put(segment, unreadableBlock);
     unreadableSegments.add(segment);
     deadBytesBySegment.remove(segment);
     return true;
   }
 
+  /** Returns the end of the last live extent that ends inside {@code block}, or else its own. */
+  private long findUsedEndOffset(SegmentReader reader, Segment segment, SegmentBlock block)
+      throws IOException {
+    LogState log = state.logs.get(block.partitionId());
+    if (log != null) {
+      for (Extent extent : log.extents.reversed()) {
+        if (segment.overlapsExtent(extent)
+            && extent.endOffset() > log.startOffset
+            && extent.endOffset() < block.endOffset()
+            && mayEndInBlock(reader, extent, block)) {
+          return extent.endOffset();
+        }
+      }
+    }
+    return block.endOffset();
+  }
+
+  /** An index entry has no start offset, so this looks up the last offset as a read does. */
+  private boolean mayEndInBlock(SegmentReader reader, Extent extent, SegmentBlock block)
+      throws IOException {
+    List<SegmentBlock> foundBlocks = new ArrayList<>();
+    try {
+      reader.visitBlocks(
+          Segment.selectSegments(segmentSet.getSegments(), extent),
+          block.partitionId(),
+          extent.endOffset() - 1,
+          (_, foundBlock) -> {
+            foundBlocks.add(foundBlock);
+            return false;
+          });
+    } catch (DamagedDataException _) {
+      return true;
+    }
+    return foundBlocks.contains(block);
+  }
+
   private void releaseRepairedSegments() {
     for (var entries = unreadableBlocksBySegment.entrySet().iterator(); entries.hasNext(); ) {
-      Map.Entry<Segment, SegmentBlock> entry = entries.next();
+      Map.Entry<Segment, UnreadableBlock> entry = entries.next();
       LogState log = findReadingLog(entry.getKey(), entry.getValue());
       if (log == null || !log.hasUnreadableRange) {
         staleSegments.add(entry.getKey());
@@ -130,7 +173,7 @@ final class SegmentUsage {
   }
 
   /** Returns the log of {@code block} if one of its extents contains the block's last batch. */
-  private @Nullable LogState findReadingLog(Segment segment, SegmentBlock block) {
+  private @Nullable LogState findReadingLog(Segment segment, UnreadableBlock block) {
     LogState log = state.logs.get(block.partitionId());
     return log != null
             && block.endOffset() > log.startOffset

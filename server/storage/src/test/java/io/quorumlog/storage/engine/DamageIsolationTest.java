@@ -78,6 +78,30 @@ class DamageIsolationTest {
   }
 
   @Test
+  void rewriteKeepsUnreadableBlockWhoseLastBatchIsPatched() {
+    List<TestBatch> batches = harness.appendSynced(0, 3, 100);
+    harness.openLog(0).advanceHighWatermark(3);
+    harness.appendCheckpointed(1, 5, 2_000);
+    String segmentPath = harness.listPaths(FileNames.SEGMENT_PREFIX).getFirst();
+    assertThat(patchBatch(harness.openLog(0), 2, batches.get(2), 0, 0)).isEqualTo(3);
+    harness.disk.markBadSector(segmentPath, 0);
+    harness.restartAfterPowerLoss();
+    harness.store.deleteLog(StoreHarness.getPartitionId(1));
+    harness.waitForCheckpoint();
+    harness.waitForCheckpoint();
+
+    harness.listPaths(FileNames.SEGMENT_PREFIX).forEach(harness.disk::clearBadSectors);
+
+    harness.assertContents(0, batches);
+    assertThat(harness.damageReports).containsExactly(StoreHarness.getPartitionId(0));
+    harness.openLog(0).markReadable();
+    harness.waitForCheckpoint();
+    harness.waitForCheckpoint();
+    assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX)).doesNotContain(segmentPath);
+    harness.assertContents(0, batches);
+  }
+
+  @Test
   void patchRaisesTombstoneHorizonOnlyAfterPrefixWithThatHorizon() {
     List<TestBatch> batches = harness.appendCheckpointed(0, 4, 700);
     PartitionLog log = harness.openLog(0);
