@@ -84,6 +84,7 @@ final class CheckpointWriter {
       TombstoneState tombstones,
       SpillState spill,
       boolean hasUnreadableRange,
+      long unreadableEndOffset,
       int lostSpillNumber,
       boolean hasExpiredProducers) {}
 
@@ -284,6 +285,7 @@ final class CheckpointWriter {
                     log.tombstones,
                     log.spill,
                     log.hasUnreadableRange,
+                    log.unreadableEndOffset,
                     log.hasLostProducers() ? log.lostSpillNumber : 0,
                     partitionsWithExpiry.contains(partitionId))));
     segmentSet.removeUncoveredSegments(state.logs.values());

@@ -484,6 +484,7 @@ final class WalPartitionLog implements PartitionLog {
     if (stored.hasUnreadableRange()
         && repairPosition <= result.checkpoint().walStart().position()) {
       markUnreadable("a checkpoint could not copy them");
+      state.unreadableEndOffset = stored.unreadableEndOffset();
     }
     return producers.applyCheckpoint(
         restorePosition > result.checkpoint().walStart().position()

@@ -138,6 +138,42 @@ class CompactionIsolationTest {
     assertThat(readOffsets(0)).containsExactly(1L, 2L, 12L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idleLogWithUnreadableUncompactedExtentCausesNoCheckpoints(boolean isOverdue) {
+    CompactionPolicy policy = isOverdue ? OVERDUE_POLICY : DIRTY_POLICY;
+    harness.startStore();
+    appendRecords(0, true, 0, 0);
+    harness.waitForCheckpoint();
+    String damagedPath = harness.listPaths(FileNames.SEGMENT_PREFIX).getLast();
+    harness.disk.markBadSector(damagedPath, 100);
+    harness.restartAfterPowerLoss();
+    compactWhileDue(policy);
+    long checkpointCount = harness.simulator.getEventCount("storage.checkpoint_written");
+
+    compactWhileDue(policy);
+
+    assertThat(harness.simulator.getEventCount("storage.checkpoint_written"))
+        .isEqualTo(checkpointCount);
+    appendRecords(0, true, 1, 1);
+    compactWhileDue(policy);
+    harness.disk.clearBadSectors(damagedPath);
+    assertThat(readOffsets(0)).containsExactly(0L, 1L, 3L);
+    harness.openLog(0).markReadable();
+    compactWhileDue(policy);
+    assertThat(readOffsets(0)).containsExactly(1L, 3L);
+  }
+
+  /** Checks partition 0 once in each of five checkpoint intervals. */
+  private void compactWhileDue(CompactionPolicy policy) {
+    for (int round = 0; round < 5; round++) {
+      if (harness.openLog(0).isCompactionDue(policy)) {
+        harness.openLog(0).requestCompaction(policy);
+      }
+      harness.waitForCheckpoint();
+    }
+  }
+
   private void compactLog(int partitionIndex) {
     harness.openLog(partitionIndex).requestCompaction(DIRTY_POLICY);
     harness.waitForCheckpoint();
