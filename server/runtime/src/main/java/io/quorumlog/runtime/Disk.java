@@ -8,7 +8,7 @@ import java.util.List;
  * DiskFile#sync}, and creations, renames and deletions only after {@link #syncDirectory}. Methods
  * block, so call them during start-up or on a {@link Worker}. Thread-safe.
  */
-public interface Disk {
+public interface Disk extends DeviceHandle {
   int UNCACHED_ALIGNMENT_BYTES = 4096;
 
   /** Blocking I/O. */

@@ -7,14 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** An open file. Methods block and are thread-safe. */
-public interface DiskFile extends Closeable {
-  int MAX_READ_ATTEMPTS = 4;
-
-  /** The delays between the attempts of {@link #readWithBackoff} are 0.1, 0.5 and 2.5 s. */
-  long FIRST_RETRY_DELAY_MILLIS = 100;
-
-  int RETRY_DELAY_FACTOR = 5;
-
+public interface DiskFile extends Closeable, DeviceHandle {
   /**
    * Fills the remaining bytes of {@code target} from {@code position}.
    *
@@ -23,8 +16,7 @@ public interface DiskFile extends Closeable {
   void read(long position, ByteBuffer target) throws IOException;
 
   /**
-   * Like {@link #read}, but makes {@link #MAX_READ_ATTEMPTS} attempts with growing delays, and then
-   * as many that each follow a {@link #checkDevice}.
+   * Calls {@link #read} through {@link #runWithBackoff}.
    *
    * @throws DeviceFailureException if the bytes may be intact, so that the caller must keep them
    * @throws IOException of another class for a bad sector or the end of the file, which need the
@@ -33,23 +25,10 @@ public interface DiskFile extends Closeable {
   default void readWithBackoff(long position, ByteBuffer target, long firstDelayMillis)
       throws IOException {
     int startIndex = target.position();
-    long delayMillis = firstDelayMillis;
-    for (int attempt = 1; ; attempt++) {
-      try {
-        read(position, target.position(startIndex));
-        return;
-      } catch (IOException e) {
-        if (e instanceof EOFException || attempt == 2 * MAX_READ_ATTEMPTS) {
-          throw e;
-        }
-      }
-      if (attempt < MAX_READ_ATTEMPTS) {
-        delayRetry(delayMillis);
-        delayMillis *= RETRY_DELAY_FACTOR;
-      } else {
-        checkDevice();
-      }
-    }
+    runWithBackoff(
+        () -> read(position, target.position(startIndex)),
+        error -> !(error instanceof EOFException),
+        firstDelayMillis);
   }
 
   /**
@@ -64,12 +43,6 @@ public interface DiskFile extends Closeable {
       throw new StartupException(String.valueOf(e.getMessage()), e);
     }
   }
-
-  /** Blocks for {@code delayMillis}. */
-  void delayRetry(long delayMillis);
-
-  /** Returns normally only if the device can read a page outside this file. */
-  void checkDevice() throws DeviceFailureException;
 
   /** Returns the first {@code sizeBytes} of the file, or the pages before its first bad sector. */
   default ByteBuffer readIntactPrefix(int sizeBytes) {

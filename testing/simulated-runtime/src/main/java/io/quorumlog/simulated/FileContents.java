@@ -32,6 +32,9 @@ final class FileContents {
   /** The sectors whose reads fail until they are overwritten whole or truncated. */
   private final BitSet badSectors = new BitSet();
 
+  /** The strerror text with which each operation on the file's name fails, if any. */
+  @Nullable String lookupError;
+
   private long sizeBytes;
   private long durableSizeBytes;
 

@@ -1,12 +1,15 @@
 package io.quorumlog.simulated;
 
+import io.quorumlog.runtime.DeviceFailureException;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.simulated.SimulatedDisk.Operation;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A process's handle on a directory. Using it after the process has ended throws {@link
@@ -24,7 +27,7 @@ record SimulatedDirectory(
 
   @Override
   public DiskFile openFile(String name) throws IOException {
-    FileContents file = contents.findFile(name);
+    FileContents file = lookUpFile(name);
     disk.beginOperation(file == null ? Operation.WRITE : Operation.READ, ownerAlive);
     if (file == null) {
       file = new FileContents();
@@ -36,7 +39,7 @@ record SimulatedDirectory(
   @Override
   public boolean containsFile(String name) throws IOException {
     disk.beginOperation(Operation.READ, ownerAlive);
-    return contents.findFile(name) != null;
+    return lookUpFile(name) != null;
   }
 
   @Override
@@ -48,11 +51,11 @@ record SimulatedDirectory(
   @Override
   public void renameFile(String sourceName, String targetName) throws IOException {
     disk.beginOperation(Operation.WRITE, ownerAlive);
-    FileContents file = contents.findFile(sourceName);
+    FileContents file = lookUpFile(sourceName);
     if (file == null) {
       throw new NoSuchFileException(path + "/" + sourceName);
     }
-    if (contents.findFile(targetName) == null) {
+    if (lookUpFile(targetName) == null) {
       // A new name may need another block of the directory.
       disk.requireSpace(1);
     }
@@ -62,7 +65,7 @@ record SimulatedDirectory(
   @Override
   public void deleteFile(String name) throws IOException {
     disk.beginOperation(Operation.WRITE, ownerAlive);
-    FileContents file = contents.findFile(name);
+    FileContents file = lookUpFile(name);
     if (file != null) {
       contents.changeEntries(name, null, file);
     }
@@ -85,7 +88,25 @@ record SimulatedDirectory(
   }
 
   @Override
+  public void delayRetry(long delayMillis) {
+    disk.addBusyMillis(delayMillis);
+  }
+
+  @Override
+  public void checkDevice() throws DeviceFailureException {
+    new SimulatedFile(disk, new FileContents(), ownerAlive).checkDevice();
+  }
+
+  @Override
   public String getPath() {
     return path;
+  }
+
+  private @Nullable FileContents lookUpFile(String name) throws FileSystemException {
+    FileContents file = contents.findFile(name);
+    if (file != null && file.lookupError != null) {
+      throw new FileSystemException(path + "/" + name, null, file.lookupError);
+    }
+    return file;
   }
 }

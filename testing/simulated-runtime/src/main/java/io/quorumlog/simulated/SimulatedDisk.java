@@ -233,6 +233,14 @@ public final class SimulatedDisk {
     getFile(path).clearBadSectors();
   }
 
+  /**
+   * Makes opening, examining, renaming and deleting {@code path} fail with the strerror text {@code
+   * reason}, or succeed again if that is null. Open handles stay valid.
+   */
+  public void setLookupError(String path, @Nullable String reason) {
+    getFile(path).lookupError = reason;
+  }
+
   /** Makes all reads of all files fail, from the next read of {@code path} on. */
   public void startReadOutageAt(String path) {
     readOutageTrigger = getFile(path);

@@ -20,9 +20,11 @@ public record ReadOnlyDisk(Path directory) implements Disk {
   @Override
   public DiskFile openFile(String name) throws IOException {
     Path path = directory.resolve(name);
-    // A device probe would write, and a reader that deletes nothing needs none.
     return new SystemFile(
-        path, FileChannel.open(path, StandardOpenOption.READ), new DurationHistogram(), () -> {});
+        path,
+        FileChannel.open(path, StandardOpenOption.READ),
+        new DurationHistogram(),
+        this::checkDevice);
   }
 
   @Override
@@ -59,6 +61,15 @@ public record ReadOnlyDisk(Path directory) implements Disk {
   public long getUsableBytes() {
     return 0;
   }
+
+  @Override
+  public void delayRetry(long delayMillis) {
+    SystemFile.sleepMillis(delayMillis);
+  }
+
+  /** A device probe would write, and a reader that deletes nothing needs none. */
+  @Override
+  public void checkDevice() {}
 
   @Override
   public String getPath() {

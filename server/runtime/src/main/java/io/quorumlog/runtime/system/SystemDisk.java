@@ -1,6 +1,7 @@
 package io.quorumlog.runtime.system;
 
 import io.quorumlog.common.DurationHistogram;
+import io.quorumlog.runtime.DeviceFailureException;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.runtime.DiskFullException;
@@ -205,6 +206,16 @@ final class SystemDisk implements Disk {
   public long getUsableBytes() throws IOException {
     // A FileStore needs the mount point, which a chroot may hide.
     return directory.toFile().getUsableSpace();
+  }
+
+  @Override
+  public void delayRetry(long delayMillis) {
+    SystemFile.sleepMillis(delayMillis);
+  }
+
+  @Override
+  public void checkDevice() throws DeviceFailureException {
+    SystemFile.runDeviceProbe(directory, this::probeDevice);
   }
 
   @Override

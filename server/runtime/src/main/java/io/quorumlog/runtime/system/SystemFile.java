@@ -41,6 +41,10 @@ record SystemFile(
 
   @Override
   public void delayRetry(long delayMillis) {
+    sleepMillis(delayMillis);
+  }
+
+  static void sleepMillis(long delayMillis) {
     try {
       Thread.sleep(delayMillis);
     } catch (InterruptedException _) {
@@ -50,6 +54,10 @@ record SystemFile(
 
   @Override
   public void checkDevice() throws DeviceFailureException {
+    runDeviceProbe(path, deviceProbe);
+  }
+
+  static void runDeviceProbe(Path path, Disk.BlockingIo deviceProbe) throws DeviceFailureException {
     try {
       deviceProbe.run();
     } catch (IOException e) {

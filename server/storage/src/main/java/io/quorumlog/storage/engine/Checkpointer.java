@@ -15,6 +15,7 @@ import io.quorumlog.storage.cleaner.CompactionRequest;
 import io.quorumlog.storage.cleaner.ProducerRebuildRequest;
 import io.quorumlog.storage.cleaner.RangePatch;
 import io.quorumlog.storage.cleaner.SegmentCleaner;
+import io.quorumlog.storage.file.DamagedInodes;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.file.UnreadableFiles;
 import io.quorumlog.storage.state.StoreState;
@@ -569,7 +570,7 @@ final class Checkpointer {
             if (retainedNames.contains(name)) {
               UnreadableFiles.retainFile(disk, name);
             } else {
-              disk.deleteFile(name);
+              DamagedInodes.deleteUnlessDamaged(disk, name);
             }
           }
           return true;

@@ -6,6 +6,7 @@ import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.storage.file.DamagedDataException;
+import io.quorumlog.storage.file.DamagedInodes;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.file.OpenFiles;
 import io.quorumlog.storage.file.UnreadableFiles;
@@ -212,8 +213,7 @@ final class Recovery {
     int uncheckedCount = checkpoint.segments().size() - MAX_SIZE_CHECK_COUNT;
     for (Segment segment : checkpoint.segments()) {
       if (!fileNames.contains(segment.getFileName())
-          || (uncheckedCount-- <= 0
-              && getFileBytes(segment.getFileName()) < segment.getFileBytes())) {
+          || (uncheckedCount-- <= 0 && !hasExpectedSize(segment, files))) {
         damagedSegments.add(segment);
       }
     }
@@ -236,12 +236,24 @@ final class Recovery {
     return hasMarkedLog;
   }
 
+  private static boolean hasExpectedSize(Segment segment, OpenFiles files) throws IOException {
+    try {
+      return files.getFile(segment.getFileName()).getSizeBytes() >= segment.getFileBytes();
+    } catch (DamagedDataException e) {
+      LOG.error("A segment is unreadable: {}", e.getMessage());
+      return false;
+    } finally {
+      files.closeFile(segment.getFileName());
+    }
+  }
+
   private static void checkExtents(LogState log, List<Segment> damagedSegments)
       throws DamagedDataException {
     for (Segment segment : damagedSegments) {
       for (Extent extent : log.extents) {
         if (extent.endOffset() > log.startOffset && segment.overlapsExtent(extent)) {
-          throw new DamagedDataException(segment.getFileName() + " is missing or truncated");
+          throw new DamagedDataException(
+              segment.getFileName() + " is missing or truncated, or cannot be opened");
         }
       }
     }
@@ -286,7 +298,7 @@ final class Recovery {
       }
     }
     for (String name : obsoleteNames) {
-      disk.deleteFile(name);
+      DamagedInodes.deleteUnlessDamaged(disk, name);
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** A bounded cache of files that one worker reads. */
@@ -29,6 +30,9 @@ public final class OpenFiles implements Closeable {
    * have no delay, so that a bad sector blocks the worker only once.
    */
   private final Map<String, Range> failedRangesByName = new HashMap<>();
+
+  /** Retries of opening these files have no delay either, until one succeeds. */
+  private final Set<String> damagedInodeFileNames = new HashSet<>();
 
   private final Set<String> badSectorFileNames = new HashSet<>();
   private long badSectorReadCount;
@@ -124,22 +128,58 @@ public final class OpenFiles implements Closeable {
     return badSectorReadCount;
   }
 
-  /** Returns a handle that is valid until the next call. */
+  /**
+   * Returns a handle that is valid until the next call.
+   *
+   * @throws DamagedDataException if the file is missing, or is a segment or a producer file with a
+   *     damaged inode
+   */
   public DiskFile getFile(String name) throws IOException {
-    DiskFile file = filesByName.get(name);
-    if (file == null) {
-      String storedName =
-          readsRetainedFiles && !disk.containsFile(name) ? UnreadableFiles.PREFIX + name : name;
-      if (!disk.containsFile(storedName)) {
-        throw new DamagedDataException(storedName + " is missing");
+    if (!filesByName.containsKey(name)) {
+      if (DamagedInodes.isRepairableFile(name)) {
+        openWithBackoff(name);
+      } else {
+        openFile(name);
       }
-      if (filesByName.size() == MAX_OPEN_FILES) {
-        filesByName.pollFirstEntry().getValue().close();
-      }
-      file = isUncached ? disk.openUncachedFile(storedName) : disk.openFile(storedName);
-      filesByName.put(name, file);
     }
-    return file;
+    return Objects.requireNonNull(filesByName.get(name));
+  }
+
+  /** Counts a damaged inode as a bad sector, because it may recover too. */
+  private void openWithBackoff(String name) throws IOException {
+    try {
+      disk.runWithBackoff(
+          () -> openFile(name),
+          DamagedInodes::isInodeError,
+          isDeviceFailing || damagedInodeFileNames.contains(name)
+              ? 0
+              : DiskFile.FIRST_RETRY_DELAY_MILLIS);
+      damagedInodeFileNames.remove(name);
+    } catch (DeviceFailureException e) {
+      isDeviceFailing = true;
+      // The probe may only lack a file descriptor, so no log is marked.
+      throw new IOException("cannot open %s: %s".formatted(name, e.getMessage()), e);
+    } catch (IOException e) {
+      if (!DamagedInodes.isInodeError(e)) {
+        throw e;
+      }
+      badSectorReadCount++;
+      damagedInodeFileNames.add(name);
+      throw new DamagedDataException("cannot open " + e.getMessage(), e);
+    }
+  }
+
+  private void openFile(String name) throws IOException {
+    String storedName =
+        readsRetainedFiles && !disk.containsFile(name) ? UnreadableFiles.PREFIX + name : name;
+    if (!disk.containsFile(storedName)) {
+      throw new DamagedDataException(storedName + " is missing");
+    }
+    if (filesByName.size() == MAX_OPEN_FILES) {
+      filesByName.pollFirstEntry().getValue().close();
+    }
+    filesByName.put(
+        name, isUncached ? disk.openUncachedFile(storedName) : disk.openFile(storedName));
   }
 
   public void closeFile(String name) throws IOException {

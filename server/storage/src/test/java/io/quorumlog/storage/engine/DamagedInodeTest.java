@@ -1,0 +1,200 @@
+package io.quorumlog.storage.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorumlog.common.StartupException;
+import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.storage.PartitionLog.SequenceCheck;
+import io.quorumlog.storage.TestBatch;
+import io.quorumlog.storage.file.FileNames;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A file that cannot be opened is damaged only if its inode fails while the device works. */
+class DamagedInodeTest {
+  private static final String IO_ERROR = "Input/output error";
+
+  private final StoreHarness harness = new StoreHarness(1);
+  private List<TestBatch> batches;
+  private String segmentPath;
+
+  @BeforeEach
+  void writeSharedSegment() {
+    harness.startStore();
+    batches = harness.appendSynced(0, 3, 700);
+    harness.openLog(0).advanceHighWatermark(3);
+    harness.appendCheckpointed(1, 5, 2_000);
+    segmentPath = harness.listPaths(FileNames.SEGMENT_PREFIX).getFirst();
+    harness.restartAfterPowerLoss();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {IO_ERROR, "Bad message", "Structure needs cleaning"})
+  void readMarksLogAndBacksOffOnce(String reason) {
+    harness.disk.setLookupError(segmentPath, reason);
+
+    assertThat(measureFailedRead()).isBetween(Duration.ofSeconds(3), Duration.ofSeconds(4));
+    harness.syncStore();
+
+    assertThat(harness.damageReports).containsExactly(StoreHarness.getPartitionId(0));
+    // A simulated worker delays a task by most of the duration of the previous one.
+    measureFailedRead();
+    assertThat(measureFailedRead()).isLessThan(Duration.ofMillis(100));
+  }
+
+  @Test
+  void startsBeforeAndAfterRepairOfUndeletableSegment() {
+    harness.appendCheckpointed(1, 1, 100);
+    String laterPath = harness.listPaths(FileNames.SEGMENT_PREFIX).getLast();
+    harness.disk.setLookupError(segmentPath, IO_ERROR);
+
+    harness.restartAfterPowerLoss();
+
+    PartitionLog log = harness.openLog(0);
+    assertThat(log.hasUnreadableRange()).isTrue();
+    harness.<Long>waitForResult(
+        callback -> log.patchRange(0, TestBatch.encodeAll(batches), 0, 0, callback::accept));
+    log.markReadable();
+    deleteOtherLog();
+    assertThat(harness.disk.listPaths()).contains(segmentPath).doesNotContain(laterPath);
+    harness.restartAfterPowerLoss();
+    assertIntact();
+    harness.disk.setLookupError(segmentPath, null);
+    harness.restartAfterPowerLoss();
+    assertThat(harness.disk.listPaths()).doesNotContain(segmentPath);
+  }
+
+  @Test
+  void cleanerKeepsSegmentUntilItsInodeRecovers() {
+    harness.disk.setLookupError(segmentPath, IO_ERROR);
+
+    deleteOtherLog();
+
+    assertThat(harness.simulator.getEventCount("storage.cleaner_failed")).isZero();
+    harness.restartAfterPowerLoss();
+    harness.waitForCheckpoint();
+    harness.waitForCheckpoint();
+    harness.disk.setLookupError(segmentPath, null);
+    harness.assertContents(0, batches);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void readsOtherCopyOfProducerFile(int copyIndex) {
+    int producerCount = 2_000;
+    for (int producerId = 0; producerId < producerCount; producerId++) {
+      harness.openLog(2).appendBatches(createFirstBatch(producerId).encode());
+    }
+    harness.openLog(2).advanceHighWatermark(producerCount);
+    harness.waitForCheckpoint();
+    harness.disk.setLookupError(
+        harness.listPaths(FileNames.PRODUCERS_PREFIX).get(copyIndex), IO_ERROR);
+
+    harness.restartAfterPowerLoss();
+
+    assertThat(harness.checkSequence(harness.openLog(2), createFirstBatch(0)))
+        .isInstanceOf(SequenceCheck.Duplicate.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Too many open files",
+        "Too many open files in system",
+        "Cannot allocate memory",
+        "Permission denied",
+        "Read-only file system",
+        "Stale file handle"
+      })
+  void temporaryErrorIsNoDamage(String reason) {
+    harness.disk.setLookupError(segmentPath, reason);
+
+    assertFaultLeavesNoDamage();
+  }
+
+  @Test
+  void deviceOutageIsNoDamage() throws IOException {
+    harness.disk.startReadOutageAt(segmentPath);
+    try (var file =
+        harness
+            .disk
+            .openRoot()
+            .openDirectory(FileNames.DIRECTORY)
+            .openFile(segmentPath.substring(segmentPath.indexOf('/') + 1))) {
+      assertThatThrownBy(() -> file.read(0, ByteBuffer.allocate(1)))
+          .isInstanceOf(IOException.class);
+    }
+    harness.disk.setLookupError(segmentPath, IO_ERROR);
+
+    assertFaultLeavesNoDamage();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A file with a damaged inode can be neither renamed nor replaced",
+      withExceptions = StartupException.class)
+  void startsWithDamagedInodeOfCheckpointCopy() {
+    harness.disk.setLookupError(harness.listPaths("checkpoint-a").getFirst(), IO_ERROR);
+
+    harness.restartAfterPowerLoss();
+
+    assertIntact();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A file with a damaged inode can be neither renamed nor replaced",
+      withExceptions = StartupException.class)
+  void startsWithDamagedInodeOfWalFile() {
+    harness.appendSynced(0, 1, 100);
+    harness.disk.setLookupError(harness.listPaths(FileNames.WAL_PREFIX).getLast(), IO_ERROR);
+
+    harness.restartAfterPowerLoss();
+
+    assertThat(harness.openLog(0).hasLostTail()).isTrue();
+  }
+
+  private void assertFaultLeavesNoDamage() {
+    assertThat(harness.readAll(harness.openLog(0))).isNull();
+    // The cleaner measures all segments one interval after the start.
+    harness.simulator.runFor(StoreHarness.CHECKPOINT_INTERVAL.multipliedBy(2));
+    assertThat(harness.simulator.getEventCount("storage.cleaner_failed")).isPositive();
+    assertThat(harness.damageReports).isEmpty();
+    assertThatThrownBy(harness::restartAfterPowerLoss).isInstanceOf(StartupException.class);
+
+    harness.disk.setLookupError(segmentPath, null);
+    harness.disk.endReadOutage();
+    harness.restartAfterPowerLoss();
+
+    assertIntact();
+  }
+
+  private void assertIntact() {
+    assertThat(harness.openLog(0).getDamage()).isEqualTo(PartitionLog.Damage.NONE);
+    harness.assertContents(0, batches);
+  }
+
+  private void deleteOtherLog() {
+    harness.store.deleteLog(StoreHarness.getPartitionId(1));
+    harness.waitForCheckpoint();
+    harness.waitForCheckpoint();
+  }
+
+  private Duration measureFailedRead() {
+    long startNanos = harness.simulator.getNanos();
+    assertThat(harness.readAll(harness.openLog(0))).isNull();
+    return Duration.ofNanos(harness.simulator.getNanos() - startNanos);
+  }
+
+  private static TestBatch createFirstBatch(int producerId) {
+    return new TestBatch(producerId, 0, producerId, (short) 0, 0, List.of(1L), 1);
+  }
+}
