@@ -18,7 +18,6 @@ import io.quorumlog.metadata.MetadataRecord.UnregisterBroker;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +53,8 @@ final class ImageEditor {
 
   /** Created on demand, because most batches configure no topic. */
   private @Nullable TopicConfigCache topicConfigs;
+
+  private boolean haveDefaultsChanged;
 
   /** {@code previousTopic} is null if this batch creates the topic. */
   private record TopicEdit(
@@ -187,9 +188,9 @@ final class ImageEditor {
     deletedTopics.values().forEach(topics::removeTopic);
     List<PartitionId> changedPartitions = new ArrayList<>();
     List<UUID> reconfiguredTopicIds = new ArrayList<>();
-    List<TopicEdit> edits = new ArrayList<>(editedTopics.values());
-    edits.sort(Comparator.comparing(TopicEdit::topicId));
-    for (TopicEdit edit : edits) {
+    for (UUID topicId : listAffectedTopicIds()) {
+      TopicEdit storedEdit = editedTopics.get(topicId);
+      TopicEdit edit = storedEdit == null ? createEdit(topicId) : storedEdit;
       ColumnarTopic topic = edit.editor.buildTopic();
       ColumnarTopic previousTopic = edit.previousTopic;
       int previousPartitionCount = previousTopic == null ? 0 : previousTopic.getPartitionCount();
@@ -234,6 +235,19 @@ final class ImageEditor {
         Collections.unmodifiableList(changedPartitions),
         List.copyOf(reconfiguredTopicIds),
         List.copyOf(deletedTopics.keySet()));
+  }
+
+  private List<UUID> listAffectedTopicIds() {
+    List<UUID> topicIds = new ArrayList<>(editedTopics.keySet());
+    if (haveDefaultsChanged) {
+      for (TopicImage topic : previous.getTopics()) {
+        if (!editedTopics.containsKey(topic.getId()) && !deletedTopics.containsKey(topic.getId())) {
+          topicIds.add(topic.getId());
+        }
+      }
+    }
+    Collections.sort(topicIds);
+    return topicIds;
   }
 
   private List<Integer> listChangedBrokerIds() {
@@ -342,15 +356,13 @@ final class ImageEditor {
     if (getTopicConfigs().getDefaults().equals(previousDefaults)) {
       return;
     }
-    for (TopicImage topic : previous.getTopics()) {
-      if (!deletedTopics.containsKey(topic.getId())) {
-        editTopic(topic.getId());
-      }
-    }
-    for (TopicEdit edit : editedTopics.values()) {
-      edit.editor.setConfig(
-          getTopicConfigs().replaceDefaults(edit.editor.getName(), edit.editor.getConfig()));
-    }
+    // The other topics are reconfigured one at a time, because edits of all can exceed the heap.
+    haveDefaultsChanged = true;
+    editedTopics.values().forEach(edit -> applyDefaults(edit.editor));
+  }
+
+  private void applyDefaults(TopicEditor editor) {
+    editor.setConfig(getTopicConfigs().replaceDefaults(editor.getName(), editor.getConfig()));
   }
 
   private void addPartitions(AddPartitions addition) {
@@ -390,17 +402,23 @@ final class ImageEditor {
   private TopicEdit editTopic(UUID topicId) {
     TopicEdit edit = editedTopics.get(topicId);
     if (edit == null) {
-      int slot = previous.topics.findSlot(topicId);
-      ColumnarTopic topic =
-          slot == TopicTable.NO_SLOT ? null : previous.topics.getTopicInSlot(slot);
-      if (topic == null || deletedTopics.containsKey(topicId)) {
-        throw createViolation("names unknown topicId=" + topicId);
-      }
-      edit =
-          new TopicEdit(topicId, slot, topic, new TopicEditor(topic), new BitSet(), new BitSet());
+      edit = createEdit(topicId);
       editedTopics.put(topicId, edit);
     }
     return edit;
+  }
+
+  private TopicEdit createEdit(UUID topicId) {
+    int slot = previous.topics.findSlot(topicId);
+    ColumnarTopic topic = slot == TopicTable.NO_SLOT ? null : previous.topics.getTopicInSlot(slot);
+    if (topic == null || deletedTopics.containsKey(topicId)) {
+      throw createViolation("names unknown topicId=" + topicId);
+    }
+    var editor = new TopicEditor(topic);
+    if (haveDefaultsChanged) {
+      applyDefaults(editor);
+    }
+    return new TopicEdit(topicId, slot, topic, editor, new BitSet(), new BitSet());
   }
 
   private InvariantViolationException createViolation(String problem) {

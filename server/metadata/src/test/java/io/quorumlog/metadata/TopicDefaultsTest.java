@@ -64,6 +64,26 @@ class TopicDefaultsTest {
         .isSameAs(image.getTopic("plain").getConfig().throttledFollowers());
   }
 
+  @Test
+  void reconfiguresTopicsThatOtherRecordsOfTheBatchChange() {
+    UUID earlierId = createTopic("earlier", Map.of());
+    UUID laterId = createTopic("later", Map.of());
+    UUID unchangedId = createTopic("unchanged", Map.of());
+    UUID deletedId = createTopic("deleted", Map.of());
+
+    MetadataDelta delta =
+        applyRecords(
+            new MetadataRecord.PinTopic(earlierId),
+            new SetBrokerConfig(BrokerConfigs.CLUSTER_DEFAULT, Map.of("min.insync.replicas", "3")),
+            new MetadataRecord.PinTopic(laterId),
+            new MetadataRecord.DeleteTopic(deletedId));
+
+    assertThat(delta.reconfiguredTopicIds()).containsExactly(earlierId, laterId, unchangedId);
+    assertThat(image.getTopics())
+        .map(topic -> topic.getConfig().minInSyncReplicas())
+        .containsExactly(3, 3, 3);
+  }
+
   private UUID createTopic(String name, Map<String, String> overrides) {
     UUID topicId = new UUID(1, image.getEndOffset() + 1);
     applyRecords(
