@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -74,6 +75,26 @@ class LauncherReportsTest {
 
       Clients.waitUntil(
           "broker 1 has exited", () -> !cluster.getProcesses().isRunning(cluster.getNode(1)));
+    }
+  }
+
+  @Test
+  void keepsLinkedConfigurationIfCopyOfRunningClusterIsRefused() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 1, Map.of())) {
+      cluster.getProcesses().stopCluster();
+      Path configFile = cluster.getDirectory().getConfigFile(1);
+      Path target = Files.move(configFile, configFile.resolveSibling("broker.properties"));
+      Files.createSymbolicLink(configFile, target);
+      String expectedContents = Files.readString(target);
+      Path copy = parentDirectory.resolve("copy");
+      Commands.runProgram("", List.of("cp", "-a"), cluster.getDirectory().path(), copy)
+          .getSuccessfulOutput();
+      cluster.getProcesses().startCluster(Duration.ofMinutes(2));
+
+      runQuorumlog("cluster", "start", "--dir", copy, "--set", "max.connections=5")
+          .assertFailsWith("is in use by another process");
+
+      assertThat(target).hasContent(expectedContents);
     }
   }
 

@@ -114,8 +114,10 @@ final class ClusterStartCommand implements Callable<Integer> {
     if (secretFile != null && !hasSecret) {
       ClusterSecrets.importSecretFile(directory, secretFile);
     }
+    ClusterProcesses processes = new ClusterProcesses(directory);
     if (directory.containsCluster()) {
       checkSameShape(directory);
+      processes.checkPortsUnused();
       if (!values.isEmpty()) {
         new ClusterConfigurator(directory).reconfigureCluster(values);
       }
@@ -133,7 +135,6 @@ final class ClusterStartCommand implements Callable<Integer> {
     if (secretFile != null && hasSecret) {
       ClusterSecrets.importSecretFile(directory, secretFile);
     }
-    ClusterProcesses processes = new ClusterProcesses(directory);
     Thread abortHook = new Thread(processes::abortSpawnedNodes, "abort-start");
     Runtime.getRuntime().addShutdownHook(abortHook);
     processes.startCluster(Duration.ofSeconds(timeoutSeconds));

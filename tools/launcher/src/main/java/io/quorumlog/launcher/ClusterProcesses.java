@@ -109,21 +109,25 @@ public final class ClusterProcesses {
    * started.
    */
   public void startCluster(Duration timeout) throws IOException, InterruptedException {
-    List<NodeEntry> nodes = directory.readManifest().nodes();
-    for (NodeEntry node : nodes) {
+    checkPortsUnused();
+    List<NodeEntry> spawned = spawnNodes(directory.readManifest().nodes());
+    try {
+      new ReadinessWaiter(directory, this).waitUntilReady(timeout);
+    } catch (StartupException e) {
+      killNodes(spawned);
+      throw e;
+    }
+  }
+
+  /** Fails if another process answers at the port of a stopped node. */
+  public void checkPortsUnused() {
+    for (NodeEntry node : directory.readManifest().nodes()) {
       // Its answers would pass for those of the new node.
       if (!isRunning(node) && NodeProbe.isAnswering(node)) {
         throw new StartupException(
             "%s of %s %d is in use by another process: stop that, or create the cluster with another --base-port"
                 .formatted(node.getEndpoint(), node.role(), node.id()));
       }
-    }
-    List<NodeEntry> spawned = spawnNodes(nodes);
-    try {
-      new ReadinessWaiter(directory, this).waitUntilReady(timeout);
-    } catch (StartupException e) {
-      killNodes(spawned);
-      throw e;
     }
   }
 
