@@ -19,6 +19,7 @@ import io.quorumlog.raft.message.FetchMessage.ObserverStatus;
 import io.quorumlog.raft.message.FetchMessage.SourceStatus;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
@@ -52,7 +53,8 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
 
   private boolean isJoining;
   private boolean mayLinksBeOutdated;
-  private Consumer<SortedMap<Integer, Endpoint>> controllerListener = _ -> {};
+  private final List<Consumer<SortedMap<Integer, Endpoint>>> controllerListeners =
+      new ArrayList<>();
 
   /** Recovers the local log, which blocks, and starts fetching on {@code loop}. */
   public MetadataObserver(
@@ -119,7 +121,7 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
 
   @Override
   public void watchControllers(Consumer<SortedMap<Integer, Endpoint>> listener) {
-    controllerListener = listener;
+    controllerListeners.add(listener);
     listener.accept(directory.collectEndpoints());
   }
 
@@ -243,7 +245,7 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
     SortedMap<Integer, Endpoint> endpoints = directory.collectEndpoints();
     fetcher.getSelector().setVoterIds(endpoints.keySet());
     if (links.setEndpoints(endpoints)) {
-      controllerListener.accept(endpoints);
+      controllerListeners.forEach(listener -> listener.accept(endpoints));
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorumlog.controller.ControllerNode;
 import io.quorumlog.controller.load.LoadSummary;
 import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.client.AdminRequests;
 import org.junit.jupiter.api.Test;
 
 class LoadReportTest {
@@ -37,6 +38,23 @@ class LoadReportTest {
     scenario.runForMillis(3400);
     assertThat(((ControllerNode) active.getNode()).getLoadReports().listReports()).hasSize(4);
     assertThat(summarizeLoad(active).brokers()).extracting("brokerId").containsExactly(1, 2, 3, 4);
+  }
+
+  @Test
+  void reportsToControllerThatIsAddedWhileBrokersRun() {
+    var growingQuorum =
+        new Scenario(
+            Scenario.createBuilder()
+                .voterCount(1)
+                .nonVoterCount(1)
+                .setting("load.report.interval.ms", 1000));
+    ClusterNode added = growingQuorum.cluster.getControllers().getLast();
+
+    new AdminRequests(growingQuorum.client, 1).addVoter(added.getId(), _ -> {});
+    growingQuorum.runForMillis(5000);
+
+    assertThat(growingQuorum.cluster.getVoters()).hasSize(2);
+    assertThat(((ControllerNode) added.getNode()).getLoadReports().listReports()).hasSize(5);
   }
 
   private static LoadSummary summarizeLoad(ClusterNode controller) {
