@@ -22,6 +22,8 @@ import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsAssignment;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -410,6 +412,33 @@ class LostMetadataTest {
     scenario.runForMillis(20_000);
 
     assertThat(scenario.getState().leaderId()).isIn(1, 3);
+  }
+
+  @Test
+  @ExpectedToFail("the absent log looks like one that a lost move has deleted")
+  void electsCompleteReplicaIfBrokerWithoutMetadataNeverCreatedItsLog() throws IOException {
+    scenario.produceValues("first");
+    scenario.crashAndFence(3);
+    var partition = new TopicPartition("later", 0);
+    CreatableTopic topic =
+        new CreatableTopic()
+            .setName(partition.topic())
+            .setNumPartitions(-1)
+            .setReplicationFactor((short) -1);
+    topic.assignments().add(new CreatableReplicaAssignment().setBrokerIds(List.of(1, 2, 3)));
+    new AdminRequests(scenario.client, 1).createTopic(topic, _ -> {});
+    scenario.runForMillis(5000);
+    assertThat(scenario.cluster.getLeaderId(partition)).isOne();
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().crash());
+    deleteMetadata(scenario.cluster.getBroker(3));
+    controllers.forEach(scenario::startNode);
+    scenario.startBrokers(3);
+    scenario.runForMillis(10_000);
+
+    scenario.startStoppedNodes();
+    scenario.runForMillis(20_000);
+
+    assertThat(scenario.cluster.getLeaderId(partition)).isIn(1, 2);
   }
 
   @Test
