@@ -183,10 +183,16 @@ observations from before feature level 4.
 
 These were seen in a model's review of the code, and have not been reproduced:
 
-- A move to the leader alone, and a cancellation that removes the last ISR follower, [verify no tail](bugs/move-bypasses-tail-verification.md).
-- After an undetected rollback of all other candidates, a disk that is put back may truncate without saving, if its broker restarts before it follows a leader.
-- A replaced `group.protocol=consumer` member whose heartbeat omits its instance id joins again, and fences its successor.
-- A stopped but registered broker with a small heap limits the metadata.
+- A move to a single replica that removes an ISR follower [verifies no tail](bugs/move-bypasses-tail-verification.md).
+- After an undetected rollback of all other candidates, a disk that replaces an older copy of itself may truncate without saving.
+
+A model-run test of clients saw these, and did not repeat or diagnose them:
+
+- A closed Java `group.protocol=consumer` member stayed in its group for 45 s once. That did not recur in 526 closes.
+- librdkafka members left some partitions of a recreated topic unread for 25 s.
+
+It also traced two defects of librdkafka 2.14. An eager member can rejoin during its revoke callback, so that a partition has two owners for about 1 s. A cooperative member that replaces its whole
+subscription can fail to rejoin.
 
 ## Found by seeded runs of ed4417fe
 
