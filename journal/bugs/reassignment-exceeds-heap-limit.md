@@ -8,6 +8,7 @@ Enough replicas would have exhausted that heap.
 **Cause.** `HeapAdmission` saw only creations, settings and security changes.
 
 **Fix.** `ReplicaCapacity` has the replicas that each heap allows. A reassignment beyond it gets `POLICY_VIOLATION`, and repair and the balancer choose other receivers.
+Moves leave a 64th of the limit for ACLs and settings, and new partitions a 32nd.
 
 **Cost.** If no broker has capacity, a partition stays under-replicated, as it does without disk space. `rebalance` and `decommission` do not know the heaps,
 so they stop at the first refused move, with the broker's id.

@@ -65,12 +65,15 @@ public record MemoryBudget(long heapBytes, long directBytes) {
     return maxHeapBytes / 8 * 5;
   }
 
-  /** Returns the most replicas that stay within {@link #computeStoredStateLimit}. */
+  /**
+   * Returns the most replicas that moves may give a broker. They leave a part of {@link
+   * #computeStoredStateLimit} for throttles and ACLs, but less than new partitions do, so that a
+   * full cluster can still move replicas.
+   */
   public static int computeMaxReplicaCount(long maxHeapBytes, long metadataBytes) {
+    long limitBytes = computeStoredStateLimit(maxHeapBytes);
     return Math.clamp(
-        (computeStoredStateLimit(maxHeapBytes) - metadataBytes) / REPLICA_HEAP_BYTES,
-        0,
-        Integer.MAX_VALUE);
+        (limitBytes - limitBytes / 64 - metadataBytes) / REPLICA_HEAP_BYTES, 0, Integer.MAX_VALUE);
   }
 
   /**

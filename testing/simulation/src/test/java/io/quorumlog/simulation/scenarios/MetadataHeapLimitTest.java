@@ -69,14 +69,7 @@ class MetadataHeapLimitTest {
     restartWithSmallHeap(scenario.cluster.getBroker(4));
     assertThat(createTopic("narrow", 1, "")).isEqualTo(Errors.POLICY_VIOLATION);
 
-    scenario.<IncrementalAlterConfigsResponseData>callClient(
-        callback ->
-            new AdminRequests(scenario.client, 1)
-                .changeConfig(
-                    new ConfigResource(ConfigResource.Type.TOPIC, "wide"),
-                    "min.insync.replicas",
-                    "1",
-                    callback));
+    configureWideTopic("min.insync.replicas", "1");
 
     assertThat(scenario.cluster.getImage().getTopic("wide").getConfig().minInSyncReplicas())
         .isEqualTo(1);
@@ -119,6 +112,23 @@ class MetadataHeapLimitTest {
         (int) IntStream.range(0, 3000).filter(index -> moved.hasReplica(index, 4)).count();
     assertThat(MemoryBudget.computeStoredStateBytes(replicaCount, 0))
         .isBetween(HEAP_BYTES / 2, MemoryBudget.computeStoredStateLimit(HEAP_BYTES));
+
+    String throttledReplicas =
+        IntStream.range(0, 100).mapToObj(index -> index + ":1").collect(Collectors.joining(","));
+    // The metadata holds the response with the refusals until the broker's next change.
+    configureWideTopic("min.insync.replicas", "1");
+    configureWideTopic("leader.replication.throttled.replicas", throttledReplicas);
+    assertThat(
+            scenario.cluster.getImage().getTopic("wide").getConfig().throttledLeaders().replicas())
+        .hasSize(100);
+  }
+
+  private void configureWideTopic(String key, String value) {
+    scenario.<IncrementalAlterConfigsResponseData>callClient(
+        callback ->
+            new AdminRequests(scenario.client, 1)
+                .changeConfig(
+                    new ConfigResource(ConfigResource.Type.TOPIC, "wide"), key, value, callback));
   }
 
   private void restartWithSmallHeap(ClusterNode node) {
