@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * and take over the connection. A refusal consists of the response's first 8 bytes.
  */
 public final class Handshake {
-  static final int PROTOCOL_VERSION = 7;
+  static final int PROTOCOL_VERSION = 8;
   static final int HEADER_BYTES = 8;
   private static final int NONCE_BYTES = 16;
   private static final int DIGEST_BYTES = ClusterSecret.MAC_BYTES;
