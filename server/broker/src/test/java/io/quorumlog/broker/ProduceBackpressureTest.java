@@ -55,6 +55,25 @@ class ProduceBackpressureTest extends ProduceFixture {
   }
 
   @Test
+  void letsOneKafkaJsRequestAtATimeExceedDeferralLimit() {
+    BrokerFixture limited = new BrokerFixture(1, 4, Map.of("produce.max.deferred.bytes", "1024"));
+    var request = createProduce(TOPIC, createBatch("x".repeat(2000)), 0, 1, 2, 3);
+    for (int round = 1; round <= 2; round++) {
+      limited.setAcceptingAppends(false);
+      for (int index = 0; index < 2; index++) {
+        limited.connectClient().sendRequest(request, 7, ProduceResponseData.class);
+      }
+      limited.runForMillis(100);
+      limited.setAcceptingAppends(true);
+      limited.runForMillis(100);
+
+      assertThat(limited.getReplica(3).getEndOffset()).isEqualTo(round);
+      assertThat(limited.simulator.getEventCount("broker.produce_deferral_overflow"))
+          .isEqualTo(4L * round);
+    }
+  }
+
+  @Test
   void slowsProducerInsteadOfRefusingItWhileStoreIsOverloaded() {
     BrokerFixture limited = new BrokerFixture(2, 1, Map.of("produce.max.deferred.bytes", "8192"));
     limited.setAcceptingAppends(false);

@@ -85,7 +85,7 @@ final class DeferredBatches {
   private final ValidatorPool validators;
   private final Map<QueueKey, ArrayDeque<Entry>> queues = new LinkedHashMap<>();
   private final Consumer<List<PartitionAppend>> timeoutListener = this::discardBatches;
-  private long queuedBytes;
+  private final BatchQueueLimit limit;
   private boolean isDraining;
   private boolean isDrainRequested;
 
@@ -103,6 +103,7 @@ final class DeferredBatches {
             .limitBytes(
                 MemoryBudget.Pool.DEFERRED_BATCHES,
                 services.settings().get(RequestSettings.MAX_DEFERRED_BYTES));
+    limit = new BatchQueueLimit(maxQueuedBytes);
     this.validators = validators;
     services.metadata().addListener(ListenerStage.DEFERRED_BATCHES, this::handleDelta);
     store.addSyncListener(this::drainQueuesInSlices);
@@ -129,7 +130,7 @@ final class DeferredBatches {
       append.refuseBatch(Errors.NOT_LEADER_OR_FOLLOWER, null);
       return;
     }
-    if (queuedBytes >= maxQueuedBytes) {
+    if (!limit.admitBatch(append.request)) {
       runtime.countEvent("broker.produce_deferral_overflow");
       append.refuseBatch(
           isLeader ? Errors.REQUEST_TIMED_OUT : Errors.NOT_LEADER_OR_FOLLOWER,
@@ -138,8 +139,8 @@ final class DeferredBatches {
     }
     QueueKey key = new QueueKey(append);
     Entry entry = new Entry(append, copyBatch(batch), validation, !isLeader);
-    queuedBytes += batch.limit() + OVERHEAD_BYTES;
-    if (queuedBytes > maxQueuedBytes / 4) {
+    limit.addBytes(batch.limit() + OVERHEAD_BYTES);
+    if (limit.getQueuedBytes() > maxQueuedBytes / 4) {
       // An error would cost an acks=0 producer its records, and any other a backoff.
       append.request.suspendReading();
     }
@@ -162,17 +163,17 @@ final class DeferredBatches {
   /** Lists the records of {@code batch} that break {@code rules}, or none if memory is short. */
   void listRecordErrors(
       ByteBuffer batch, RecordRules rules, Consumer<List<RecordRules.RecordError>> callback) {
-    if (queuedBytes >= maxQueuedBytes / 4) {
+    if (limit.getQueuedBytes() >= maxQueuedBytes / 4) {
       callback.accept(List.of());
       return;
     }
     int chargedBytes = batch.limit() + OVERHEAD_BYTES;
-    queuedBytes += chargedBytes;
+    limit.addBytes(chargedBytes);
     validators.listRecordErrors(
         copyBatch(batch),
         rules,
         errors -> {
-          queuedBytes -= chargedBytes;
+          limit.addBytes(-chargedBytes);
           callback.accept(errors);
         });
   }
@@ -200,13 +201,13 @@ final class DeferredBatches {
         findConfig(key),
         result -> {
           int growthBytes = result.batch().limit() - entry.batch.limit();
-          if (growthBytes > 0 && queuedBytes > maxQueuedBytes) {
+          if (growthBytes > 0 && limit.getQueuedBytes() > maxQueuedBytes) {
             entry.validation =
                 new Validation.Invalid(
                     Errors.REQUEST_TIMED_OUT,
                     "produce.max.deferred.bytes=%d is reached".formatted(maxQueuedBytes));
           } else {
-            queuedBytes += growthBytes;
+            limit.addBytes(growthBytes);
             entry.batch = result.batch();
             entry.validation = result.validation();
           }
@@ -252,9 +253,9 @@ final class DeferredBatches {
   }
 
   private int drainQueueAndCountUnits(QueueKey key) {
-    long previousBytes = queuedBytes;
+    long previousBytes = limit.getQueuedBytes();
     drainQueue(key);
-    return (int) ((previousBytes - queuedBytes) / BYTES_PER_UNIT);
+    return (int) ((previousBytes - limit.getQueuedBytes()) / BYTES_PER_UNIT);
   }
 
   private void drainQueue(QueueKey key) {
@@ -277,7 +278,7 @@ final class DeferredBatches {
         return;
       }
       queue.removeFirst();
-      queuedBytes -= oldest.batch.limit() + OVERHEAD_BYTES;
+      limit.addBytes(-(oldest.batch.limit() + OVERHEAD_BYTES));
       if (timedOut) {
         oldest.append.refuseBatch(Errors.REQUEST_TIMED_OUT, null);
       } else {

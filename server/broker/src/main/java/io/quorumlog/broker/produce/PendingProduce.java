@@ -24,6 +24,9 @@ final class PendingProduce extends Deadlines.Entry {
   private static final int FIRST_LEADER_HINT_VERSION = 10;
   private static final int CURRENT_LEADER_TAG = 0;
 
+  /** KafkaJS 2 sends no software name, and no later version. */
+  private static final int KAFKAJS_PRODUCE_VERSION = 7;
+
   final SequenceGaps sequenceGaps;
   final FinalRefusals finalRefusals;
   final RequestContext context;
@@ -90,6 +93,11 @@ final class PendingProduce extends Deadlines.Entry {
     if (!finished) {
       deadlines.startTimeout(this, timeoutMillis);
     }
+  }
+
+  boolean mayBeFromKafkaJs() {
+    return context.getApiVersion() == KAFKAJS_PRODUCE_VERSION
+        && context.getClientSoftwareName().isEmpty();
   }
 
   boolean isFinished() {

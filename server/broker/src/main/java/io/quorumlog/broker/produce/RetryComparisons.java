@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * after a refusal, the client would use the same numbers again.
  */
 final class RetryComparisons {
-  /** KafkaJS 2 sends no software name, and no later version. */
-  private static final int KAFKAJS_PRODUCE_VERSION = 7;
-
   /** Charged for each batch, so that the byte limit also bounds the count. */
   private static final int OVERHEAD_BYTES = 512;
 
@@ -45,14 +42,14 @@ final class RetryComparisons {
       if (storedOffset == equalBatchOffset) {
         return false;
       }
-      if (queuedBytes >= maxQueuedBytes) {
+      if (!limit.admitBatch(append.request)) {
         append.refuseBatch(
             Errors.REQUEST_TIMED_OUT,
             "retries of %d bytes await their comparison with stored batches"
-                .formatted(queuedBytes));
+                .formatted(limit.getQueuedBytes()));
         return true;
       }
-      queuedBytes += batch.readableBytes() + OVERHEAD_BYTES;
+      limit.addBytes(batch.readableBytes() + OVERHEAD_BYTES);
       tasks.addLast(new Task(this, ByteBuffer.wrap(ByteBufUtil.getBytes(batch)), storedOffset));
       if (tasks.size() == 1) {
         scheduleFirstTask();
@@ -66,26 +63,24 @@ final class RetryComparisons {
   private final BrokerServices services;
   private final LeaderLookup leaders;
   private final ValidatorPool validators;
-  private final long maxQueuedBytes;
+  private final BatchQueueLimit limit;
 
   /** Only the first one runs, so at most one stored batch is in memory. */
   private final ArrayDeque<Task> tasks = new ArrayDeque<>();
-
-  private long queuedBytes;
 
   RetryComparisons(BrokerServices services, LeaderLookup leaders, ValidatorPool validators) {
     this.services = services;
     this.leaders = leaders;
     this.validators = validators;
-    maxQueuedBytes =
-        services.runtime().getMemoryBudget().getLimitBytes(MemoryBudget.Pool.DEFERRED_BATCHES) / 4;
+    limit =
+        new BatchQueueLimit(
+            services.runtime().getMemoryBudget().getLimitBytes(MemoryBudget.Pool.DEFERRED_BATCHES)
+                / 4);
   }
 
   /** Returns null if the sequence numbers of {@code append} suffice to recognize a retry. */
   @Nullable Comparison createComparison(PartitionAppend append) {
-    return append.producerId >= 0
-            && append.request.context.getApiVersion() == KAFKAJS_PRODUCE_VERSION
-            && append.request.context.getClientSoftwareName().isEmpty()
+    return append.producerId >= 0 && append.request.mayBeFromKafkaJs()
         ? new Comparison(append)
         : null;
   }
@@ -133,7 +128,7 @@ final class RetryComparisons {
 
   private void finishTask(RecordComparison result) {
     Task task = tasks.removeFirst();
-    queuedBytes -= task.batch().limit() + OVERHEAD_BYTES;
+    limit.addBytes(-(task.batch().limit() + OVERHEAD_BYTES));
     if (!tasks.isEmpty()) {
       scheduleFirstTask();
     }

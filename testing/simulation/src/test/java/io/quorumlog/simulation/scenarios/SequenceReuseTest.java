@@ -2,6 +2,7 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient;
 import io.quorumlog.storage.PartitionLog;
@@ -10,11 +11,15 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -42,6 +47,7 @@ class SequenceReuseTest {
   private final SimulatedClient client =
       scenario.cluster.createUncheckedClient(Duration.ofSeconds(10));
   private Compression compression = Compression.NONE;
+  private String topicName = scenario.partition.topic();
   private long producerId = 7;
   private long timestampMillis = 1;
 
@@ -143,6 +149,51 @@ class SequenceReuseTest {
     assertThat(waitForError(startProduce(createBatch(0, "b=1"), MemoryRecords.EMPTY)))
         .isEqualTo(Errors.INVALID_RECORD);
     assertThat(scenario.readLog(1)).containsExactly("a");
+  }
+
+  /** KafkaJS repeats the whole request. Compressed batches also wait for their validation. */
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip"})
+  void acknowledgesEachAttemptOfRequestThatExceedsQueueLimits(String codecName) {
+    scenario.crashAndFence(1);
+    scenario.getMachine(1).setMemoryBudget(new MemoryBudget(128 << 20, 128 << 20));
+    scenario.startBrokers(1);
+    scenario.waitUntilConverged();
+    scenario.electLeaders(4, ElectionType.PREFERRED);
+    assertThat(scenario.waitForLeader()).isEqualTo(1);
+    topicName = "wide";
+    var topic =
+        new CreatableTopic()
+            .setName(topicName)
+            .setNumPartitions(-1)
+            .setReplicationFactor((short) -1);
+    var batches = new MemoryRecords[40];
+    for (int index = 0; index < batches.length; index++) {
+      topic
+          .assignments()
+          .add(
+              new CreatableReplicaAssignment()
+                  .setPartitionIndex(index)
+                  .setBrokerIds(List.of(1, 2, 3)));
+      byte[] value = new byte[100_000];
+      new Random(index).nextBytes(value);
+      batches[index] =
+          MemoryRecords.withIdempotentRecords(
+              Compression.of(codecName).build(),
+              producerId,
+              (short) 0,
+              0,
+              new SimpleRecord(1, value));
+    }
+    scenario.cluster.createTopic(topic);
+    scenario.runForMillis(1000);
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(startProduce(batches).waitForResult().getResult().responses())
+          .flatMap(ProduceResponseData.TopicProduceResponse::partitionResponses)
+          .hasSize(batches.length)
+          .allMatch(result -> result.errorCode() == Errors.NONE.code() && result.baseOffset() == 0);
+    }
   }
 
   @Test
@@ -252,7 +303,7 @@ class SequenceReuseTest {
 
   /** Sends each batch to the partition with its index. */
   private Pending<Outcome<ProduceResponseData>> startProduce(MemoryRecords... batches) {
-    var topic = new ProduceRequestData.TopicProduceData().setName(scenario.partition.topic());
+    var topic = new ProduceRequestData.TopicProduceData().setName(topicName);
     for (int index = 0; index < batches.length; index++) {
       topic
           .partitionData()
