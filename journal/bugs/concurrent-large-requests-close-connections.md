@@ -7,8 +7,11 @@
 **Cause.** `ClientMemory` reserves only a request's encoded size. The much larger decoded size was charged unconditionally, and above the limit the largest holders are closed.
 
 **Fix.** `DecodedRequestAdmission` queues a request whose decoded form takes over a sixteenth of the client memory and does not fit beside other such requests.
-It keeps only the encoded body, and is decoded again at its turn. A request that has run for 15 s makes no other wait, so a long Fetch cannot block the queue.
+It keeps only the encoded body, and is decoded again at its turn. A request that has run for 15 s makes no other wait, so it cannot block the queue.
+
+Still open for Fetch, which bypasses the queue because [queueing it slowed consumers](idle-fetches-delay-large-requests.md).
 
 **Cost.** A queued request is decoded twice. The limit still closes connections if such requests run for over 15 s, or if the encoded bodies alone fill the memory.
 
 **Test.** `LargeRequestDecodingTest.answersLargeRequestsThatTogetherExceedClientMemory`, and the two tests after it.
+`answersIdleFetchesThatTogetherExceedClientMemory` is expected to fail.

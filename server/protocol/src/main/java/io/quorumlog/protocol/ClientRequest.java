@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -279,6 +280,10 @@ final class ClientRequest implements RequestContext {
     if (!completed && listener != null) {
       runContained(listener);
     }
+  }
+
+  ApiKeys getApiKey() {
+    return header.apiKey();
   }
 
   boolean isCompleted() {

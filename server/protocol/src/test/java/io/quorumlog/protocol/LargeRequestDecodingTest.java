@@ -21,7 +21,12 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeRequestDecodingTest {
   private static final Endpoint ENDPOINT = new Endpoint("broker", 9092);
@@ -88,6 +93,60 @@ class LargeRequestDecodingTest {
     assertThat(handledSizes).containsExactly(60_000, 60_002);
   }
 
+  @Test
+  void answersLargeFetchWhileIdleFetchesWait() {
+    startServer(SMALL_BROKER_SETTINGS, Duration.ZERO);
+    sendIdleFetches(5);
+
+    sendLargeFetch(0);
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(responseCount).isEqualTo(1);
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(responseCount).isEqualTo(6);
+  }
+
+  @Test
+  void answersOtherLargeRequestWhileIdleFetchesWait() {
+    startServer(SMALL_BROKER_SETTINGS, Duration.ZERO);
+    sendIdleFetches(5);
+
+    sendRequests(List.of(20_000));
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(responseCount).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a Fetch is charged its decoded size without waiting for memory",
+      withExceptions = AssertionError.class)
+  void answersIdleFetchesThatTogetherExceedClientMemory() {
+    startServer(SMALL_BROKER_SETTINGS, Duration.ZERO);
+
+    sendIdleFetches(8);
+    simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(responseCount).isEqualTo(8);
+  }
+
+  private void sendIdleFetches(int connectionCount) {
+    for (int index = 0; index < connectionCount; index++) {
+      sendLargeFetch(5000);
+    }
+    simulator.runFor(Duration.ofSeconds(1));
+  }
+
+  private void sendLargeFetch(int maxWaitMillis) {
+    var topic =
+        new FetchTopic()
+            .setTopic("wide")
+            .setPartitions(Collections.nCopies(3500, new FetchPartition()));
+    var request = new FetchRequestData().setMaxWaitMs(maxWaitMillis).setTopics(List.of(topic));
+    openConnection()
+        .sendFrame(output -> ClientCodec.encodeRequest(output, request, (short) 11, 0, ""));
+  }
+
   /** Uses the client memory of a broker with 512 MiB, and as many fields as 12,000 topics have. */
   private void assertConcurrentRequestsAreAnswered(int connectionCount) {
     startServer(SMALL_BROKER_SETTINGS, Duration.ofSeconds(1));
@@ -117,25 +176,38 @@ class LargeRequestDecodingTest {
                 loop.schedule(responseDelay.toNanos(), responder);
               }
             });
-    new KafkaServer(runtime, loop, new Settings(settings), () -> null, List.of(binding))
+    var fetchBinding =
+        ApiBinding.of(
+            FetchRequestData.class,
+            4,
+            17,
+            (request, context) ->
+                loop.schedule(
+                    Duration.ofMillis(request.maxWaitMs()).toNanos(),
+                    () -> context.sendResponse(new FetchResponseData())));
+    new KafkaServer(
+            runtime, loop, new Settings(settings), () -> null, List.of(binding, fetchBinding))
         .startListening(
             new ClientListener("PLAINTEXT", SecurityProtocol.PLAINTEXT, ENDPOINT),
             (listener, _, _) -> listener::name);
   }
 
-  private Connection sendRequests(List<Integer> groupCounts) {
-    Connection connection =
-        clientLoop.connectAsClient(
-            ENDPOINT,
-            new ConnectionHandler() {
-              @Override
-              public void handleFrame(ByteBuf frame) {
-                responseCount++;
-              }
+  private Connection openConnection() {
+    return clientLoop.connectAsClient(
+        ENDPOINT,
+        new ConnectionHandler() {
+          @Override
+          public void handleFrame(ByteBuf frame) {
+            responseCount++;
+          }
 
-              @Override
-              public void handleClose(CloseReason reason) {}
-            });
+          @Override
+          public void handleClose(CloseReason reason) {}
+        });
+  }
+
+  private Connection sendRequests(List<Integer> groupCounts) {
+    Connection connection = openConnection();
     for (int groupCount : groupCounts) {
       var request = new DescribeGroupsRequestData().setGroups(Collections.nCopies(groupCount, "g"));
       connection.sendFrame(output -> ClientCodec.encodeRequest(output, request, (short) 6, 0, ""));
