@@ -9,7 +9,7 @@ It fenced a live broker, because "its process no longer listens", and a write fa
 disconnected, which completed the majority of the crash rule. The broker's peers were rejected too, so none contradicted. If the firewall dropped the packets,
 that standby confirmed the silence in the same way.
 
-**Fix.** A standby reports `UNCONNECTED` unless the connection has just closed. Without a peer's report, that counts only after the session timeout.
+**Fix.** A standby reports `UNCONNECTED` unless the connection has just closed. Unless most of the broker's peers have lost their links, that counts only after the session timeout.
 A broker dials its closed links once more when an answer of the active controller becomes overdue, which is before that timeout.
 
 **Cost.** A crashed broker without a live peer is fenced after its session timeout if too few standbys saw the crash in the last 75 ms.

@@ -119,15 +119,21 @@ final class FencingRule {
         || 2 * (disconnectedCount + unconnectedCount) <= fleet.voterCount()) {
       return false;
     }
-    // A firewall that rejects connections looks like a crash to a controller, but not to a peer.
-    if (broker.hasAnnouncedExit() || countStatus(broker.peers(), Status.DISCONNECTED) > 0) {
+    if (broker.hasAnnouncedExit()) {
       return true;
+    }
+    boolean hasMajorityDisconnected = 2 * disconnectedCount > fleet.voterCount();
+    int disconnectedPeerCount = countStatus(broker.peers(), Status.DISCONNECTED);
+    // A firewall that rejects connections looks like a crash to a controller, but not to a peer.
+    if (disconnectedPeerCount > 0) {
+      return hasMajorityDisconnected
+          || 2 * disconnectedPeerCount > broker.peers().size()
+          || silenceNanos >= broker.sessionTimeoutNanos();
     }
     // A live broker that lacks most controllers connects to the others within its session timeout.
     return broker.peers().isEmpty()
         && fleet.reachesAnyBroker()
-        && (2 * disconnectedCount > fleet.voterCount()
-            || silenceNanos >= broker.sessionTimeoutNanos());
+        && (hasMajorityDisconnected || silenceNanos >= broker.sessionTimeoutNanos());
   }
 
   /**

@@ -74,6 +74,19 @@ class UnconnectedStandbyTest {
         () -> scenario.getEventCount("controller.broker_fenced") == 1);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void fencesNoBrokerThatOneOfTwoPeersRejectsToo(Outage outage) {
+    disconnectStandby(outage);
+    scenario.produceValues("before");
+
+    scenario.network.reject(
+        List.of(active, scenario.getMachine(2)), List.of(scenario.getMachine(1)));
+    scenario.runForMillis(5000);
+
+    assertThat(scenario.getEventCount("controller.broker_fenced")).isZero();
+  }
+
   private void disconnectStandby(Outage outage) {
     scenario.runForMillis(12_000);
     List<SimulatedMachine> brokers =
