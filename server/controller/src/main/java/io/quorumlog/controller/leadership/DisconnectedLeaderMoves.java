@@ -118,7 +118,9 @@ public final class DisconnectedLeaderMoves {
       PartitionState state = image.getPartition(partitionId);
       if (state != null
           && state.partitionEpoch() == earlierState.partitionEpoch()
-          && (state.elrMask() != 0 || position.caughtUpEpoch() < state.leaderEpoch())
+          && (state.elrMask() != 0
+              || position.caughtUpEpoch() < state.leaderEpoch()
+              || hasOtherFullIsrMember(image, state, successorId))
           && !position.damaged()
           && RecoveryRule.hasProof(state, recovery, successorId, position)) {
         int isrMask =
@@ -130,6 +132,13 @@ public final class DisconnectedLeaderMoves {
       }
     }
     return batch.buildRecords();
+  }
+
+  /** A leader that reaches no controller cannot remove that member from the ISR. */
+  private static boolean hasOtherFullIsrMember(
+      ClusterImage image, PartitionState state, int successorId) {
+    return !image.getFullBrokerIds().contains(successorId)
+        && image.getFullBrokerIds().stream().anyMatch(state::isInSync);
   }
 
   private static boolean isBelowMinIsr(PartitionState state, int minIsr) {

@@ -202,15 +202,29 @@ class PartialCutTest {
   @ExpectedToFail("only the leader's own heartbeats report its full disk")
   void replacesFullLeaderWhileHalfOfBrokersReachNoController() {
     cutHalfOfBrokersFromControllers(Cut.DROP);
-    var disk = scenario.getDisk(1);
+    limitFreeSpace(1, RESERVE_BYTES * 9 / 10);
+
+    waitUntilWritable(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void replacesLeaderWithFullFollowerWhileHalfOfBrokersReachNoController() {
+    new RecoveryScenario(scenario).configureTopic("min.insync.replicas", "1");
+    cutHalfOfBrokersFromControllers(Cut.DROP);
+    limitFreeSpace(2, RESERVE_BYTES / 4);
+
+    waitUntilWritable(Duration.ofSeconds(10));
+    assertThat(scenario.getState().leaderId()).isEqualTo(3);
+  }
+
+  private void limitFreeSpace(int brokerId, long freeBytes) {
+    var disk = scenario.getDisk(brokerId);
     disk.setCapacityBytes(
-        disk.listPaths().stream().mapToLong(disk::getSizeBytes).sum() + RESERVE_BYTES * 9 / 10);
+        disk.listPaths().stream().mapToLong(disk::getSizeBytes).sum() + freeBytes);
     scenario.runForMillis(1500);
     // A write makes the broker check its free space.
     scenario.startProduce(1, scenario.createBatch("check", null), false).waitForResult();
     scenario.runForMillis(1500);
-
-    waitUntilWritable(Duration.ofSeconds(10));
   }
 
   /** Each has a live peer, without which a rejected connection would count as a crash. */
