@@ -198,6 +198,19 @@ class BareMajorityTest {
     waitForElection(scenario);
   }
 
+  /** {@code safe-to-stop} counts every unfenced broker as a witness and as in sync. */
+  @Test
+  @ExpectedToFail("only a stalled WAL sync, or a write that blocks new metadata, fences a broker")
+  void fencesIdleBrokerWhoseDiskHangs() {
+    Scenario scenario = createScenario(3, 6, 3);
+    scenario.getDisk(6).setStalled(true);
+    scenario.cluster.createPartition("payments", List.of(1, 2, 3));
+
+    scenario.runForMillis(15_000);
+
+    assertThat(scenario.cluster.isFenced(6)).isTrue();
+  }
+
   /** Brokers 1 and 2 would be a majority of the witnesses that remain during the stall. */
   @Test
   void restoresWitnessesWhoseDisksRecover() {
