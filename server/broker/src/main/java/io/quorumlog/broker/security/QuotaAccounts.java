@@ -25,6 +25,20 @@ final class QuotaAccounts {
   private static final int MIN_SWEEP_ACCOUNT_COUNT = 1024;
   private static final double NANOS_PER_SECOND = 1e9;
 
+  /** The most debt that new connections can cause, in seconds of quota. It is Kafka's window. */
+  private static final double MAX_NEW_CONNECTION_DEBT_SECONDS = 11;
+
+  /**
+   * After this many throttles, a connection has shown that its client waits for them. One is too
+   * few, because the socket of a client that has left can still hold its next request.
+   */
+  private static final int ESTABLISHED_THROTTLE_COUNT = 2;
+
+  /** Counts the throttles of one connection, up to {@link #ESTABLISHED_THROTTLE_COUNT}. */
+  static final class ThrottleCounter {
+    private int count;
+  }
+
   /** The balance of the clients that share a quota. It holds at most one second's bytes. */
   final class Account {
     private long bytesPerSecond;
@@ -36,15 +50,28 @@ final class QuotaAccounts {
       balanceBytes = (double) bytesPerSecond;
     }
 
-    /** Returns the time in milliseconds after which the balance is 0 again. */
-    int chargeBytes(int sizeBytes) {
+    /**
+     * Returns the throttle time in milliseconds, which pays for the debt and {@code sizeBytes}.
+     *
+     * <p>A throttle does not slow a client that reconnects, so its debt would grow without bound.
+     * What a new connection owes beyond {@link #MAX_NEW_CONNECTION_DEBT_SECONDS} therefore
+     * lengthens only its own throttle.
+     */
+    int chargeBytes(int sizeBytes, ThrottleCounter throttles) {
       refillBalance();
+      double minBalanceBytes =
+          Math.min(balanceBytes, -MAX_NEW_CONNECTION_DEBT_SECONDS * (double) bytesPerSecond);
       balanceBytes -= sizeBytes;
       if (balanceBytes >= 0) {
         return 0;
       }
       runtime.countEvent("security.client_throttled");
-      return (int) Math.ceil(-balanceBytes * 1000 / (double) bytesPerSecond);
+      int throttleMillis = (int) Math.ceil(-balanceBytes * 1000 / (double) bytesPerSecond);
+      if (throttles.count < ESTABLISHED_THROTTLE_COUNT) {
+        throttles.count++;
+        balanceBytes = Math.max(balanceBytes, minBalanceBytes);
+      }
+      return throttleMillis;
     }
 
     /**

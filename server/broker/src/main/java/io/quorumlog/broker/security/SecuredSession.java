@@ -29,6 +29,7 @@ final class SecuredSession implements ClientSession {
   private final String listenerName;
   private final Connection transport;
   private final Consumer<String> closer;
+  private final QuotaAccounts.ThrottleCounter throttles = new QuotaAccounts.ThrottleCounter();
 
   /** Set once: at the first frame or, with SASL, at the first use after the authentication. */
   private @Nullable String principal;
@@ -115,13 +116,13 @@ final class SecuredSession implements ClientSession {
   @Override
   public int chargeProducedBytes(String clientId, int sizeBytes) {
     refreshAccounts(clientId);
-    return produceAccount == null ? 0 : produceAccount.chargeBytes(sizeBytes);
+    return produceAccount == null ? 0 : produceAccount.chargeBytes(sizeBytes, throttles);
   }
 
   @Override
   public int chargeFetchedBytes(String clientId, int sizeBytes) {
     refreshAccounts(clientId);
-    return fetchAccount == null ? 0 : fetchAccount.chargeBytes(sizeBytes);
+    return fetchAccount == null ? 0 : fetchAccount.chargeBytes(sizeBytes, throttles);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.quorumlog.broker.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.broker.security.QuotaAccounts.ThrottleCounter;
 import io.quorumlog.metadata.ClientQuota;
 import io.quorumlog.metadata.ClientQuota.Kind;
 import io.quorumlog.metadata.ClientQuota.Match;
@@ -11,12 +12,17 @@ import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class QuotaAccountsTest {
-  private final SimulatedMachine machine = new Simulator(1).addMachine("broker");
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedMachine machine = simulator.addMachine("broker");
   private final NodeRuntime runtime = machine.startProcess();
   private final QuotaAccounts accounts =
       new QuotaAccounts(runtime, runtime.createEventLoop("broker"));
@@ -38,10 +44,11 @@ class QuotaAccountsTest {
   @Test
   void sharesUserQuotaAmongClientIdsButNotAmongUsers() {
     setQuota(Match.DEFAULT, Match.ABSENT, 1000);
-    assertThat(findAccount("alice", "first").chargeBytes(1000)).isZero();
-    assertThat(findAccount("alice", "second").chargeBytes(1500)).isEqualTo(1500);
+    assertThat(findAccount("alice", "first").chargeBytes(1000, new ThrottleCounter())).isZero();
+    assertThat(findAccount("alice", "second").chargeBytes(1500, new ThrottleCounter()))
+        .isEqualTo(1500);
     assertThat(findAccount("alice", "third").getMaxResponseBytes()).isEqualTo(1);
-    assertThat(findAccount("bob", "first").chargeBytes(1000)).isZero();
+    assertThat(findAccount("bob", "first").chargeBytes(1000, new ThrottleCounter())).isZero();
   }
 
   @Test
@@ -55,6 +62,54 @@ class QuotaAccountsTest {
                 .distinct()
                 .count())
         .isBetween(1000L, 2000L);
+  }
+
+  @Test
+  void limitsDebtOfClientThatReconnectsDuringItsThrottles() {
+    setQuota(Match.DEFAULT, Match.ABSENT, 1000);
+    QuotaAccounts.Account account = findAccount("alice", "app");
+    for (int connectionIndex = 0; connectionIndex < 60; connectionIndex++) {
+      var throttles = new ThrottleCounter();
+      account.chargeBytes(10_000, throttles);
+      account.chargeBytes(10_000, throttles);
+      simulator.runFor(Duration.ofSeconds(1));
+    }
+    simulator.runFor(Duration.ofSeconds(11));
+
+    assertThat(account.chargeBytes(100, new ThrottleCounter())).isZero();
+  }
+
+  @Test
+  void throttlesNewConnectionForItsWholeRequest() {
+    setQuota(Match.DEFAULT, Match.ABSENT, 1000);
+    assertThat(findAccount("alice", "app").chargeBytes(101_000, new ThrottleCounter()))
+        .isEqualTo(100_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 100000", "5, 100000", "260, 90"})
+  void limitsRateOfConnectedClientsBeyondDebtLimit(int connectionCount, int requestBytes) {
+    setQuota(Match.DEFAULT, Match.ABSENT, 1000);
+    var totalBytes = new AtomicLong();
+    for (int index = 0; index < connectionCount; index++) {
+      sendRequests(new ThrottleCounter(), requestBytes, totalBytes);
+    }
+    simulator.runFor(Duration.ofSeconds(1050));
+    totalBytes.set(0);
+    for (int index = 0; index < 100; index++) {
+      // A new connection must not cancel the debt of the others.
+      findAccount("alice", "app").chargeBytes(0, new ThrottleCounter());
+      simulator.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(totalBytes.get()).isBetween(990_000L, 1_010_000L);
+  }
+
+  private void sendRequests(ThrottleCounter throttles, int requestBytes, AtomicLong totalBytes) {
+    totalBytes.addAndGet(requestBytes);
+    simulator.schedule(
+        Duration.ofMillis(findAccount("alice", "app").chargeBytes(requestBytes, throttles)),
+        () -> sendRequests(throttles, requestBytes, totalBytes));
   }
 
   private QuotaAccounts.Account findAccount(String userName, String clientId) {
