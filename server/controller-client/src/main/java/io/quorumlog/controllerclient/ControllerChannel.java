@@ -65,6 +65,13 @@ final class ControllerChannel implements ConnectionHandler {
     this.responseTimeoutNanos = settings.get(SessionSettings.RESPONSE_TIMEOUT).toNanos();
   }
 
+  /** Implements {@link ControllerSession#getNextHopId}. */
+  int getNextHopId(int controllerId) {
+    return route != null && hop != null && route.leaderId() == controllerId
+        ? hop.controllerId()
+        : controllerId;
+  }
+
   /**
    * Repeats {@code request} until it is answered. {@code callback} never receives {@link
    * ControllerResponse.Unavailable}.

@@ -25,6 +25,14 @@ public interface ControllerSession {
   boolean isQuorumReachable();
 
   /**
+   * Returns the standby through which this broker reaches {@code controllerId}, if that is the
+   * active controller and the link to it has failed. Otherwise returns {@code controllerId}.
+   */
+  default int getNextHopId(int controllerId) {
+    return controllerId;
+  }
+
+  /**
    * Returns the wall clocks, in milliseconds, of the last majority of controllers that answered
    * heartbeats.
    */

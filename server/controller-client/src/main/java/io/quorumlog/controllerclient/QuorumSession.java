@@ -136,6 +136,11 @@ public final class QuorumSession implements ControllerSession {
   }
 
   @Override
+  public int getNextHopId(int controllerId) {
+    return channel.getNextHopId(controllerId);
+  }
+
+  @Override
   public boolean isQuorumReachable() {
     return quorumReachable;
   }

@@ -6,6 +6,7 @@ import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.controllerclient.ControllerSession;
+import io.quorumlog.controllerclient.message.RelayRequest;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.protocol.load.LoadReport;
 import io.quorumlog.raft.Observer;
@@ -46,21 +47,36 @@ public final class LoadReporter {
     private @Nullable Connection connection;
     private boolean hasUnansweredReport;
 
+    /** The peer of {@link #connection}: this controller, or the standby that relays to it. */
+    private int hopId;
+
     ReportLink(int controllerId, Endpoint endpoint) {
       this.controllerId = controllerId;
       this.endpoint = endpoint;
     }
 
     void sendReport(byte[] report) {
-      if (hasUnansweredReport) {
+      ReportLink hop = links.getOrDefault(services.session().getNextHopId(controllerId), this);
+      if (hasUnansweredReport || hop.controllerId != hopId) {
         // After a network cut, TCP's retransmission backoff would delay reports for minutes.
         close();
       }
       if (connection == null) {
-        connection = loop.getNetwork().connect(controllerId, endpoint, Service.LOAD_REPORT, this);
+        connection = openConnection(hop);
+        hopId = hop.controllerId;
       }
       hasUnansweredReport = true;
       connection.sendFrame(output -> output.writeBytes(report));
+    }
+
+    private Connection openConnection(ReportLink hop) {
+      if (hop.controllerId == controllerId) {
+        return loop.getNetwork().connect(controllerId, endpoint, Service.LOAD_REPORT, this);
+      }
+      Connection relay =
+          loop.getNetwork().connect(hop.controllerId, hop.endpoint, Service.RELAY, this);
+      relay.sendMessage(RelayRequest.CODEC, new RelayRequest(controllerId, Service.LOAD_REPORT));
+      return relay;
     }
 
     void close() {

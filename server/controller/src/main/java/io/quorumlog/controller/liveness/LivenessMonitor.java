@@ -198,7 +198,7 @@ public final class LivenessMonitor {
   }
 
   private @Nullable Endpoint findTarget(RelayRequest request) {
-    if (request.service() == Service.CONTROLLER) {
+    if (request.service() == Service.CONTROLLER || request.service() == Service.LOAD_REPORT) {
       return otherVoters.get(request.nodeId());
     }
     BrokerRegistration broker = detector.getImage().getBroker(request.nodeId());

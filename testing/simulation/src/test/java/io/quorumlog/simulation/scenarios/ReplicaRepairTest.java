@@ -88,6 +88,22 @@ class ReplicaRepairTest {
   }
 
   @Test
+  void rebuildsReplicaInItsRackOnBrokerThatReachesOnlyStandbys() {
+    var racked =
+        new Scenario(
+            Scenario.createBuilder().rackCount(3).setting("replica.repair.delay.ms", 10_000));
+    racked.produceValues("first");
+    racked.network.partition(
+        List.of(racked.getMachine(4)), List.of(racked.waitForActiveController().getMachine()));
+    racked.runForMillis(20_000);
+
+    racked.crashAndFence(1);
+    racked.runForMillis(25_000);
+
+    assertThat(racked.getState().replicas()).containsExactlyInAnyOrder(2, 3, 4);
+  }
+
+  @Test
   void startsTheDelayAgainWhenTheBrokerReturns() {
     for (int round = 0; round < 3; round++) {
       scenario.crashAndFence(1);
