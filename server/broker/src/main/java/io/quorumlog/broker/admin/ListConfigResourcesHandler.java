@@ -22,7 +22,15 @@ record ListConfigResourcesHandler(
     }
     controller.waitForCurrentMetadata(
         context,
-        _ -> {
+        isCurrent -> {
+          // The commands that remove a broker rely on a complete list. The admin client retries no
+          // error code of this API, but asks another broker after a disconnect.
+          if (!isCurrent
+              && (request.resourceTypes().isEmpty()
+                  || request.resourceTypes().contains(ConfigResource.Type.TOPIC.id()))) {
+            context.closeConnection("no controller has confirmed this broker's list of topics");
+            return;
+          }
           ClusterImage image = view.getImage();
           worker.sendConfigResponse(
               context,

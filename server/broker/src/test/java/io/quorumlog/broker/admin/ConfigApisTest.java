@@ -25,6 +25,8 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.message.ListConfigResourcesRequestData;
+import org.apache.kafka.common.message.ListConfigResourcesResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
@@ -202,6 +204,24 @@ class ConfigApisTest {
         .containsOnly(
             new ConfigureResources(
                 List.of(new TopicConfiguration(ORDERS_ID, true, List.of())), true));
+  }
+
+  @Test
+  void listsTopicResourcesOnlyFromConfirmedMetadata() {
+    var request = new ListConfigResourcesRequestData();
+    assertThat(
+            broker.sendRequest(request, 1, ListConfigResourcesResponseData.class).configResources())
+        .anyMatch(resource -> resource.resourceName().equals("orders"));
+
+    broker.quorumReachable = false;
+
+    assertThat(broker.sendRequest(request, 1, ListConfigResourcesResponseData.class)).isNull();
+    request.setResourceTypes(List.of(ConfigResource.Type.TOPIC.id()));
+    assertThat(broker.sendRequest(request, 1, ListConfigResourcesResponseData.class)).isNull();
+    request.setResourceTypes(List.of(ConfigResource.Type.BROKER.id()));
+    assertThat(
+            broker.sendRequest(request, 1, ListConfigResourcesResponseData.class).configResources())
+        .hasSize(3);
   }
 
   @Test
