@@ -160,12 +160,27 @@ public record RollingRestart(
     }
   }
 
-  private ClusterState waitForBrokers(Set<Integer> brokerIds) throws InterruptedException {
-    while (!brokerIds.stream().allMatch(ClusterState.readBrokers(check.admin())::isRunning)) {
+  private void removeUnregisteredBrokers(Set<Integer> brokerIds, ClusterState state) {
+    Set<Integer> unregisteredIds = new TreeSet<>(brokerIds);
+    unregisteredIds.removeAll(state.brokersById().keySet());
+    if (brokerIds.removeAll(unregisteredIds)) {
+      progress.reportStep("Brokers %s have been unregistered.".formatted(unregisteredIds));
+    }
+  }
+
+  private ClusterState waitForBrokers(Set<Integer> restartedIds) throws InterruptedException {
+    Set<Integer> brokerIds = new TreeSet<>(restartedIds);
+    while (true) {
+      ClusterState state = ClusterState.readBrokers(check.admin());
+      removeUnregisteredBrokers(brokerIds, state);
+      if (brokerIds.stream().allMatch(state::isRunning)) {
+        break;
+      }
       progress.waitForNextPoll("brokers %s are starting".formatted(brokerIds));
     }
     while (true) {
       ClusterState state = ClusterState.readState(check.admin());
+      removeUnregisteredBrokers(brokerIds, state);
       List<Integer> laggingIds =
           state.partitions().stream()
               .flatMap(
