@@ -4,18 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.launcher.Signal;
 import io.quorumlog.launcher.TemporaryCluster;
+import io.quorumlog.operations.AdminCalls;
 import io.quorumlog.operations.ClusterState;
 import io.quorumlog.operations.ConnectionOptions;
+import io.quorumlog.operations.Decommission;
 import io.quorumlog.operations.Progress;
 import io.quorumlog.operations.RollingRestart;
 import io.quorumlog.operations.StopCheck;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The operator's commands neither omit a frozen broker silently nor depend on its response. */
 class FrozenBrokerOperationsTest {
@@ -75,6 +82,72 @@ class FrozenBrokerOperationsTest {
         }
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"describeConfigs", "describeLogDirs"})
+  void refusesStopIfIsrMemberFreezesDuringCheck(String methodName) throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
+        Admin admin = ConnectionOptions.connectTo(cluster.getBootstrapServers())) {
+      admin.createTopics(List.of(new NewTopic("orders", Map.of(0, List.of(1, 3))))).all().get();
+      var check = new StopCheck(freezeBrokerAtCall(cluster, 3, admin, methodName), false);
+
+      assertThat(check.findUnsafeReasons(Set.of(1)))
+          .anySatisfy(reason -> assertThat(reason).contains("orders-0", "[3] are not in sync"));
+    }
+  }
+
+  @Test
+  void plansNoMoveToBrokerThatFreezesDuringPlanning() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 5, SETTINGS);
+        Admin admin = ConnectionOptions.connectTo(cluster.getBootstrapServers())) {
+      admin.createTopics(List.of(new NewTopic("orders", Map.of(0, List.of(1, 2, 3))))).all().get();
+      Admin freezingAdmin = freezeBrokerAtCall(cluster, 4, admin, "describeLogDirs");
+
+      assertThat(new Decommission(freezingAdmin, Set.of(1), 0.1, true).planMoves().partitions())
+          .filteredOn(move -> move.topic().equals("orders"))
+          .singleElement()
+          .satisfies(move -> assertThat(move.replicas()).containsExactlyInAnyOrder(2, 3, 5));
+    }
+  }
+
+  @Test
+  void continuesRollingRestartAfterRestartedBrokerIsUnregistered() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
+        Admin admin = ConnectionOptions.connectTo(cluster.getBootstrapServers())) {
+      RollingRestart.Restarter restarter =
+          nodeIds -> {
+            restartedIds.addAll(nodeIds);
+            if (nodeIds.contains(1)) {
+              cluster.killNode(1);
+              while (ClusterState.readState(admin).isRunning(1)) {
+                progress.waitForNextPoll("broker 1 is not fenced");
+              }
+              AdminCalls.getResult("unregister broker 1", admin.unregisterBroker(1).all());
+            }
+          };
+
+      new RollingRestart(new StopCheck(admin, true), restarter, 1, progress).restartNodes(Set.of());
+
+      assertThat(restartedIds).containsExactlyInAnyOrder(9001, 1, 2, 3);
+      assertThat(outputLines).contains("Brokers [1] have been unregistered.");
+    }
+  }
+
+  /** Returns a client that freezes {@code brokerId} before it delegates {@code methodName}. */
+  private static Admin freezeBrokerAtCall(
+      TemporaryCluster cluster, int brokerId, Admin admin, String methodName) {
+    var isFrozen = new AtomicBoolean();
+    return (Admin)
+        Proxy.newProxyInstance(
+            Admin.class.getClassLoader(),
+            new Class<?>[] {Admin.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals(methodName) && !isFrozen.getAndSet(true)) {
+                signalBroker(cluster, brokerId, Signal.STOP);
+              }
+              return method.invoke(admin, arguments);
+            });
   }
 
   private static void signalBroker(TemporaryCluster cluster, int brokerId, Signal signal) {

@@ -29,6 +29,8 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.clients.admin.DescribeLogDirsOptions;
 import org.apache.kafka.clients.admin.ListConfigResourcesOptions;
 import org.apache.kafka.clients.admin.PartitionReassignment;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -167,7 +169,10 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
                       /* isPinned= */ false));
             });
     var model =
-        new ClusterModel(PlacementConfig.DEFAULT, readLocations(admin, excludedIds), topics);
+        new ClusterModel(
+            PlacementConfig.DEFAULT,
+            readLocations(admin, usage.getBrokerIds(), excludedIds),
+            topics);
     usage.computeAvailableBytes(partitions).forEach(model::setAvailableBytes);
     return model;
   }
@@ -192,12 +197,12 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
    * A broker that is down cannot be asked for its cell, and one that has just been added has none
    * yet. Either receives replicas only if the cells offer no other broker.
    */
-  private List<BrokerLocation> readLocations(Admin admin, Set<Integer> excludedIds)
-      throws InterruptedException {
-    Map<ConfigResource, Config> configs = readBrokerConfigs(admin, brokersById.keySet());
+  private List<BrokerLocation> readLocations(
+      Admin admin, Set<Integer> runningIds, Set<Integer> excludedIds) throws InterruptedException {
+    Map<Integer, Config> configs = readBrokerConfigs(admin, runningIds);
     List<BrokerLocation> locations = new ArrayList<>();
     for (Node broker : brokersById.values()) {
-      Config config = configs.get(getBrokerResource(broker.id()));
+      Config config = configs.get(broker.id());
       boolean isExcluded = excludedIds.contains(broker.id());
       locations.add(
           new BrokerLocation(
@@ -223,16 +228,28 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
     return brokerIds.stream().filter(usage::isFull).collect(Collectors.toSet());
   }
 
-  /** Asks those of {@code brokerIds} that run. Each has one data directory. */
+  /**
+   * Asks those of {@code brokerIds} that run, and omits any that are fenced before they answer.
+   * Each has one data directory.
+   */
   DiskUsage readDiskUsage(Admin admin, Set<Integer> brokerIds) throws InterruptedException {
-    Map<ConfigResource, Config> configs = readBrokerConfigs(admin, brokerIds);
+    Map<Integer, Config> configs = readBrokerConfigs(admin, brokerIds);
     var usage = new DiskUsage();
-    AdminCalls.getResult(
-            "describe the data directories",
-            admin.describeLogDirs(listRunningIds(brokerIds)).allDescriptions())
+    BrokerCalls.callBrokers(
+            admin,
+            "describe the data directory of broker",
+            configs.keySet(),
+            (brokerId, timeoutMillis) ->
+                Objects.requireNonNull(
+                    admin
+                        .describeLogDirs(
+                            List.of(brokerId),
+                            new DescribeLogDirsOptions().timeoutMs(timeoutMillis))
+                        .descriptions()
+                        .get(brokerId)))
         .forEach(
             (brokerId, directories) -> {
-              Config config = Objects.requireNonNull(configs.get(getBrokerResource(brokerId)));
+              Config config = Objects.requireNonNull(configs.get(brokerId));
               long minFreeBytes =
                   Long.parseLong(config.get(StorageSettings.MIN_FREE_BYTES.key()).value());
               directories
@@ -242,14 +259,18 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
     return usage;
   }
 
-  private Map<ConfigResource, Config> readBrokerConfigs(Admin admin, Set<Integer> brokerIds)
+  private Map<Integer, Config> readBrokerConfigs(Admin admin, Set<Integer> brokerIds)
       throws InterruptedException {
-    return AdminCalls.getResult(
-        "describe the brokers",
-        admin
-            .describeConfigs(
-                listRunningIds(brokerIds).stream().map(ClusterState::getBrokerResource).toList())
-            .all());
+    return BrokerCalls.callBrokers(
+        admin,
+        "describe broker",
+        listRunningIds(brokerIds),
+        (brokerId, timeoutMillis) -> {
+          ConfigResource broker = getBrokerResource(brokerId);
+          var options = new DescribeConfigsOptions().timeoutMs(timeoutMillis);
+          return Objects.requireNonNull(
+              admin.describeConfigs(List.of(broker), options).values().get(broker));
+        });
   }
 
   private List<Integer> listRunningIds(Set<Integer> brokerIds) {

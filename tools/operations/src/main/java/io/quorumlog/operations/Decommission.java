@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.AlterConfigsOptions;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -48,7 +49,7 @@ public record Decommission(
   public void drainBrokers(MovePlan plan, MoveExecutor executor) throws InterruptedException {
     ClusterState state = ClusterState.readBrokers(admin);
     for (MovePlan next = plan; ; next = planMoves(state)) {
-      List<Integer> cordonedIds = changeCordons(state, AlterConfigOp.OpType.SET);
+      Set<Integer> cordonedIds = changeCordons(state, AlterConfigOp.OpType.SET);
       executor.executePlan(next, move -> !Collections.disjoint(move.replicas(), brokerIds));
       state = ClusterState.readState(admin);
       // A broker that has returned meanwhile has no cordon yet.
@@ -81,30 +82,28 @@ public record Decommission(
    */
   public List<Integer> removeCordons() throws InterruptedException {
     ClusterState state = ClusterState.readBrokers(admin);
-    changeCordons(state, AlterConfigOp.OpType.DELETE);
-    return brokerIds.stream().filter(brokerId -> !state.isRunning(brokerId)).toList();
+    Set<Integer> changedIds = changeCordons(state, AlterConfigOp.OpType.DELETE);
+    return brokerIds.stream().filter(brokerId -> !changedIds.contains(brokerId)).toList();
   }
 
   /**
    * The admin client sends a broker's configuration to that broker, so one that is down is skipped.
    * Returns the others.
    */
-  private List<Integer> changeCordons(ClusterState state, AlterConfigOp.OpType operation)
+  private Set<Integer> changeCordons(ClusterState state, AlterConfigOp.OpType operation)
       throws InterruptedException {
-    List<Integer> runningIds = brokerIds.stream().filter(state::isRunning).toList();
-    for (int brokerId : runningIds) {
-      AdminCalls.getResult(
-          "change the cordon of broker " + brokerId,
-          admin
-              .incrementalAlterConfigs(
-                  Map.of(
-                      ClusterState.getBrokerResource(brokerId),
-                      List.of(
-                          new AlterConfigOp(
-                              new ConfigEntry(BrokerConfigs.CORDONED.key(), "*"), operation))))
-              .all());
-    }
-    return runningIds;
+    var change = new AlterConfigOp(new ConfigEntry(BrokerConfigs.CORDONED.key(), "*"), operation);
+    return BrokerCalls.callBrokers(
+            admin,
+            "change the cordon of broker",
+            brokerIds.stream().filter(state::isRunning).toList(),
+            (brokerId, timeoutMillis) ->
+                admin
+                    .incrementalAlterConfigs(
+                        Map.of(ClusterState.getBrokerResource(brokerId), List.of(change)),
+                        new AlterConfigsOptions().timeoutMs(timeoutMillis))
+                    .all())
+        .keySet();
   }
 
   private MovePlan planMoves(ClusterState state) throws InterruptedException {

@@ -34,6 +34,11 @@ final class DiskUsage {
     }
   }
 
+  /** Returns the brokers that have answered. */
+  Set<Integer> getBrokerIds() {
+    return replicasByBrokerId.keySet();
+  }
+
   /** Such a broker leaves an ISR at the partition's next write. */
   boolean refusesReplicatedBatches(int brokerId) {
     return refusingBrokerIds.contains(brokerId);

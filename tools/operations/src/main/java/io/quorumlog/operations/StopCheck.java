@@ -42,6 +42,9 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
       }
     }
     List<String> reasons = findPartitionReasons(state, nodeIds);
+    if (reasons == null) {
+      return findUnsafeReasons(nodeIds);
+    }
     Set<Integer> remainingIds = listCurrentVoters(quorum, MAX_VOTER_LAG_MILLIS);
     int majorityCount = voterIds.size() / 2 + 1;
     if (remainingIds.removeAll(nodeIds)
@@ -102,7 +105,8 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
             .formatted(witnessIds, remainingIds);
   }
 
-  private List<String> findPartitionReasons(ClusterState state, Set<Integer> nodeIds)
+  /** Returns null if {@code state} is outdated, because an ISR member has been fenced since. */
+  private @Nullable List<String> findPartitionReasons(ClusterState state, Set<Integer> nodeIds)
       throws InterruptedException {
     List<Integer> runningIds = nodeIds.stream().filter(state::isRunning).toList();
     List<Partition> partitions =
@@ -110,12 +114,15 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
             .filter(partition -> !Collections.disjoint(partition.replicaIds(), runningIds))
             .toList();
     Map<String, Integer> minIsrs = ClusterState.readMinIsrs(admin, partitions);
-    DiskUsage usage =
-        state.readDiskUsage(
-            admin,
-            partitions.stream()
-                .flatMap(partition -> partition.isrIds().stream())
-                .collect(Collectors.toSet()));
+    Set<Integer> isrIds =
+        partitions.stream()
+            .flatMap(partition -> partition.isrIds().stream())
+            .filter(state::isRunning)
+            .collect(Collectors.toSet());
+    DiskUsage usage = state.readDiskUsage(admin, isrIds);
+    if (!usage.getBrokerIds().containsAll(isrIds)) {
+      return null;
+    }
     Map<String, List<TopicPartition>> partitionsByReason = new TreeMap<>();
     for (Partition partition : partitions) {
       int minIsr =
