@@ -216,7 +216,7 @@ final class CheckpointWriter {
     return writeCheckpoint(frames, walStart, nowMillis, null);
   }
 
-  /** Also records {@code skippedSuffix}, which a bad sector has kept from being replayed. */
+  /** Also records {@code skippedSuffix}, which damage has kept from being replayed. */
   Result writeCheckpoint(
       List<WalFrame> frames,
       WalCursor walStart,
@@ -268,9 +268,10 @@ final class CheckpointWriter {
           .generations()
           .forEach(generation -> badSectorFileNames.add(FileNames.getFrameFileName(generation)));
     }
-    if (!badSectorFileNames.isEmpty()) {
+    if (!badSectorFileNames.isEmpty() || skippedSuffix != null) {
       skippedBatches.sort(Comparator.comparing(SkippedData.Batch::partitionId));
-      new SkippedData(List.copyOf(badSectorFileNames), skippedBatches, skippedSuffix)
+      new SkippedData(
+              List.copyOf(badSectorFileNames), skippedBatches, skippedSuffix, skippedSuffix != null)
           .writeFile(disk, number);
     }
     disk.syncDirectory();

@@ -112,9 +112,8 @@ final class Recovery {
             state.logs.size(),
             e.getMessage());
         runtime.countEvent("storage.wal_damage_found");
-        SkippedData.recordWalLoss(disk);
+        WalCursor start = scanner.getCursor();
         if (!files.getBadSectorFileNames().isEmpty()) {
-          WalCursor start = scanner.getCursor();
           skippedSuffix =
               SkippedData.WalSuffix.fromState(
                   start,
@@ -122,6 +121,9 @@ final class Recovery {
                       .filter(generation -> generation >= start.generation())
                       .toList(),
                   state);
+        } else if (!FileNames.listSkippedDataNumbers(disk).isEmpty()) {
+          // The lost entries may have replaced an earlier suffix, which this one blocks.
+          skippedSuffix = SkippedData.WalSuffix.fromState(start, List.of(), state);
         }
         state.hasUnacknowledgedLoss = true;
         state.logs.values().forEach(log -> log.applyEntry(WalEntry.Type.LOST_TAIL, 0));

@@ -25,8 +25,13 @@ import org.slf4j.LoggerFactory;
  * Its file has that checkpoint's number, and is durable before it.
  *
  * @param fileNames the WAL and tail files that must be retained once they are obsolete
+ * @param hasWalLoss whether there was a {@code walSuffix}, which is removed once no log needs it
  */
-record SkippedData(List<String> fileNames, List<Batch> batches, @Nullable WalSuffix walSuffix) {
+record SkippedData(
+    List<String> fileNames,
+    List<Batch> batches,
+    @Nullable WalSuffix walSuffix,
+    boolean hasWalLoss) {
   private static final Logger LOG = LoggerFactory.getLogger(SkippedData.class);
   private static final WireCodec<SkippedData> CODEC = WireCodec.forType(SkippedData.class);
 
@@ -56,10 +61,10 @@ record SkippedData(List<String> fileNames, List<Batch> batches, @Nullable WalSuf
   /**
    * The WAL frames from {@code start} on, which a start-up could not replay.
    *
-   * @param generations the WAL files that may hold them
+   * @param generations the WAL files that may hold them, or none if they are lost permanently
    * @param logs all logs at {@code start}
    * @param incompletePartitionIds the logs that had lost their tails before
-   * @param hasOtherLoss whether any log may also lack entries that are not in these frames
+   * @param hasOtherLoss whether an earlier loss was unacknowledged at {@code start}
    */
   record WalSuffix(
       WalCursor start,
@@ -123,29 +128,6 @@ record SkippedData(List<String> fileNames, List<Batch> batches, @Nullable WalSuf
     for (int number : FileNames.listSkippedDataNumbers(disk)) {
       if (number > checkpointNumber) {
         disk.deleteFile(getFile(number).name());
-      }
-    }
-  }
-
-  /** Records a new loss of WAL entries, after which no existing suffix completes a log. */
-  static void recordWalLoss(Disk disk) throws IOException {
-    NavigableMap<Integer, SkippedData> dataByNumber = readFiles(disk);
-    for (int number : FileNames.listSkippedDataNumbers(disk)) {
-      SkippedData data = dataByNumber.get(number);
-      if (data == null) {
-        disk.deleteFile(getFile(number).name());
-      } else if (data.walSuffix != null) {
-        WalSuffix suffix = data.walSuffix;
-        new SkippedData(
-                data.fileNames,
-                data.batches,
-                new WalSuffix(
-                    suffix.start,
-                    suffix.generations,
-                    suffix.logs,
-                    suffix.incompletePartitionIds,
-                    true))
-            .writeFile(disk, number);
       }
     }
   }

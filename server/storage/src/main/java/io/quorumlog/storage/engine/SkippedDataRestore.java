@@ -7,6 +7,7 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.cleaner.RangePatch;
 import io.quorumlog.storage.cleaner.SegmentCleaner;
 import io.quorumlog.storage.engine.SkippedData.Batch;
@@ -38,6 +39,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -97,15 +99,7 @@ final class SkippedDataRestore {
             disk.getPath());
         runtime.countEvent("storage.skipped_data_restored");
       }
-      List<String> fileNames = disk.listFiles();
-      for (Map.Entry<Integer, SkippedData> entry : remainders.entrySet()) {
-        SkippedData remainder = entry.getValue();
-        if (remainder.isEmpty() && Collections.disjoint(remainder.fileNames(), fileNames)) {
-          disk.deleteFile(FileNames.getSkippedDataFileName(entry.getKey()));
-        } else if (!remainder.equals(dataByNumber.get(entry.getKey()))) {
-          remainder.writeFile(disk, entry.getKey());
-        }
-      }
+      storeRemainders(dataByNumber, remainders);
     } catch (IOException e) {
       LOG.warn(
           "Cannot restore the skipped records in {} until the next start: {}",
@@ -117,7 +111,31 @@ final class SkippedDataRestore {
     return hasChanges;
   }
 
-  /** Returns the data that is still needed and unreadable. */
+  private void storeRemainders(
+      Map<Integer, SkippedData> dataByNumber, Map<Integer, SkippedData> remainders)
+      throws IOException {
+    List<String> fileNames = disk.listFiles();
+    boolean mayHaveEarlierSuffix = false;
+    for (int number : FileNames.listSkippedDataNumbers(disk)) {
+      SkippedData remainder = remainders.get(number);
+      if (remainder == null) {
+        mayHaveEarlierSuffix = true;
+        continue;
+      }
+      if (remainder.isEmpty()
+          && Collections.disjoint(remainder.fileNames(), fileNames)
+          && !(remainder.hasWalLoss() && mayHaveEarlierSuffix)) {
+        disk.deleteFile(FileNames.getSkippedDataFileName(number));
+        // An earlier suffix must not outlive the record of a later loss.
+        disk.syncDirectory();
+      } else if (!remainder.equals(dataByNumber.get(number))) {
+        remainder.writeFile(disk, number);
+      }
+      mayHaveEarlierSuffix |= remainder.walSuffix() != null;
+    }
+  }
+
+  /** Returns the data that is still needed and cannot be restored yet. */
   private Map<Integer, SkippedData> applyReadableData(
       NavigableMap<Integer, SkippedData> dataByNumber) throws IOException {
     Map<Integer, SkippedData> remainders = new TreeMap<>();
@@ -126,17 +144,30 @@ final class SkippedDataRestore {
     try (DiskFile file = disk.openFile(FileNames.getFrameFileName(generation))) {
       var output =
           new FrameWriter(disk, ByteBuffer.allocate(buffer.capacity()), file, generation, 0);
-      // If two suffixes continue one log, the later one has replaced the earlier one's history.
-      for (Map.Entry<Integer, SkippedData> entry : dataByNumber.descendingMap().entrySet()) {
-        SkippedData data = entry.getValue();
+      // A later suffix may have replaced an earlier one's history, so it must be applied first.
+      boolean isBlocked = false;
+      boolean hasLaterLoss = false;
+      for (int number : FileNames.listSkippedDataNumbers(disk).reversed()) {
+        SkippedData data = dataByNumber.get(number);
+        if (data == null) {
+          isBlocked = true;
+          continue;
+        }
         List<Batch> batches = restoreBatches(data.batches(), output);
         WalSuffix suffix = data.walSuffix();
+        if (suffix == null || !isSuffixNeeded(suffix)) {
+          suffix = null;
+        } else if (isBlocked) {
+          LOG.warn(
+              "The skipped WAL entries after position={} are not restored, because later entries that may have replaced them are unreadable",
+              suffix.start().position());
+        } else if (restoreSuffix(suffix, hasLaterLoss, output)) {
+          suffix = null;
+        }
         remainders.put(
-            entry.getKey(),
-            new SkippedData(
-                data.fileNames(),
-                batches,
-                suffix == null || restoreSuffix(suffix, output) ? null : suffix));
+            number, new SkippedData(data.fileNames(), batches, suffix, data.hasWalLoss()));
+        isBlocked |= suffix != null;
+        hasLaterLoss |= data.hasWalLoss();
       }
       output.syncFile();
     }
@@ -204,11 +235,16 @@ final class SkippedDataRestore {
     }
   }
 
-  /** Returns false if {@code suffix} is still needed and unreadable. */
-  private boolean restoreSuffix(WalSuffix suffix, FrameWriter output) throws IOException {
-    Predicate<PartitionId> isUnchanged = selectUnchangedLogs(suffix);
-    if (!state.hasUnacknowledgedLoss && state.logs.keySet().stream().noneMatch(isUnchanged)) {
-      return true;
+  private boolean isSuffixNeeded(WalSuffix suffix) {
+    return state.hasUnacknowledgedLoss
+        || state.logs.keySet().stream().anyMatch(selectUnchangedLogs(suffix));
+  }
+
+  /** Returns false if {@code suffix} is still unreadable. */
+  private boolean restoreSuffix(WalSuffix suffix, boolean hasLaterLoss, FrameWriter output)
+      throws IOException {
+    if (suffix.generations().isEmpty()) {
+      return false;
     }
     long nowMillis = recovered.checkpoint().runningMillis();
     List<WalFrame> suffixFrames = new ArrayList<>();
@@ -223,6 +259,15 @@ final class SkippedDataRestore {
       return false;
     }
     hasChanges = true;
+    Predicate<PartitionId> isUnchanged = selectUnchangedLogs(suffix);
+    // Once replicas have run, an empty log may also be a later history that a reset has discarded.
+    Set<PartitionId> possiblyResetIds =
+        findPartitionIds(
+            log ->
+                !state.hasUnacknowledgedLoss
+                    && log.startOffset == log.endOffset
+                    && log.caughtUpEpoch == ReadableLog.NO_EPOCH);
+    Set<PartitionId> unreadableIds = findPartitionIds(log -> log.hasUnreadableRange);
     setLostTails(
         isUnchanged.and(Predicate.not(Set.copyOf(suffix.incompletePartitionIds())::contains)),
         false);
@@ -237,10 +282,18 @@ final class SkippedDataRestore {
         endPosition += frame.sizeBytes();
       }
     }
-    if (suffix.hasOtherLoss()) {
-      setLostTails(isUnchanged, true);
-    }
+    boolean hasOtherLoss = suffix.hasOtherLoss() || hasLaterLoss;
+    setLostTails(isUnchanged.and(id -> hasOtherLoss || possiblyResetIds.contains(id)), true);
+    // A repair among the entries proves nothing about damage that was found after them.
+    state.logs.forEach((id, log) -> log.hasUnreadableRange |= unreadableIds.contains(id));
     return true;
+  }
+
+  private Set<PartitionId> findPartitionIds(Predicate<LogState> filter) {
+    return state.logs.entrySet().stream()
+        .filter(entry -> filter.test(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   /**

@@ -11,6 +11,8 @@ import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TestBatch;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.file.UnreadableFiles;
+import io.quorumlog.storage.state.WalEntry;
+import io.quorumlog.storage.wal.WalSector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -232,20 +234,92 @@ class ReadOutageTest {
   }
 
   @Test
-  void restoredLogKeepsItsMarkIfLaterWalEntriesAreLost() {
-    List<TestBatch> batches = harness.appendSynced(0, 3, 100);
-    markBadWalSector();
-    harness.restartAfterPowerLoss();
-    harness.openLog(0).setCaughtUpEpoch(1);
-    harness.appendSynced(0, 5, 100);
+  void doesNotRestoreAbandonedSuffixIfLaterWalEntriesAreLost() {
+    replaceSkippedSuffix();
     harness.disk.flipBit(harness.listPaths(FileNames.WAL_PREFIX).getLast(), 30);
+    List<String> retainedPaths = harness.listPaths(UnreadableFiles.PREFIX);
     harness.restartAfterPowerLoss();
 
     clearBadSectors();
     harness.restartAfterPowerLoss();
+    harness.restartAfterPowerLoss();
 
-    harness.assertContents(0, batches);
+    assertThat(harness.openLog(0).getEndOffset()).isZero();
     assertThat(harness.openLog(0).hasLostTail()).isTrue();
+    assertThat(harness.listPaths(UnreadableFiles.PREFIX)).isNotEmpty().isEqualTo(retainedPaths);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void olderSuffixWaitsForUnreadableLaterSuffix(boolean failsSkippedDataFile) {
+    List<TestBatch> batches = replaceSkippedSuffix();
+    if (failsSkippedDataFile) {
+      markBadSectorInSecondFrame();
+      harness.restartAfterPowerLoss();
+      clearBadSectors();
+      harness.disk.markBadSector(harness.listPaths(FileNames.SKIPPED_DATA_PREFIX).getLast(), 0);
+    } else {
+      clearBadSectors();
+      markBadSectorInSecondFrame();
+    }
+    harness.restartAfterPowerLoss();
+    assertThat(harness.openLog(0).getEndOffset()).isZero();
+
+    clearBadSectors();
+
+    assertIntactAfterRestart(batches);
+    assertThat(harness.listPaths(FileNames.SKIPPED_DATA_PREFIX)).isEmpty();
+  }
+
+  @Test
+  void restoresOlderSuffixWhoseFileWasUnreadableDuringLaterLoss() {
+    List<TestBatch> batches = harness.appendSynced(1, 3, 100);
+    List<TestBatch> laterBatches = replaceSkippedSuffix();
+    String path = harness.listPaths(FileNames.SKIPPED_DATA_PREFIX).getFirst();
+    markBadSectorInSecondFrame();
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      harness.disk.markBadSector(path, 0);
+      harness.restartAfterPowerLoss();
+      clearBadSectors();
+    }
+
+    assertIntactAfterRestart(laterBatches);
+    harness.assertContents(1, batches);
+    assertThat(harness.openLog(1).hasLostTail()).isTrue();
+  }
+
+  @Test
+  void restoreKeepsLostTailOfLogThatWasResetToItsSkippedPosition() {
+    replaceSkippedSuffix();
+    ((WalPartitionLog) harness.openLog(0)).applyMutation(WalEntry.Type.UNREADABLE_RANGE, 0);
+    harness.openLog(0).resetTo(0);
+    harness.syncStore();
+
+    clearBadSectors();
+    harness.restartAfterPowerLoss();
+
+    assertThat(harness.openLog(0).hasLostTail()).isTrue();
+  }
+
+  @Test
+  void restoredRepairEntryKeepsMarkOfLaterDamage() {
+    harness.appendCheckpointed(0, 1, 100);
+    String walPath = harness.listPaths(FileNames.WAL_PREFIX).getLast();
+    harness.appendSynced(0, 1, 40_000);
+    ((WalPartitionLog) harness.openLog(0)).applyMutation(WalEntry.Type.UNREADABLE_RANGE, 0);
+    harness.openLog(0).markReadable();
+    harness.syncStore();
+    harness.disk.markBadSector(walPath, 20_000);
+    harness.listPaths(FileNames.SEGMENT_PREFIX).forEach(harness::deleteFile);
+    harness.restartAfterPowerLoss();
+    assertThat(harness.openLog(0).getEndOffset()).isEqualTo(1);
+
+    clearBadSectors();
+    harness.restartAfterPowerLoss();
+
+    assertThat(harness.openLog(0).getEndOffset()).isEqualTo(2);
+    assertThat(harness.openLog(0).hasUnreadableRange()).isTrue();
+    assertThat(harness.simulator.getEventCount("storage.unreadable_range_found")).isEqualTo(1);
   }
 
   @Test
@@ -339,6 +413,24 @@ class ReadOutageTest {
     harness.waitForCheckpoint();
     assertThat(harness.openLog(0).hasUnreadableRange()).isTrue();
     return batches;
+  }
+
+  /** Skips a suffix of log 0, and returns the batches that then reuse its offsets. */
+  private List<TestBatch> replaceSkippedSuffix() {
+    harness.appendSynced(0, 3, 100);
+    markBadWalSector();
+    harness.restartAfterPowerLoss();
+    harness.openLog(0);
+    harness.store.acknowledgeLostSyncedData();
+    harness.syncStore();
+    harness.openLog(0).setCaughtUpEpoch(1);
+    return harness.appendSynced(0, 5, 50);
+  }
+
+  /** Fails the frame that {@link #replaceSkippedSuffix} writes after the acknowledgement. */
+  private void markBadSectorInSecondFrame() {
+    harness.disk.markBadSector(
+        harness.listPaths(FileNames.WAL_PREFIX).getLast(), WalSector.PAGE_BYTES);
   }
 
   private void clearBadSectors() {
