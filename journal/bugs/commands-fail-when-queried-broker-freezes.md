@@ -6,8 +6,7 @@
 
 **Cause** Only the broker itself answers for its settings and disk. The calls waited for it although it had been fenced meanwhile.
 
-**Fix** `BrokerCalls` omits a broker that is fenced after 10 s without an answer, also from a change of cordons. A plan moves nothing to it. `StopCheck` starts again,
-because the ISRs that it has read still contain the broker.
+**Fix** `BrokerCalls` omits a broker that is fenced after 10 s without an answer, also from a change of cordons. A plan moves nothing to it. `StopCheck` reads the ISRs afterwards.
 
 **Cost** An unfenced broker that does not answer fails the command after 70 s instead of 60 s.
 

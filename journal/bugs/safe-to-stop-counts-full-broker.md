@@ -7,7 +7,8 @@
 **Cause.** `StopCheck` counted the ISR, which a full broker leaves only at a write.
 
 **Fix.** It reads the free space of the ISR members, and counts only those that accept replicated batches. Stopping a full broker stays safe.
+One remaining member must also accept producers. A first version read the space last, and so approved a stop on an ISR of 20 s ago when a broker paused. It is now read first.
 
-**Cost.** Two requests to each of those brokers per check. The command fails if one of them stops during the check, and can be repeated.
+**Cost.** Two requests to every running broker per check of a broker.
 
-**Test.** `OperationReportsTest.countsNoFullIsrMemberInStopCheck`.
+**Test.** `OperationReportsTest.countsNoFullIsrMemberInStopCheck`, `OperationReportsTest.refusesStopOfLastIsrMemberThatAcceptsProducers`, `FrozenBrokerOperationsTest.readsPartitionsAfterWaitForDiskUsage`.

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -98,6 +99,20 @@ class FrozenBrokerOperationsTest {
   }
 
   @Test
+  void readsPartitionsAfterWaitForDiskUsage() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
+        Admin admin = ConnectionOptions.connectTo(cluster.getBootstrapServers())) {
+      var topic = new NewTopic("orders", Map.of(0, List.of(1)));
+      Admin delayedAdmin =
+          interceptFirstCall(
+              admin, "describeLogDirs", () -> admin.createTopics(List.of(topic)).all().get());
+
+      assertThat(new StopCheck(delayedAdmin, false).findUnsafeReasons(Set.of(1)))
+          .anyMatch(reason -> reason.contains("orders-0"));
+    }
+  }
+
+  @Test
   void plansNoMoveToBrokerThatFreezesDuringPlanning() throws Exception {
     try (var cluster = TemporaryCluster.start(1, 5, SETTINGS);
         Admin admin = ConnectionOptions.connectTo(cluster.getBootstrapServers())) {
@@ -137,14 +152,19 @@ class FrozenBrokerOperationsTest {
   /** Returns a client that freezes {@code brokerId} before it delegates {@code methodName}. */
   private static Admin freezeBrokerAtCall(
       TemporaryCluster cluster, int brokerId, Admin admin, String methodName) {
-    var isFrozen = new AtomicBoolean();
+    return interceptFirstCall(
+        admin, methodName, () -> signalBroker(cluster, brokerId, Signal.STOP));
+  }
+
+  private static Admin interceptFirstCall(Admin admin, String methodName, Executable action) {
+    var hasRun = new AtomicBoolean();
     return (Admin)
         Proxy.newProxyInstance(
             Admin.class.getClassLoader(),
             new Class<?>[] {Admin.class},
             (_, method, arguments) -> {
-              if (method.getName().equals(methodName) && !isFrozen.getAndSet(true)) {
-                signalBroker(cluster, brokerId, Signal.STOP);
+              if (method.getName().equals(methodName) && !hasRun.getAndSet(true)) {
+                action.execute();
               }
               return method.invoke(admin, arguments);
             });

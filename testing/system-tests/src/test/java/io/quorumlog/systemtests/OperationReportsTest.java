@@ -242,6 +242,23 @@ class OperationReportsTest {
   }
 
   @Test
+  void refusesStopOfLastIsrMemberThatAcceptsProducers() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
+        Admin admin = Clients.createAdmin(cluster)) {
+      long usableBytes = Files.getFileStore(cluster.getDirectory().path()).getUsableSpace();
+      configureMinFreeBytes(cluster, 3, usableBytes / 10 * 13);
+      cluster.getProcesses().stopNodes(List.of(cluster.getNode(3)));
+      cluster.startStoppedNodes();
+      Clients.waitUntil("broker 3 runs", () -> ClusterState.readState(admin).isRunning(3));
+      var topic = new NewTopic("orders", Map.of(0, List.of(1, 3)));
+      admin.createTopics(List.of(topic.configs(Map.of("min.insync.replicas", "1")))).all().get();
+
+      assertThat(new StopCheck(admin, false).findUnsafeReasons(Set.of(1)))
+          .anySatisfy(reason -> assertThat(reason).contains("orders-0", "[3] lack disk space"));
+    }
+  }
+
+  @Test
   void rebalancesAwayFromFullBroker() throws Exception {
     try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
         Admin admin = Clients.createAdmin(cluster)) {
@@ -347,9 +364,14 @@ class OperationReportsTest {
 
   /** Takes effect at the broker's next start. */
   private static void configureFullDisk(TemporaryCluster cluster, int brokerId) throws IOException {
+    configureMinFreeBytes(cluster, brokerId, 1L << 60);
+  }
+
+  private static void configureMinFreeBytes(
+      TemporaryCluster cluster, int brokerId, long minFreeBytes) throws IOException {
     Path configFile = cluster.getDirectory().getConfigFile(brokerId);
     Map<String, String> values = new TreeMap<>(PropertiesReader.readValues(configFile));
-    values.put("log.disk.min.free.bytes", Long.toString(1L << 60));
+    values.put("log.disk.min.free.bytes", Long.toString(minFreeBytes));
     PropertiesFiles.writeValues(configFile, values);
   }
 

@@ -20,6 +20,7 @@ final class DiskUsage {
 
   private final Map<Integer, Map<TopicPartition, ReplicaInfo>> replicasByBrokerId = new HashMap<>();
   private final Set<Integer> refusingBrokerIds = new HashSet<>();
+  private final Set<Integer> nearlyFullBrokerIds = new HashSet<>();
 
   void addBroker(int brokerId, LogDirDescription directory, long minFreeBytes) {
     replicasByBrokerId.put(brokerId, directory.replicaInfos());
@@ -32,6 +33,14 @@ final class DiskUsage {
     if (StorageSettings.isDiskFull(directory.usableBytes().orElse(Long.MAX_VALUE), minFreeBytes)) {
       refusingBrokerIds.add(brokerId);
     }
+    if (directory.usableBytes().orElse(Long.MAX_VALUE) < minFreeBytes) {
+      nearlyFullBrokerIds.add(brokerId);
+    }
+  }
+
+  /** Such a broker accepts no writes as a leader, but may still follow. */
+  boolean refusesProducers(int brokerId) {
+    return nearlyFullBrokerIds.contains(brokerId);
   }
 
   /** Returns the brokers that have answered. */

@@ -28,6 +28,11 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
 
   /** Returns why {@code nodeIds} must not stop now, or nothing. */
   public List<String> findUnsafeReasons(Set<Integer> nodeIds) throws InterruptedException {
+    // This can wait for a paused broker, so the quorum and the ISRs are read afterwards.
+    ClusterState brokers = ClusterState.readBrokers(admin);
+    boolean stopsBroker = !Collections.disjoint(nodeIds, brokers.brokersById().keySet());
+    DiskUsage usage =
+        brokers.readDiskUsage(admin, stopsBroker ? brokers.brokersById().keySet() : Set.of());
     QuorumInfo quorum = readQuorum(admin);
     ClusterState state = ClusterState.readState(admin);
     Set<Integer> voterIds =
@@ -41,7 +46,7 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
                 .formatted(nodeId, voterIds));
       }
     }
-    List<String> reasons = findPartitionReasons(state, nodeIds);
+    List<String> reasons = findPartitionReasons(state, nodeIds, usage);
     if (reasons == null) {
       return findUnsafeReasons(nodeIds);
     }
@@ -105,9 +110,9 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
             .formatted(witnessIds, remainingIds);
   }
 
-  /** Returns null if {@code state} is outdated, because an ISR member has been fenced since. */
-  private @Nullable List<String> findPartitionReasons(ClusterState state, Set<Integer> nodeIds)
-      throws InterruptedException {
+  /** Returns null if {@code usage} lacks an ISR member, which has returned since it was read. */
+  private @Nullable List<String> findPartitionReasons(
+      ClusterState state, Set<Integer> nodeIds, DiskUsage usage) throws InterruptedException {
     List<Integer> runningIds = nodeIds.stream().filter(state::isRunning).toList();
     List<Partition> partitions =
         state.partitions().stream()
@@ -119,7 +124,6 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
             .flatMap(partition -> partition.isrIds().stream())
             .filter(state::isRunning)
             .collect(Collectors.toSet());
-    DiskUsage usage = state.readDiskUsage(admin, isrIds);
     if (!usage.getBrokerIds().containsAll(isrIds)) {
       return null;
     }
@@ -154,10 +158,17 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
           partition.isrIds().stream()
               .filter(stoppedIds::contains)
               .allMatch(usage::refusesReplicatedBatches);
-      return stopsOnlyFullBrokers || remainingIds.size() - fullIds.size() >= minIsr
-          ? null
-          : "would be below min.insync.replicas, because brokers %s lack disk space"
-              .formatted(fullIds);
+      if (!stopsOnlyFullBrokers && remainingIds.size() - fullIds.size() < minIsr) {
+        return "would be below min.insync.replicas, because brokers %s lack disk space"
+            .formatted(fullIds);
+      }
+      boolean stopsLastWritableBroker =
+          !remainingIds.isEmpty()
+              && remainingIds.stream().allMatch(usage::refusesProducers)
+              && !partition.isrIds().stream().allMatch(usage::refusesProducers);
+      return stopsLastWritableBroker
+          ? "would refuse producers, because brokers %s lack disk space".formatted(remainingIds)
+          : null;
     }
     List<Integer> laggingIds =
         partition.replicaIds().stream()
