@@ -249,8 +249,7 @@ final class CheckpointWriter {
             log.markUnreadable(partitionId, cause);
             WalFrame frame = WalFrame.findFrame(frames, log.tail.getPosition(tailIndex));
             if (frame != null) {
-              skippedBatches.add(
-                  SkippedData.Batch.fromTail(partitionId, log.tail, tailIndex, frame));
+              skippedBatches.add(SkippedData.Batch.fromTail(partitionId, log, tailIndex, frame));
             }
           };
       if (logs.values().stream().anyMatch(log -> countCommittedBatches(log) > 0)) {

@@ -39,6 +39,7 @@ record SkippedData(
    * A batch that its log still lists.
    *
    * @param fromOffset the end offset of the batch before it
+   * @param tombstoneHorizon that of the log when the batch was skipped
    */
   record Batch(
       PartitionId partitionId,
@@ -46,15 +47,18 @@ record SkippedData(
       long endOffset,
       WalFrame frame,
       long position,
-      int sizeBytes) {
-    static Batch fromTail(PartitionId partitionId, TailIndex tail, int index, WalFrame frame) {
+      int sizeBytes,
+      long tombstoneHorizon) {
+    static Batch fromTail(PartitionId partitionId, LogState log, int index, WalFrame frame) {
+      TailIndex tail = log.tail;
       return new Batch(
           partitionId,
           tail.getPreviousEndOffset(index),
           tail.getEndOffset(index),
           frame,
           tail.getPosition(index),
-          tail.getSizeBytes(index));
+          tail.getSizeBytes(index),
+          log.getTombstoneHorizon());
     }
   }
 

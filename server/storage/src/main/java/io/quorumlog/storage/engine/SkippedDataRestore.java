@@ -229,9 +229,15 @@ final class SkippedDataRestore {
     LogState log = Objects.requireNonNull(state.logs.get(first.partitionId()));
     long fromOffset = Math.max(first.fromOffset(), log.startOffset);
     ByteBuf matching = RangePatch.selectMatchingBatches(log, fromOffset, batches);
-    if (matching.isReadable()) {
-      hasChanges |=
-          cleaner.applyPatch(new RangePatch(first.partitionId(), fromOffset, matching, 0, 0));
+    var patch =
+        new RangePatch(first.partitionId(), fromOffset, matching, first.tombstoneHorizon(), 0);
+    if (matching.isReadable() && cleaner.applyPatch(patch)) {
+      hasChanges = true;
+    } else {
+      LOG.warn(
+          "The skipped batches of partition {} at fromOffset={} are not restored, because the log has replaced them or removed later tombstones",
+          first.partitionId(),
+          fromOffset);
     }
   }
 

@@ -187,6 +187,31 @@ class ReadOutageTest {
   }
 
   @Test
+  void restoresCopiedBatchesBelowInheritedTombstoneHorizon() {
+    harness.openLog(0).inheritTombstoneHorizon(3);
+    List<TestBatch> batches = skipBatchAtCheckpoint(3, 100);
+
+    clearBadSectors();
+    harness.restartAfterPowerLoss();
+
+    harness.assertContents(0, batches);
+    assertThat(harness.openLog(0).getTombstoneHorizon()).isEqualTo(3);
+  }
+
+  @Test
+  void doesNotRestoreBatchesWhoseTombstonesMayHaveBeenRemoved() {
+    skipBatchAtCheckpoint(3, 100);
+    harness.openLog(0).inheritTombstoneHorizon(3);
+    harness.appendCheckpointed(1, 40, 100);
+
+    clearBadSectors();
+    harness.restartAfterPowerLoss();
+
+    assertThat(harness.readAll(harness.openLog(0))).isNull();
+    assertThat(harness.listPaths(UnreadableFiles.PREFIX)).isNotEmpty();
+  }
+
+  @Test
   void restoresBatchesOfTailFileThatWereCommittedAfterTheyWereSkipped() {
     List<TestBatch> batches = new ArrayList<>(harness.appendSynced(0, 3, 100));
     harness.waitForCheckpoint();
