@@ -145,7 +145,7 @@ final class Recovery {
       }
       frames = checkpoint.tailFrames();
     }
-    SkippedData.readFiles(disk).values().forEach(data -> retainedNames.addAll(data.fileNames()));
+    retainedNames.addAll(listFilesWithSkippedData(checkpoint));
     Set<String> badSectorFileNames = retainObsoleteFiles(retainedNames, checkpoint);
     WalFileWriter fileWriter = new WalFileWriter(disk, settings, end, buffer);
     deleteObsoleteFiles(checkpoint, fileWriter, hasNewDamage);
@@ -158,6 +158,24 @@ final class Recovery {
         fileWriter,
         Math.min(maxRecoveredPosition, end.position()),
         badSectorFileNames);
+  }
+
+  /** An unreadable {@link SkippedData} file may name any file that a checkpoint has read. */
+  private Set<String> listFilesWithSkippedData(Checkpoint checkpoint) throws IOException {
+    Set<String> names = new TreeSet<>();
+    Map<Integer, SkippedData> dataByNumber = SkippedData.readFiles(disk);
+    dataByNumber.values().forEach(data -> names.addAll(data.fileNames()));
+    if (!dataByNumber.keySet().containsAll(FileNames.listSkippedDataNumbers(disk))) {
+      FileNames.listWalGenerations(disk).stream()
+          .filter(generation -> generation <= checkpoint.walStart().generation())
+          .map(FileNames::getFrameFileName)
+          .forEach(names::add);
+      String liveName = FileNames.getFrameFileName(-checkpoint.number());
+      disk.listFiles().stream()
+          .filter(name -> name.startsWith(FileNames.TAIL_PREFIX) && name.compareTo(liveName) < 0)
+          .forEach(names::add);
+    }
+    return names;
   }
 
   /** Renames the obsolete files among {@code names}, and returns those that are still in use. */

@@ -121,7 +121,10 @@ record SkippedData(
           dataByNumber.put(number, data);
         }
       } catch (MalformedMessageException e) {
-        LOG.warn("Ignoring the unreadable file {}: {}", getFile(number).name(), e.getMessage());
+        LOG.warn(
+            "{} is unreadable, so each start-up keeps the WAL files that it may refer to. Delete it once all partitions are repaired: {}",
+            getFile(number).name(),
+            e.getMessage());
       }
     }
     return dataByNumber;

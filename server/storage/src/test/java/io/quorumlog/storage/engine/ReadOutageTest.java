@@ -212,6 +212,22 @@ class ReadOutageTest {
   }
 
   @Test
+  void retainsWalFileWhileSkippedDataFileIsUnreadable() {
+    List<TestBatch> batches = skipBatchAtCheckpoint(3, 100);
+    assertThat(harness.listPaths(UnreadableFiles.PREFIX)).isEmpty();
+    clearBadSectors();
+    harness.disk.markBadSector(harness.listPaths(FileNames.SKIPPED_DATA_PREFIX).getFirst(), 0);
+    harness.restartAfterPowerLoss();
+    harness.appendCheckpointed(1, 40, 100);
+    harness.appendCheckpointed(1, 40, 100);
+
+    clearBadSectors();
+    harness.restartAfterPowerLoss();
+
+    harness.assertContents(0, batches);
+  }
+
+  @Test
   void restoresBatchesOfTailFileThatWereCommittedAfterTheyWereSkipped() {
     List<TestBatch> batches = new ArrayList<>(harness.appendSynced(0, 3, 100));
     harness.waitForCheckpoint();
