@@ -75,6 +75,7 @@ final class CheckpointWriter {
   /**
    * What a checkpoint has changed in one log.
    *
+   * @param hasSkippedBatches whether this checkpoint has left out batches that it could not read
    * @param lostSpillNumber that of {@link LogState} while the loss lasts, otherwise 0
    * @param hasExpiredProducers whether the event loop should expire producers too
    */
@@ -84,6 +85,7 @@ final class CheckpointWriter {
       TombstoneState tombstones,
       SpillState spill,
       boolean hasUnreadableRange,
+      boolean hasSkippedBatches,
       long unreadableEndOffset,
       int lostSpillNumber,
       boolean hasExpiredProducers) {}
@@ -242,11 +244,13 @@ final class CheckpointWriter {
     List<WalFrame> tailFrames;
     Set<String> badSectorFileNames = new TreeSet<>();
     List<SkippedData.Batch> skippedBatches = new ArrayList<>();
+    Set<PartitionId> partitionsWithSkippedBatches = new HashSet<>();
     try (OpenFiles files = new OpenFiles(disk)) {
       FrameReader reader = new FrameReader(files, readBuffer);
       BatchMover.DamageHandler damageHandler =
           (partitionId, log, tailIndex, cause) -> {
             log.markUnreadable(partitionId, cause);
+            partitionsWithSkippedBatches.add(partitionId);
             WalFrame frame = WalFrame.findFrame(frames, log.tail.getPosition(tailIndex));
             if (frame != null) {
               skippedBatches.add(SkippedData.Batch.fromTail(partitionId, log, tailIndex, frame));
@@ -285,6 +289,7 @@ final class CheckpointWriter {
                     log.tombstones,
                     log.spill,
                     log.hasUnreadableRange,
+                    partitionsWithSkippedBatches.contains(partitionId),
                     log.unreadableEndOffset,
                     log.hasLostProducers() ? log.lostSpillNumber : 0,
                     partitionsWithExpiry.contains(partitionId))));

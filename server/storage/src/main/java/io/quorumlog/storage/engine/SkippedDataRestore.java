@@ -16,6 +16,8 @@ import io.quorumlog.storage.engine.SkippedData.WalSuffix;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.file.OpenFiles;
+import io.quorumlog.storage.segment.CopiedSlice;
+import io.quorumlog.storage.segment.SegmentReader;
 import io.quorumlog.storage.state.EntryReplay;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.StoreState;
@@ -50,6 +52,7 @@ import org.slf4j.LoggerFactory;
 final class SkippedDataRestore {
   private static final Logger LOG = LoggerFactory.getLogger(SkippedDataRestore.class);
   private static final int MAX_PATCH_BYTES = 4 << 20;
+  private static final int PAGE_CACHE_BYTES = 1 << 20;
 
   private final NodeRuntime runtime;
   private final Recovery.Result recovered;
@@ -57,6 +60,7 @@ final class SkippedDataRestore {
   private final StoreState state;
   private final ByteBuffer buffer;
   private final OpenFiles files;
+  private final SegmentReader segmentReader;
   private final CheckpointWriter writer;
   private final SegmentCleaner cleaner;
   private final List<WalFrame> frames;
@@ -65,6 +69,7 @@ final class SkippedDataRestore {
   private long endPosition;
 
   private boolean hasChanges;
+  private boolean hasNewMarks;
 
   SkippedDataRestore(
       NodeRuntime runtime, Settings settings, Recovery.Result recovered, ByteBuffer buffer) {
@@ -74,6 +79,7 @@ final class SkippedDataRestore {
     this.state = recovered.state();
     this.buffer = buffer;
     this.files = OpenFiles.createWithRetainedFiles(disk);
+    this.segmentReader = new SegmentReader(OpenFiles.createUncached(disk), PAGE_CACHE_BYTES);
     this.writer =
         new CheckpointWriter(
             disk, settings, runtime.getMemoryBudget(), recovered.checkpoint(), state);
@@ -86,14 +92,17 @@ final class SkippedDataRestore {
 
   /** Returns whether the recovered state is outdated, so that the store must be loaded again. */
   boolean restoreData(NavigableMap<Integer, SkippedData> dataByNumber) throws IOException {
-    try (files) {
+    try (files;
+        segmentReader) {
       Map<Integer, SkippedData> remainders = applyReadableData(dataByNumber);
-      if (hasChanges) {
+      if (hasChanges || hasNewMarks) {
         frames.sort(Comparator.comparingLong(WalFrame::position));
         writer.writeCheckpoint(
             frames,
             Recovery.startNewWal(disk, new WalCursor(recovered.end().generation(), 0, endPosition)),
             recovered.checkpoint().runningMillis());
+      }
+      if (hasChanges) {
         LOG.info(
             "Restored records from the files in {} that were kept because of bad sectors",
             disk.getPath());
@@ -108,7 +117,7 @@ final class SkippedDataRestore {
       writer.discardOutput(e);
       return true;
     }
-    return hasChanges;
+    return hasChanges || hasNewMarks;
   }
 
   private void storeRemainders(
@@ -185,13 +194,15 @@ final class SkippedDataRestore {
     ByteBuf runBytes = Unpooled.buffer();
     for (Batch batch : batches) {
       LogState log = state.logs.get(batch.partitionId());
-      if (log == null || !log.hasUnreadableRange || batch.endOffset() <= log.startOffset) {
+      if (log == null || !isBatchMissing(batch, log)) {
         continue;
       }
       ByteBuf bytes;
       try {
         bytes = reader.readBatch(batch.frame(), batch.position(), batch.sizeBytes());
-      } catch (DamagedDataException _) {
+      } catch (DamagedDataException e) {
+        hasNewMarks |= !log.hasUnreadableRange;
+        log.markUnreadable(batch.partitionId(), e);
         unreadableBatches.add(batch);
         continue;
       }
@@ -222,6 +233,31 @@ final class SkippedDataRestore {
           disk.getPath());
     }
     return unreadableBatches;
+  }
+
+  /**
+   * Reads the log at {@code batch}, because its mark may be that of other damage, or may have been
+   * cleared by a verification that read the WAL. {@link Recovery} has checked the tail.
+   */
+  private boolean isBatchMissing(Batch batch, LogState log) throws IOException {
+    if (batch.endOffset() <= log.startOffset) {
+      return false;
+    }
+    if (batch.endOffset() > log.getCheckpointedOffset()) {
+      return log.hasUnreadableRange;
+    }
+    try {
+      segmentReader.readBatches(
+          batch.partitionId(),
+          log.extents,
+          writer.getSegmentSet().getSegments(),
+          new CopiedSlice(batch.endOffset() - 1),
+          batch.endOffset(),
+          1);
+      return false;
+    } catch (DamagedDataException _) {
+      return true;
+    }
   }
 
   /** Replaces the placeholders of the consecutive {@code batches} that start with {@code first}. */

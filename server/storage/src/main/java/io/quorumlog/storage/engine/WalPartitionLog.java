@@ -481,8 +481,10 @@ final class WalPartitionLog implements PartitionLog {
         Math.min(
             tail.findBatch(state.getCheckpointedOffset()),
             tail.countBatchesBefore(wal.getBuffer().getStartPosition())));
-    if (stored.hasUnreadableRange()
-        && repairPosition <= result.checkpoint().walStart().position()) {
+    // A verification during the checkpoint has read the WAL, not the placeholders that replace it.
+    if (stored.hasSkippedBatches()
+        || (stored.hasUnreadableRange()
+            && repairPosition <= result.checkpoint().walStart().position())) {
       markUnreadable("a checkpoint could not copy them");
       state.unreadableEndOffset = stored.unreadableEndOffset();
     }

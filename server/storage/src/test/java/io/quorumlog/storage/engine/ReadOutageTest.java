@@ -228,6 +228,54 @@ class ReadOutageTest {
   }
 
   @Test
+  void checkpointThatSkipsBatchesMarksLogThatWasVerifiedMeanwhile() {
+    harness.appendSynced(0, 3, 100);
+    markBadWalSector();
+    harness.openLog(0).advanceHighWatermark(3);
+    ((WalPartitionLog) harness.openLog(0)).applyMutation(WalEntry.Type.UNREADABLE_RANGE, 0);
+    harness.syncStore();
+    harness.simulator.waitUntil(
+        "the checkpoint writes its segment",
+        () -> !harness.listPaths(FileNames.SEGMENT_PREFIX).isEmpty());
+
+    harness.openLog(0).markReadable();
+    harness.waitForCheckpoint();
+
+    assertThat(harness.openLog(0).hasUnreadableRange()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresSkippedBatchesOfLogWithoutMark(boolean restartsDuringFault) {
+    List<TestBatch> batches = skipBatchAtCheckpoint(3, 100);
+    harness.openLog(0).markReadable();
+    harness.syncStore();
+    if (restartsDuringFault) {
+      harness.restartAfterPowerLoss();
+      assertThat(harness.openLog(0).hasUnreadableRange()).isTrue();
+    }
+
+    clearBadSectors();
+    harness.restartAfterPowerLoss();
+
+    harness.assertContents(0, batches);
+  }
+
+  @Test
+  void doesNotReplaceRepairedBatchesOfLogThatIsStillMarked() {
+    List<TestBatch> batches = skipBatchAtCheckpoint(3, 100);
+    harness.<Long>waitForResult(
+        callback ->
+            harness.openLog(0).patchRange(0, TestBatch.encodeAll(batches), 0, 0, callback::accept));
+
+    clearBadSectors();
+    harness.restartAfterPowerLoss();
+
+    harness.assertContents(0, batches);
+    assertThat(harness.simulator.getEventCount("storage.range_patched")).isEqualTo(1);
+  }
+
+  @Test
   void restoresBatchesOfTailFileThatWereCommittedAfterTheyWereSkipped() {
     List<TestBatch> batches = new ArrayList<>(harness.appendSynced(0, 3, 100));
     harness.waitForCheckpoint();
