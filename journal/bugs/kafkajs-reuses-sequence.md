@@ -10,6 +10,8 @@ a rejection, takes those numbers, and the broker acknowledged it as a duplicate.
 **Fix.** Below the min ISR, the stored batch of every idempotent producer but Java's [waits for its commit](librdkafka-renumbers-stored-batch.md).
 For other errors, `RetryComparisons` reads the stored batch and compares keys, values and headers. A batch that differs is stored with the same sequence numbers, which leaves
 client and broker at the same next sequence. No stored format changes. The comparison applies to Produce 7 without a software name, which is how KafkaJS 2 appears.
+A model's review found that Sarama can appear so too, and applies its interceptors again at a retry, which would then be stored twice. Until 2025 it set a batch's first timestamp
+but not its maximum, so such batches are not compared. That is tested with constructed batches only.
 
 KafkaJS 2.2.4 wrote to two partitions, in one run for each figure:
 

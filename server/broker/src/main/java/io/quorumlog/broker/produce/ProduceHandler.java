@@ -231,7 +231,7 @@ public final class ProduceHandler {
       PartitionAppend append, @Nullable TopicImage topic, ByteBuffer batch, short version) {
     append.readProducerFields(batch);
     finalRefusals.addBatch(append);
-    append.comparison = retryComparisons.createComparison(append);
+    append.comparison = retryComparisons.createComparison(append, batch);
     Validation validation = topic == null ? null : TopicRules.checkSize(topic, batch);
     boolean mayBeDuplicate = append.producerId >= 0;
     if (validation == null || mayBeDuplicate) {

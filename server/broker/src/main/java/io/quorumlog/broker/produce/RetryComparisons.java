@@ -1,5 +1,6 @@
 package io.quorumlog.broker.produce;
 
+import io.quorumlog.storage.BatchHeader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -79,10 +80,16 @@ final class RetryComparisons {
   }
 
   /** Returns null if the sequence numbers of {@code append} suffice to recognize a retry. */
-  @Nullable Comparison createComparison(PartitionAppend append) {
-    return append.producerId >= 0 && append.request.mayBeFromKafkaJs()
+  @Nullable Comparison createComparison(PartitionAppend append, ByteBuffer batch) {
+    return append.producerId >= 0 && append.request.mayBeFromKafkaJs() && !lacksOnlyMaxTimestamp(batch)
         ? new Comparison(append)
         : null;
+  }
+
+  /** Sarama sends such batches, and KafkaJS does not. Sarama's interceptors may change a retry. */
+  private static boolean lacksOnlyMaxTimestamp(ByteBuffer batch) {
+    return batch.getLong(BatchHeader.MAX_TIMESTAMP) < 0
+        && batch.getLong(BatchHeader.BASE_TIMESTAMP) >= 0;
   }
 
   private void scheduleFirstTask() {

@@ -2,6 +2,8 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.apache.kafka.common.record.TimestampType;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient;
@@ -96,6 +98,20 @@ class SequenceReuseTest {
       var batch =
           MemoryRecords.withIdempotentRecords(compression, producerId, (short) 0, 0, record);
       assertThat(waitForOffset(startProduce(batch))).isEqualTo(index);
+    }
+  }
+
+  /** Sarama applies its interceptors again at a retry. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "-1, 1"})
+  void comparesNoBatchThatLacksOnlyItsMaxTimestamp(long firstTimestampMillis, long expectedOffset) {
+    for (byte attempt = 0; attempt < 2; attempt++) {
+      Header[] headers = {new RecordHeader("span", new byte[] {attempt})};
+      var record = new SimpleRecord(firstTimestampMillis, new byte[1], new byte[1], headers);
+      var batch =
+          MemoryRecords.withIdempotentRecords(compression, producerId, (short) 0, 0, record);
+      batch.batches().iterator().next().setMaxTimestamp(TimestampType.CREATE_TIME, -1);
+      assertThat(waitForOffset(startProduce(batch))).isEqualTo(attempt == 0 ? 0 : expectedOffset);
     }
   }
 
