@@ -97,13 +97,18 @@ final class CommitBoundRecorder {
 
   private void recordBounds(
       ClusterImage probedImage, List<PartitionId> partitionIds, List<ReplicaPosition> positions) {
+    if (pipeline.hasLoweredMinIsrSince(probedImage)) {
+      // The leader may commit again, even if the min ISR has been restored since.
+      pipeline.runAfterCommit(() -> repeatProbe(partitionIds));
+      return;
+    }
     ClusterImage image = pipeline.getImage();
     List<RecoveryState> states = new ArrayList<>();
     for (int index = 0; index < partitionIds.size(); index++) {
       PartitionId partitionId = partitionIds.get(index);
       PartitionState probed = Objects.requireNonNull(probedImage.getPartition(partitionId));
       ReplicaPosition position = positions.get(index);
-      if (position.isHighWatermarkCurrent() && isUnchanged(probedImage, image, partitionId)) {
+      if (position.isHighWatermarkCurrent() && isUnchanged(probed, image.getPartition(partitionId))) {
         states.add(
             image
                 .getRecoveryStates()
@@ -117,16 +122,14 @@ final class CommitBoundRecorder {
     }
   }
 
-  /** After a change of the partition or its min ISR, the leader may have committed again. */
-  @SuppressWarnings("ReferenceEquality") // An equal configuration may have changed twice.
-  private static boolean isUnchanged(
-      ClusterImage probedImage, ClusterImage image, PartitionId partitionId) {
-    TopicImage probedTopic = Objects.requireNonNull(probedImage.getTopic(partitionId.topicId()));
-    TopicImage topic = image.getTopic(partitionId.topicId());
-    int index = partitionId.partitionIndex();
-    return topic != null
-        && topic.getConfig() == probedTopic.getConfig()
-        && topic.getPartition(index).partitionEpoch()
-            == probedTopic.getPartition(index).partitionEpoch();
+  private void repeatProbe(List<PartitionId> partitionIds) {
+    Set<PartitionId> candidateIds = new LinkedHashSet<>(partitionIds);
+    candidateIds.retainAll(context.tracker().getLedPartitionsWithElr());
+    probeLeaders(context.committed().getImage(), candidateIds);
+  }
+
+  /** After a change of the partition, the leader may have committed again. */
+  private static boolean isUnchanged(PartitionState probed, @Nullable PartitionState current) {
+    return current != null && current.partitionEpoch() == probed.partitionEpoch();
   }
 }

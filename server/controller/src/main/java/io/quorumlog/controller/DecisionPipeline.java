@@ -1,5 +1,7 @@
 package io.quorumlog.controller;
 
+import java.util.Objects;
+import java.util.UUID;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.controllerclient.message.ControllerResponse;
@@ -41,6 +43,7 @@ final class DecisionPipeline {
   private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
   private ClusterImage pendingImage;
   private long pendingBytes;
+  private long minIsrReductionEndOffset;
   private boolean closed;
 
   /** {@code progressListener} runs between the steps of a batch, each of which can take seconds. */
@@ -60,6 +63,11 @@ final class DecisionPipeline {
   /** Returns the image on which decisions are made. */
   ClusterImage getImage() {
     return pendingImage;
+  }
+
+  /** Returns whether a batch that {@code image} lacks has lowered the min ISR of any topic. */
+  boolean hasLoweredMinIsrSince(ClusterImage image) {
+    return minIsrReductionEndOffset > image.getEndOffset();
   }
 
   int getPendingBatchCount() {
@@ -123,12 +131,20 @@ final class DecisionPipeline {
     // Applied first, so that records which the image rejects never reach the log.
     MetadataDelta delta = pendingImage.applyRecords(pendingImage.getEndOffset() + 1, records);
     pendingImage = delta.image();
+    if (delta.reconfiguredTopicIds().stream()
+        .anyMatch(topicId -> getMinIsr(delta.image(), topicId) < getMinIsr(delta.previousImage(), topicId))) {
+      minIsrReductionEndOffset = pendingImage.getEndOffset();
+    }
     pendingBatches.add(new PendingBatch(payload, delta));
     pendingBytes += payload.length;
     voter.appendEntry(leaderEpoch, payload);
     progressListener.run();
     PartitionChangeLog.logChanges(cause, delta);
     return true;
+  }
+
+  private static int getMinIsr(ClusterImage image, UUID topicId) {
+    return Objects.requireNonNull(image.getTopic(topicId)).getConfig().minInSyncReplicas();
   }
 
   /** Appends {@code records} as one entry if they fit, and otherwise by {@link BatchSplitter}. */

@@ -2,6 +2,10 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.metadata.RecoveryState.CommitBound;
+import io.quorumlog.runtime.Service;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulation.client.AdminRequests;
@@ -113,6 +117,40 @@ class RecoveryProgressTest {
     scenario.startBrokers(2);
 
     assertThat(scenario.waitForLeaderOtherThan(1)).isEqualTo(2);
+  }
+
+  /** The other topic keeps the original configuration object, which the first then shares again. */
+  @Test
+  void recordsNoCommitBoundFromBeforeMinIsrWasLoweredAndRestored() {
+    shrinkIsrAndDelayProbeAnswer();
+    // Without the leader's ISR proposals, the partition epoch stays, and the ELR member acknowledges.
+    List<SimulatedMachine> controllers = scenario.getControllerMachines();
+    scenario.network.addSendListener(
+        (service, _) -> {
+          if (service == Service.CONTROLLER || service == Service.RELAY) {
+            for (SimulatedMachine controller : controllers) {
+              scenario.network.delayService(
+                  scenario.getMachine(1), controller, service, Duration.ofSeconds(30));
+            }
+          }
+        });
+    scenario.getMachine(2).resume();
+    recovery.configureTopic("min.insync.replicas", "1");
+    scenario.produceValues("last");
+    recovery.configureTopic("min.insync.replicas", null);
+
+    scenario.runForMillis(2000);
+
+    assertThat(recovery.findCommitBound()).isEqualTo(new CommitBound(0, VALUES.size() + 1L));
+  }
+
+  @Test
+  void recordsCommitBoundAlthoughMinIsrOfAnotherTopicChangesDuringProbe() {
+    shrinkIsrAndDelayProbeAnswer();
+
+    recovery.configureTopic("other", "min.insync.replicas", "1");
+
+    recovery.waitForCommitBound();
   }
 
   /** The ISR has two members, and commits nothing, when broker 3 registers again. */
@@ -350,5 +388,24 @@ class RecoveryProgressTest {
     scenario.getDisk(2).wipe();
     scenario.startBrokers(2);
     scenario.waitForIsr(1, 2);
+  }
+
+  private void shrinkIsrAndDelayProbeAnswer() {
+    scenario.cluster.createPartition("other", List.of(4, 5));
+    SimulatedMachine controller = scenario.waitForActiveController().getMachine();
+    recovery.crashAndForget(3);
+    var isDelaying = new AtomicBoolean(true);
+    scenario.network.addSendListener(
+        (service, _) -> {
+          if (service == Service.BROKER_PROBE && isDelaying.get()) {
+            scenario.network.delayService(
+                scenario.getMachine(1), controller, service, Duration.ofSeconds(2));
+          }
+        });
+    scenario.getMachine(2).pause();
+    scenario.waitForIsr(1);
+    scenario.runForMillis(200);
+    isDelaying.set(false);
+    assertThat(recovery.findCommitBound()).isNull();
   }
 }

@@ -73,8 +73,13 @@ record RecoveryScenario(Scenario scenario) {
     assertThat(outcome.getResult().errorCode()).isZero();
   }
 
-  void configureTopic(String key, String value) {
-    var topic = new ConfigResource(ConfigResource.Type.TOPIC, scenario.partition.topic());
+  /** A null {@code value} deletes the override. */
+  void configureTopic(String key, @Nullable String value) {
+    configureTopic(scenario.partition.topic(), key, value);
+  }
+
+  void configureTopic(String topicName, String key, @Nullable String value) {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, topicName);
     Outcome<IncrementalAlterConfigsResponseData> outcome =
         scenario.callClient(
             callback ->
