@@ -2,6 +2,9 @@ package io.quorumlog.controllerclient;
 
 import static io.quorumlog.controllerclient.EndedIncarnation.UNKNOWN_POSITION;
 
+import io.quorumlog.common.Timing;
+import io.quorumlog.runtime.Worker;
+import org.jspecify.annotations.Nullable;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.WireCodec;
@@ -50,6 +53,8 @@ public final class IncarnationHistory {
   private final long recoveredWalPosition;
   private final List<EndedIncarnation> predecessors;
   private final LongConsumer sharedWalPosition;
+  private @Nullable Worker worker;
+  private boolean isShuttingDown;
 
   /**
    * Adds this process to the history. Blocks.
@@ -74,7 +79,9 @@ public final class IncarnationHistory {
     this.predecessors =
         hasMetadataLog || stored.isEmpty() ? stored : List.of(EndedIncarnation.DISCARDED);
     // The file is written first, because the new entry replaces the predecessor's position.
-    writeFile(UNKNOWN_POSITION);
+    if (!tryWriteFile(UNKNOWN_POSITION)) {
+      scheduleWriteRetry();
+    }
     this.sharedWalPosition =
         runtime
             .getSharedMemory()
@@ -100,10 +107,11 @@ public final class IncarnationHistory {
 
   /** Stores the position of the closed WAL, and then runs {@code onComplete}. */
   public void recordCleanShutdown(long finalWalPosition, Runnable onComplete) {
-    loop.createWorker("shutdown")
+    isShuttingDown = true;
+    getOrCreateWorker()
         .submit(
             () -> {
-              if (writeFile(finalWalPosition)) {
+              if (tryWriteFile(finalWalPosition)) {
                 runtime.getSharedMemory().deleteEntry(directoryId);
               }
               return true;
@@ -133,10 +141,40 @@ public final class IncarnationHistory {
     return List.copyOf(all.subList(Math.max(0, all.size() - MAX_PREDECESSOR_COUNT), all.size()));
   }
 
+  /** Until the file names this process, its successor ignores the position in shared memory. */
+  private void scheduleWriteRetry() {
+    loop.schedule(
+        Timing.RETRY_BACKOFF_NANOS,
+        () -> {
+          if (!isShuttingDown) {
+            getOrCreateWorker()
+                .submit(
+                    () -> {
+                      writeFile(UNKNOWN_POSITION);
+                      return true;
+                    },
+                    _ -> {},
+                    _ -> scheduleWriteRetry());
+          }
+        });
+  }
+
+  /** All writes share one worker, so that a retry cannot replace the final position. */
+  private Worker getOrCreateWorker() {
+    if (worker == null) {
+      worker = loop.createWorker("incarnation-history");
+    }
+    return worker;
+  }
+
+  private void writeFile(long finalWalPosition) throws IOException {
+    FILE.write(runtime.getDisk(), new Contents(incarnationId, finalWalPosition, predecessors));
+  }
+
   /** Returns whether the file was written. */
-  private boolean writeFile(long finalWalPosition) {
+  private boolean tryWriteFile(long finalWalPosition) {
     try {
-      FILE.write(runtime.getDisk(), new Contents(incarnationId, finalWalPosition, predecessors));
+      writeFile(finalWalPosition);
       return true;
     } catch (IOException e) {
       LOG.warn("Cannot write {}/{}: {}", runtime.getDisk().getPath(), FILE.name(), e.toString());

@@ -153,6 +153,24 @@ class RecoveryProgressTest {
     recovery.waitForCommitBound();
   }
 
+  @Test
+  void electsCrashedBrokerThatHadStartedOnFullDisk() {
+    scenario.crashAndFence(1);
+    scenario.getDisk(1).setFull(true);
+    scenario.startBrokers(1);
+    scenario.runForMillis(3000);
+    scenario.getDisk(1).setFull(false);
+    scenario.waitUntilConverged();
+    scenario.produceValues("last");
+    scenario.runForMillis(2000);
+    List.of(1, 2, 3).forEach(brokerId -> scenario.getMachine(brokerId).crash());
+    scenario.assertStaysLeaderless();
+
+    scenario.startBrokers(1);
+
+    assertThat(scenario.waitForLeader()).isEqualTo(1);
+  }
+
   /** The ISR has two members, and commits nothing, when broker 3 registers again. */
   @Test
   void keepsCommitBoundWhileIsrStaysBelowMinimumOfThree() {
