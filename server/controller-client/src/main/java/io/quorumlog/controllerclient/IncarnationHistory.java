@@ -3,8 +3,6 @@ package io.quorumlog.controllerclient;
 import static io.quorumlog.controllerclient.EndedIncarnation.UNKNOWN_POSITION;
 
 import io.quorumlog.common.Timing;
-import io.quorumlog.runtime.Worker;
-import org.jspecify.annotations.Nullable;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.WireCodec;
@@ -13,11 +11,13 @@ import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.SharedMemory;
 import io.quorumlog.runtime.VersionedFile;
+import io.quorumlog.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -108,7 +108,8 @@ final class CommitBoundRecorder {
       PartitionId partitionId = partitionIds.get(index);
       PartitionState probed = Objects.requireNonNull(probedImage.getPartition(partitionId));
       ReplicaPosition position = positions.get(index);
-      if (position.isHighWatermarkCurrent() && isUnchanged(probed, image.getPartition(partitionId))) {
+      if (position.isHighWatermarkCurrent()
+          && isUnchanged(probed, image.getPartition(partitionId))) {
         states.add(
             image
                 .getRecoveryStates()

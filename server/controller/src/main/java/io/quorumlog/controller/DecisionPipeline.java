@@ -1,7 +1,5 @@
 package io.quorumlog.controller;
 
-import java.util.Objects;
-import java.util.UUID;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.controllerclient.message.ControllerResponse;
@@ -15,6 +13,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -132,7 +132,9 @@ final class DecisionPipeline {
     MetadataDelta delta = pendingImage.applyRecords(pendingImage.getEndOffset() + 1, records);
     pendingImage = delta.image();
     if (delta.reconfiguredTopicIds().stream()
-        .anyMatch(topicId -> getMinIsr(delta.image(), topicId) < getMinIsr(delta.previousImage(), topicId))) {
+        .anyMatch(
+            topicId ->
+                getMinIsr(delta.image(), topicId) < getMinIsr(delta.previousImage(), topicId))) {
       minIsrReductionEndOffset = pendingImage.getEndOffset();
     }
     pendingBatches.add(new PendingBatch(payload, delta));

@@ -1,6 +1,5 @@
 package io.quorumlog.broker.produce;
 
-import io.quorumlog.storage.BatchHeader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -8,6 +7,7 @@ import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.MemoryBudget;
+import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
 import java.nio.ByteBuffer;
@@ -81,7 +81,9 @@ final class RetryComparisons {
 
   /** Returns null if the sequence numbers of {@code append} suffice to recognize a retry. */
   @Nullable Comparison createComparison(PartitionAppend append, ByteBuffer batch) {
-    return append.producerId >= 0 && append.request.mayBeFromKafkaJs() && !lacksOnlyMaxTimestamp(batch)
+    return append.producerId >= 0
+            && append.request.mayBeFromKafkaJs()
+            && !lacksOnlyMaxTimestamp(batch)
         ? new Comparison(append)
         : null;
   }

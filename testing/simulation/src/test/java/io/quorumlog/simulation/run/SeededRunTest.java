@@ -32,6 +32,11 @@ class SeededRunTest {
   }
 
   @Test
+  void passesSeedInWhichRejectedControllerFencedLiveBroker() {
+    assertThat(runSeed(520_773).getEventCount("client.Produce.NONE")).isPositive();
+  }
+
+  @Test
   void replaysASeedExactly() {
     long traceHash = runSeed(2).getTraceHash();
 

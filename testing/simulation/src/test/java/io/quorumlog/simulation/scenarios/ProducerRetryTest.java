@@ -83,13 +83,17 @@ class ProducerRetryTest {
     assertRenumberingStoresNoDuplicate(REQUEST_TIMEOUT_MILLIS + 5000);
   }
 
-  @Test
-  void storesKafkaJsBatchesIfOutageIsShorterThanRequestTimeout() {
+  /** In version 11 no records are compared, so only the wait for the commit prevents the loss. */
+  @ParameterizedTest
+  @ValueSource(ints = {SequenceReuseTest.KAFKAJS_PRODUCE_VERSION, 11})
+  void storesKafkaJsBatchesIfOutageIsShorterThanRequestTimeout(int version) {
+    produceVersion = version;
     assertSequenceReuseLosesNoBatch(REQUEST_TIMEOUT_MILLIS / 2);
   }
 
   @Test
   void storesKafkaJsBatchesIfOutageIsLongerThanRequestTimeout() {
+    produceVersion = SequenceReuseTest.KAFKAJS_PRODUCE_VERSION;
     assertSequenceReuseLosesNoBatch(REQUEST_TIMEOUT_MILLIS + 5000);
   }
 
@@ -217,7 +221,6 @@ class ProducerRetryTest {
 
   /** After any error, KafkaJS gives the failed batch's sequence to the next batch that it sends. */
   private void assertSequenceReuseLosesNoBatch(int outageMillis) {
-    produceVersion = SequenceReuseTest.KAFKAJS_PRODUCE_VERSION;
     scenario.crashAndFence(3);
     scenario.getMachine(2).pause();
     var firstResponse = startProduce(0, 0);

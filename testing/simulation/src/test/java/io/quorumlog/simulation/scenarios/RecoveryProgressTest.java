@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.RecoveryState.CommitBound;
 import io.quorumlog.runtime.Service;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulation.client.AdminRequests;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,7 +123,8 @@ class RecoveryProgressTest {
   @Test
   void recordsNoCommitBoundFromBeforeMinIsrWasLoweredAndRestored() {
     shrinkIsrAndDelayProbeAnswer();
-    // Without the leader's ISR proposals, the partition epoch stays, and the ELR member acknowledges.
+    // Without the leader's ISR proposals, the partition epoch stays, and the ELR member
+    // acknowledges.
     List<SimulatedMachine> controllers = scenario.getControllerMachines();
     scenario.network.addSendListener(
         (service, _) -> {
