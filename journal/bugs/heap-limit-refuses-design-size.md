@@ -17,6 +17,8 @@ client load in which a broker with 1,500 replicas wrote snapshots, received one 
 | 100,000 topics of 2 with three equal settings | Refused. Without the limit the broker ran, but could not list all topics |
 | 200,000 topics of 1 | Refused. Without the limit, `OutOfMemoryError` after the pause |
 
+The charge of a topic has [since been raised](heap-limit-omits-transient-copies.md).
+
 **Cost.** Near the limit, the metadata's peak and all client pools do not fit the heap at the same time.
 
 **Test.** `MetadataFootprintTest`.

@@ -25,6 +25,9 @@ public final class MetadataFootprint {
   private static final long CREDENTIAL_BYTES = 240;
   private static final long QUOTA_BYTES = 240;
 
+  /** A change of the topic defaults copies each topic's header while the previous image is live. */
+  private static final long TOPIC_COPY_BYTES = 80;
+
   /**
    * A broker has few keys, so values up to this length are not charged. A cordon thus always fits.
    */
@@ -119,7 +122,7 @@ public final class MetadataFootprint {
   }
 
   private static long estimateTopic(String name, Map<String, String> overrides) {
-    return TOPIC_BYTES + estimateText(name) + estimateEncodedConfig(overrides);
+    return TOPIC_BYTES + TOPIC_COPY_BYTES + estimateText(name) + estimateEncodedConfig(overrides);
   }
 
   private static long estimateEncodedConfig(Map<String, String> overrides) {

@@ -35,6 +35,9 @@ record HeapAdmission(NodeHeaps heaps, ReplicaPlacer placer) {
 
   private static final int MAX_EXEMPT_VALUE_LENGTH = 20;
 
+  /** One topic's part of the model that the active controller builds for each balancer plan. */
+  private static final long BALANCER_TOPIC_BYTES = 300;
+
   /** Returns {@code decision}, or one without records in which its successful items have failed. */
   Decision<List<TopicResult>> admitDecision(
       ClusterImage image, Decision<List<TopicResult>> decision) {
@@ -75,9 +78,11 @@ record HeapAdmission(NodeHeaps heaps, ReplicaPlacer placer) {
   @Nullable String findViolation(ClusterImage image, List<MetadataRecord> records) {
     long growthBytes = 0;
     boolean addsPartitions = false;
+    int topicCount = image.getTopics().size();
     for (MetadataRecord record : records) {
       growthBytes += MetadataFootprint.estimateGrowth(image, record);
       addsPartitions |= record instanceof MetadataRecord.AddPartitions;
+      topicCount += record instanceof MetadataRecord.CreateTopic ? 1 : 0;
     }
     if (growthBytes <= 0 || records.stream().allMatch(record -> isExemptChange(image, record))) {
       return null;
@@ -89,13 +94,16 @@ record HeapAdmission(NodeHeaps heaps, ReplicaPlacer placer) {
     long metadataBytes = MetadataFootprint.estimateImage(image) + growthBytes;
     Map<Integer, Long> heapBytesByNodeId = new TreeMap<>(heaps.getHeapBytesByBrokerId());
     heapBytesByNodeId.keySet().removeIf(brokerId -> image.getBroker(brokerId) == null);
-    heaps
-        .getHeapBytesByControllerId()
-        .forEach((nodeId, heapBytes) -> heapBytesByNodeId.merge(nodeId, heapBytes, Math::min));
+    Map<Integer, Long> heapBytesByControllerId = heaps.getHeapBytesByControllerId();
+    heapBytesByControllerId.forEach(
+        (nodeId, heapBytes) -> heapBytesByNodeId.merge(nodeId, heapBytes, Math::min));
     for (Map.Entry<Integer, Long> node : heapBytesByNodeId.entrySet()) {
       int replicaCount =
           image.getBroker(node.getKey()) == null ? 0 : placer.getReplicaCount(node.getKey());
       long requiredBytes = MemoryBudget.computeStoredStateBytes(replicaCount, metadataBytes);
+      if (heapBytesByControllerId.containsKey(node.getKey())) {
+        requiredBytes += BALANCER_TOPIC_BYTES * topicCount;
+      }
       long limitBytes = MemoryBudget.computeStoredStateLimit(node.getValue());
       // New partitions leave room for the throttles and ACLs that operating a full cluster needs.
       limitBytes -= addsPartitions ? limitBytes / 32 : 0;

@@ -53,7 +53,7 @@ final class PartitionAllocator {
               .formatted(partitionCount));
     }
     checkLimits(partitionCount);
-    return admitPartitions(placer.placePartitions(topic, partitionCount, replicationFactor));
+    return admitPartitions(placer.placePartitions(image, topic, partitionCount, replicationFactor));
   }
 
   List<NewPartition> assignPartitions(List<int[]> assignments, int replicationFactor) {

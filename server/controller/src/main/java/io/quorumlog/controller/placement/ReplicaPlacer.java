@@ -3,7 +3,6 @@ package io.quorumlog.controller.placement;
 import io.quorumlog.controller.placement.Copysets.LedCopyset;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.ClusterImage;
-import io.quorumlog.metadata.ClusterImages;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.TopicImage;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -24,7 +23,6 @@ public final class ReplicaPlacer {
   private final PlacementConfig config;
   private final AffinityHints hints = new AffinityHints();
   private final Int2IntOpenHashMap cellsByBrokerId = new Int2IntOpenHashMap();
-  private ClusterImage image = ClusterImages.createEmpty();
   private PlacementLoad load = new PlacementLoad();
   private List<BrokerLocation> registeredBrokers = List.of();
 
@@ -41,11 +39,8 @@ public final class ReplicaPlacer {
     leaders = new LeaderChooser(config, brokers, load, 0, 0);
   }
 
-  /**
-   * Prepares for one request on {@code currentImage}, which places about {@code partitionCount}.
-   */
-  public void startRequest(ClusterImage currentImage, long partitionCount) {
-    image = currentImage;
+  /** Prepares for one request on {@code image}, which places about {@code partitionCount}. */
+  public void startRequest(ClusterImage image, long partitionCount) {
     boolean isRecounted = load.getPartitionCount() != image.getPartitionCount();
     if (isRecounted) {
       load = new PlacementLoad();
@@ -92,13 +87,13 @@ public final class ReplicaPlacer {
    * active. The offsets topic is led by all brokers.
    */
   public List<int[]> placePartitions(
-      PlacementHints topic, int partitionCount, int replicationFactor) {
+      ClusterImage image, PlacementHints topic, int partitionCount, int replicationFactor) {
     if (getActiveBrokerCount() == 0 || replicationFactor > brokers.size()) {
       throw Errors.INVALID_REPLICATION_FACTOR.exception(
           "Unable to replicate the partition %d time(s): %d broker(s) are registered and not cordoned, of which %d are active."
               .formatted(replicationFactor, brokers.size(), getActiveBrokerCount()));
     }
-    List<Integer> leaderIds = chooseLeaders(topic, partitionCount);
+    List<Integer> leaderIds = chooseLeaders(image, topic, partitionCount);
     List<int[]> assignments = new ArrayList<>(partitionCount);
     // Groups with similar names hash to adjacent partitions, which must not share a coordinator.
     boolean isInterleaved = topic.topicName().equals(TopicImage.OFFSETS_TOPIC_NAME);
@@ -155,7 +150,8 @@ public final class ReplicaPlacer {
     load.countTopic(topic, -1);
   }
 
-  private List<Integer> chooseLeaders(PlacementHints topic, int partitionCount) {
+  private List<Integer> chooseLeaders(
+      ClusterImage image, PlacementHints topic, int partitionCount) {
     if (topic.topicName().equals(TopicImage.OFFSETS_TOPIC_NAME)) {
       return leaders.chooseLeadersInAllCells(partitionCount);
     }

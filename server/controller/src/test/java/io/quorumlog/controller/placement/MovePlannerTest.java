@@ -406,15 +406,15 @@ class MovePlannerTest {
                   false)));
     }
     var placer = new ReplicaPlacer(PlacementConfig.DEFAULT);
-    placer.startRequest(
-        ClusterImages.createEmpty().applyRecords(1, registrations).image(), partitionCount);
+    var image = ClusterImages.createEmpty().applyRecords(1, registrations).image();
+    placer.startRequest(image, partitionCount);
     List<int[]> assignments = new ArrayList<>();
     while (assignments.size() < partitionCount) {
       // A group for each topic spreads them over all cells.
       String name = "topic-" + assignments.size();
       assignments.addAll(
           placer.placePartitions(
-              new PlacementHints(name, name, ""), Math.min(TOPIC_SIZE, partitionCount), 3));
+              image, new PlacementHints(name, name, ""), Math.min(TOPIC_SIZE, partitionCount), 3));
     }
     return assignments;
   }
