@@ -176,6 +176,8 @@ public final class SegmentCleaner {
               || isCompactionPaused(usableBytes);
       long readBytes = context.usage().measureStaleSegments(context.reader(), stepBytes);
       boolean hasChanges = context.segmentSet().getRemovedBytes() > removedBytes;
+      // Failed segments are measured again after a checkpoint, so an idle store needs one too.
+      hasChanges |= context.usage().hasFailedSegments();
       growthBytes = recordGrowth(growthBytes);
       JobKind kind = selectJob(usableBytes);
       CleanerJob job = kind == null ? null : jobs.get(kind);

@@ -43,6 +43,9 @@ final class SegmentUsage {
   /** Their indexes have bad sectors, which may recover, so each checkpoint makes them stale. */
   private final Set<Segment> partlyMeasuredSegments = new LinkedHashSet<>();
 
+  /** Reading their indexes has failed without damage, so each checkpoint makes them stale. */
+  private final Set<Segment> failedSegments = new LinkedHashSet<>();
+
   /** The block at which the last rewrite of each segment failed, until its log is repaired. */
   private final Map<Segment, UnreadableBlock> unreadableBlocksBySegment = new LinkedHashMap<>();
 
@@ -89,6 +92,8 @@ final class SegmentUsage {
     staleIndexes.stream().mapToObj(segments::get).forEach(staleSegments::add);
     staleSegments.addAll(partlyMeasuredSegments);
     partlyMeasuredSegments.clear();
+    failedSegments.removeIf(segment -> !segmentSet.containsSegment(segment));
+    staleSegments.addAll(failedSegments);
     // An idle log keeps its snapshot, so that a checkpoint creates few long-lived objects.
     snapshots.keySet().retainAll(state.logs.keySet());
     state.logs.forEach(
@@ -191,6 +196,10 @@ final class SegmentUsage {
     staleSegments.addAll(segments);
   }
 
+  boolean hasFailedSegments() {
+    return !failedSegments.isEmpty();
+  }
+
   boolean hasStaleSegments() {
     return !staleSegments.isEmpty();
   }
@@ -233,10 +242,24 @@ final class SegmentUsage {
 
   /**
    * Measures {@code segment} and returns its live blocks, which are complete if it is rewritable.
+   * Only the first of consecutive failures for {@code segment} throws, because that aborts all
+   * jobs.
    */
   List<SegmentBlock> readLiveBlocks(SegmentReader reader, Segment segment) throws IOException {
     long badSectorReadCount = reader.getBadSectorReadCount();
-    List<@Nullable SegmentBlock> index = reader.readIndex(segment);
+    List<@Nullable SegmentBlock> index;
+    try {
+      index = reader.readIndex(segment);
+    } catch (IOException e) {
+      staleSegments.remove(segment);
+      unreadableSegments.add(segment);
+      deadBytesBySegment.remove(segment);
+      if (failedSegments.add(segment)) {
+        throw e;
+      }
+      return List.of();
+    }
+    failedSegments.remove(segment);
     if (reader.getBadSectorReadCount() > badSectorReadCount) {
       partlyMeasuredSegments.add(segment);
     }

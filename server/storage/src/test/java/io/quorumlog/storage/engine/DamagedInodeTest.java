@@ -86,6 +86,27 @@ class DamagedInodeTest {
     harness.assertContents(0, batches);
   }
 
+  @Test
+  void cleanerContinuesBesideSegmentWithPersistentError() {
+    long segmentBytes = harness.disk.getSizeBytes(segmentPath);
+    harness.disk.setLookupError(segmentPath, "Permission denied");
+    deleteOtherLog();
+    List<TestBatch> laterBatches = harness.appendSynced(2, 1, 100);
+    harness.openLog(2).advanceHighWatermark(1);
+    harness.appendCheckpointed(3, 1, 40_000);
+
+    harness.store.deleteLog(StoreHarness.getPartitionId(3));
+    harness.simulator.runFor(StoreHarness.CHECKPOINT_INTERVAL.multipliedBy(6));
+
+    assertThat(harness.sumFileBytes(FileNames.SEGMENT_PREFIX)).isLessThan(segmentBytes + 10_000);
+    assertThat(harness.simulator.getEventCount("storage.cleaner_failed")).isOne();
+    harness.disk.setLookupError(segmentPath, null);
+    harness.simulator.runFor(StoreHarness.CHECKPOINT_INTERVAL.multipliedBy(4));
+    assertThat(harness.disk.listPaths()).doesNotContain(segmentPath);
+    assertIntact();
+    harness.assertContents(2, laterBatches);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void readsOtherCopyOfProducerFile(int copyIndex) {
