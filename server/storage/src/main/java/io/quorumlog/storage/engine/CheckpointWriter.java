@@ -105,6 +105,7 @@ final class CheckpointWriter {
   private final long minOverlapBytes;
   private final long spillThresholdBytes;
   private final long minFreeBytes;
+  private final int maxFileNumber;
   private SegmentSet segmentSet;
   private ProducerFileSet producerFiles;
 
@@ -119,9 +120,16 @@ final class CheckpointWriter {
 
   /**
    * Continues from {@code previous}, whose state, possibly advanced by replay, is {@code state}.
+   *
+   * @param maxFileNumber see {@link Recovery.Result}
    */
   CheckpointWriter(
-      Disk disk, Settings settings, MemoryBudget budget, Checkpoint previous, StoreState state) {
+      Disk disk,
+      Settings settings,
+      MemoryBudget budget,
+      Checkpoint previous,
+      StoreState state,
+      int maxFileNumber) {
     this.disk = disk;
     this.indexIntervalBytes = settings.get(StorageSettings.INDEX_INTERVAL_BYTES);
     this.maxExtentCount = settings.get(StorageSettings.MAX_EXTENTS);
@@ -134,7 +142,13 @@ final class CheckpointWriter {
     this.producerFiles = new ProducerFileSet(previous.spilledProducers());
     this.previous = previous.withoutLogs();
     this.state = state;
-    this.segmentSet = new SegmentSet(previous.segments(), previous.number());
+    this.maxFileNumber = maxFileNumber;
+    this.segmentSet = new SegmentSet(previous.segments(), getLastReservedNumber());
+  }
+
+  /** Returns the number after which those of the files of the next checkpoint start. */
+  private int getLastReservedNumber() {
+    return Math.max(previous.number(), maxFileNumber);
   }
 
   StoreState getState() {
@@ -189,7 +203,7 @@ final class CheckpointWriter {
     names.addAll(segmentSet.drainRemovedFileNames());
     names.addAll(ProducerFileSet.listFileNames(producerFiles.toStored().files()));
     names.addAll(producerFiles.drainRemovedFileNames());
-    for (int number = segmentSet.allocateNumber(); number > previous.number(); number--) {
+    for (int number = segmentSet.allocateNumber(); number > getLastReservedNumber(); number--) {
       names.add(FileNames.getSegmentFileName(number));
       names.add(FileNames.getSegmentFileName(-number));
       names.add(FileNames.getFrameFileName(-number));
@@ -199,7 +213,7 @@ final class CheckpointWriter {
     for (String name : names) {
       disk.deleteFile(name);
     }
-    segmentSet = new SegmentSet(previous.segments(), previous.number());
+    segmentSet = new SegmentSet(previous.segments(), getLastReservedNumber());
     producerFiles = new ProducerFileSet(previous.spilledProducers());
   }
 

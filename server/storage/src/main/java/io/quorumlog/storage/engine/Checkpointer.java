@@ -114,6 +114,7 @@ final class Checkpointer {
   private final CleanerScheduler cleanerScheduler;
   private final long checkpointBytes;
   private final long intervalNanos;
+  private final int maxFileNumber;
 
   private Phase phase = Phase.IDLE;
 
@@ -180,6 +181,7 @@ final class Checkpointer {
     this.checkpointBytes = settings.get(StorageSettings.CHECKPOINT_BYTES);
     this.intervalNanos = settings.get(StorageSettings.CHECKPOINT_INTERVAL).toNanos();
     this.nextDelayNanos = loop.getRandom().nextLong(intervalNanos / 4, intervalNanos);
+    this.maxFileNumber = recovered.maxFileNumber();
     this.recoveredCheckpoint = recovered.checkpoint();
     this.badSectorFileNames = new HashSet<>(recovered.badSectorFileNames());
     this.lastWalStart = recovered.checkpoint().walStart();
@@ -476,7 +478,9 @@ final class Checkpointer {
     if (writer == null) {
       Checkpoint checkpoint = Objects.requireNonNull(recoveredCheckpoint);
       StoreState state = checkpoint.createState();
-      writer = new CheckpointWriter(disk, settings, runtime.getMemoryBudget(), checkpoint, state);
+      writer =
+          new CheckpointWriter(
+              disk, settings, runtime.getMemoryBudget(), checkpoint, state, maxFileNumber);
       cleaner = createCleaner(writer);
       recoveredCheckpoint = null;
     }

@@ -50,6 +50,8 @@ final class Recovery {
    * @param frames the checkpoint's tail frames and the replayed ones
    * @param recoveredPosition see {@link io.quorumlog.storage.LogStore#getRecoveredPosition}
    * @param badSectorFileNames the files in use that must be retained once they are obsolete
+   * @param maxFileNumber new files get higher numbers, because an undeletable file may have this
+   *     one
    */
   record Result(
       Disk disk,
@@ -59,7 +61,8 @@ final class Recovery {
       WalCursor end,
       WalFileWriter fileWriter,
       long recoveredPosition,
-      Set<String> badSectorFileNames) {}
+      Set<String> badSectorFileNames,
+      int maxFileNumber) {}
 
   private final NodeRuntime runtime;
   private final Disk disk;
@@ -136,7 +139,13 @@ final class Recovery {
     if (hasNewDamage) {
       end = startNewWal(disk, end);
       retainedNames.addAll(
-          new CheckpointWriter(disk, settings, runtime.getMemoryBudget(), checkpoint, state)
+          new CheckpointWriter(
+                  disk,
+                  settings,
+                  runtime.getMemoryBudget(),
+                  checkpoint,
+                  state,
+                  FileNames.findMaxFileNumber(disk))
               .writeCheckpoint(frames, end, nowMillis, skippedSuffix)
               .badSectorFileNames());
       checkpoint = Checkpoint.loadAndRepair(disk);
@@ -157,7 +166,8 @@ final class Recovery {
         end,
         fileWriter,
         Math.min(maxRecoveredPosition, end.position()),
-        badSectorFileNames);
+        badSectorFileNames,
+        FileNames.findMaxFileNumber(disk));
   }
 
   /** An unreadable {@link SkippedData} file may name any file that a checkpoint has read. */

@@ -82,7 +82,12 @@ final class SkippedDataRestore {
     this.segmentReader = new SegmentReader(OpenFiles.createUncached(disk), PAGE_CACHE_BYTES);
     this.writer =
         new CheckpointWriter(
-            disk, settings, runtime.getMemoryBudget(), recovered.checkpoint(), state);
+            disk,
+            settings,
+            runtime.getMemoryBudget(),
+            recovered.checkpoint(),
+            state,
+            recovered.maxFileNumber());
     this.cleaner =
         new SegmentCleaner(
             runtime, disk, settings, state, writer.getSegmentSet(), writer.getProducerFiles());

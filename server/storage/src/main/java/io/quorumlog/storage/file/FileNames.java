@@ -3,6 +3,7 @@ package io.quorumlog.storage.file;
 import io.quorumlog.runtime.Disk;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The names of the files in the storage directory. */
 public final class FileNames {
@@ -40,6 +41,14 @@ public final class FileNames {
 
   public static List<Integer> listSkippedDataNumbers(Disk disk) throws IOException {
     return listNumbers(disk, SKIPPED_DATA_PREFIX);
+  }
+
+  /** Returns the highest number of a segment or a producer file in {@code disk}, or 0. */
+  public static int findMaxFileNumber(Disk disk) throws IOException {
+    return Stream.concat(
+            listNumbers(disk, SEGMENT_PREFIX).stream(),
+            listNumbers(disk, PRODUCERS_PREFIX).stream())
+        .reduce(0, Math::max);
   }
 
   private static List<Integer> listNumbers(Disk disk, String prefix) throws IOException {

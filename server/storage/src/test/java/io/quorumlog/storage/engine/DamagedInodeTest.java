@@ -4,17 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.common.StartupException;
+import io.quorumlog.runtime.Disk;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import io.quorumlog.storage.TestBatch;
 import io.quorumlog.storage.file.FileNames;
+import io.quorumlog.storage.wal.WalSector;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -86,6 +90,38 @@ class DamagedInodeTest {
     harness.assertContents(0, batches);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false", "-1, false", "1, true"})
+  void reusesNoNumberOfUndeletableFileThatNoCheckpointLists(int numberSign, boolean hasWalDamage)
+      throws IOException {
+    harness.appendSynced(1, 1, 100);
+    harness.openLog(1).advanceHighWatermark(6);
+    harness.appendSynced(1, 1, 100);
+    harness.appendSynced(1, 1, 100);
+    if (hasWalDamage) {
+      harness.disk.markBadSector(
+          harness.listPaths(FileNames.WAL_PREFIX).getLast(), 2 * WalSector.PAGE_BYTES);
+    }
+    Disk directory = harness.disk.openRoot().openDirectory(FileNames.DIRECTORY);
+    int checkpointNumber = Objects.requireNonNull(Checkpoint.loadAndRepair(directory)).number();
+    for (int number = checkpointNumber + 1; number <= checkpointNumber + 3; number++) {
+      String name = FileNames.getSegmentFileName(numberSign * number);
+      directory.openFile(name).close();
+      directory.syncDirectory();
+      harness.disk.setLookupError(FileNames.DIRECTORY + "/" + name, IO_ERROR);
+    }
+
+    harness.restartAfterPowerLoss();
+    spillProducers();
+
+    assertThat(harness.simulator.getEventCount("storage.checkpoint_failed")).isZero();
+    assertThat(harness.listPaths(FileNames.PRODUCERS_PREFIX))
+        .hasSizeGreaterThan(numberSign < 0 ? 3 : 0);
+    harness.restartAfterPowerLoss();
+    assertThat(harness.openLog(0).hasLostTail()).isEqualTo(hasWalDamage);
+    harness.assertContents(0, batches);
+  }
+
   @Test
   void cleanerContinuesBesideSegmentWithPersistentError() {
     long segmentBytes = harness.disk.getSizeBytes(segmentPath);
@@ -110,12 +146,7 @@ class DamagedInodeTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void readsOtherCopyOfProducerFile(int copyIndex) {
-    int producerCount = 2_000;
-    for (int producerId = 0; producerId < producerCount; producerId++) {
-      harness.openLog(2).appendBatches(createFirstBatch(producerId).encode());
-    }
-    harness.openLog(2).advanceHighWatermark(producerCount);
-    harness.waitForCheckpoint();
+    spillProducers();
     harness.disk.setLookupError(
         harness.listPaths(FileNames.PRODUCERS_PREFIX).get(copyIndex), IO_ERROR);
 
@@ -196,6 +227,15 @@ class DamagedInodeTest {
     harness.restartAfterPowerLoss();
 
     assertIntact();
+  }
+
+  private void spillProducers() {
+    int producerCount = 2_000;
+    for (int producerId = 0; producerId < producerCount; producerId++) {
+      harness.openLog(2).appendBatches(createFirstBatch(producerId).encode());
+    }
+    harness.openLog(2).advanceHighWatermark(producerCount);
+    harness.waitForCheckpoint();
   }
 
   private void assertIntact() {

@@ -68,7 +68,8 @@ class FileSystemTest {
                   settings,
                   runtime.getMemoryBudget(),
                   recovered.checkpoint(),
-                  recovered.state())
+                  recovered.state(),
+                  recovered.maxFileNumber())
               .advanceTo(end, List.of(), 0)
               .checkpoint();
 
