@@ -1,6 +1,7 @@
 package io.quorumlog.controller.placement;
 
 import io.quorumlog.metadata.PartitionState;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,7 +129,100 @@ final class CopysetTransfers {
       balanceReplicas();
     }
     receivers.forEach(this::fillWithWholePartitions);
-    return new LeaderBalancer(receivers, assignments, quotas.getTolerance()).balanceLeaders();
+    // An inactive broker neither gives nor takes a leadership, so reordering may not suffice.
+    boolean hasFixedReplicas =
+        locationsById.values().stream()
+            .anyMatch(broker -> !broker.active() && load.getReplicaCount(broker.brokerId()) > 0);
+    while (!new LeaderBalancer(receivers, assignments, quotas.getTolerance()).balanceLeaders()) {
+      if (!hasFixedReplicas || !moveLeaderReplicas()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Moves leader replicas from or to the brokers whose leader count is outside the tolerance, and
+   * returns whether any moved. Each move lowers the sum of the squared leader counts.
+   */
+  private boolean moveLeaderReplicas() {
+    var leaderCounts = new Int2IntOpenHashMap();
+    assignments.forEach(replicas -> leaderCounts.addTo(replicas[0], 1));
+    List<Integer> brokerIds = receivers.stream().map(BrokerLocation::brokerId).toList();
+    double share = brokerIds.stream().mapToInt(id -> id).map(leaderCounts::get).average().orElse(0);
+    int minCount = ReplicaQuotas.computeMinCount(share, quotas.getTolerance());
+    int maxCount = ReplicaQuotas.computeMaxCount(share, quotas.getTolerance());
+    IntPredicate isUnbalanced =
+        id -> leaderCounts.get(id) < minCount || leaderCounts.get(id) > maxCount;
+    Comparator<Integer> byCount = Comparator.comparingInt(id -> leaderCounts.get(id.intValue()));
+    boolean hasMoved = false;
+    for (int brokerId : brokerIds.stream().filter(isUnbalanced::test).toList()) {
+      boolean isGiving = leaderCounts.get(brokerId) > share;
+      for (int partnerId :
+          brokerIds.stream().sorted(isGiving ? byCount : byCount.reversed()).toList()) {
+        int sourceId = isGiving ? brokerId : partnerId;
+        int receiverId = isGiving ? partnerId : brokerId;
+        while (isUnbalanced.test(brokerId)
+            && leaderCounts.get(sourceId) > minCount
+            && leaderCounts.get(receiverId) < maxCount
+            && moveLeaderReplica(sourceId, receiverId)) {
+          leaderCounts.addTo(sourceId, -1);
+          leaderCounts.addTo(receiverId, 1);
+          hasMoved = true;
+        }
+      }
+    }
+    return hasMoved;
+  }
+
+  /**
+   * Moves one leader replica from {@code sourceId} to {@code receiverId}, if possible. A follower
+   * replica moves in the other direction if a replica count would otherwise leave the tolerance.
+   */
+  private boolean moveLeaderReplica(int sourceId, int receiverId) {
+    Integer ledIndex = findMovablePartition(sourceId, receiverId, /* isLeader= */ true);
+    if (ledIndex == null) {
+      return false;
+    }
+    if (getCapacity(sourceId, /* isGiving= */ true, quotas.getTolerance()) <= 0
+        || getFreeReplicaCount(receiverId) <= 0) {
+      Integer followedIndex =
+          findMovablePartition(
+              /* sourceId= */ receiverId, /* receiverId= */ sourceId, /* isLeader= */ false);
+      if (followedIndex == null) {
+        return false;
+      }
+      findOrCreateCopyset(assignments.get(followedIndex))
+          .partitionIndexes
+          .remove(/* element */ followedIndex);
+      moveReplica(followedIndex, /* sourceId= */ receiverId, /* receiverId= */ sourceId);
+    }
+    findOrCreateCopyset(assignments.get(ledIndex)).partitionIndexes.remove(/* element */ ledIndex);
+    moveReplica(ledIndex, sourceId, receiverId);
+    return true;
+  }
+
+  /**
+   * Returns the index of a partition that {@code sourceId} leads or follows, and in which {@code
+   * receiverId} can replace it with the fewest new peers.
+   */
+  private @Nullable Integer findMovablePartition(int sourceId, int receiverId, boolean isLeader) {
+    return listCopysets(sourceId).stream()
+        .filter(copyset -> canReplaceMember(copyset, sourceId, receiverId))
+        .sorted(Comparator.comparingInt(copyset -> countNewPeers(receiverId, copyset, sourceId)))
+        .flatMap(copyset -> copyset.partitionIndexes.stream())
+        .filter(index -> (assignments.get(index)[0] == sourceId) == isLeader)
+        .filter(index -> hasSpace(receiverId, index))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether {@code receiverId} is no member, and keeps the spread of racks and hosts. */
+  private boolean canReplaceMember(Copyset copyset, int sourceId, int receiverId) {
+    BrokerLocation source = Objects.requireNonNull(locationsById.get(sourceId));
+    BrokerLocation receiver = Objects.requireNonNull(locationsById.get(receiverId));
+    return !copyset.brokerIds.contains(receiverId)
+        && computePenalty(receiver, copyset, sourceId) <= computePenalty(source, copyset, sourceId);
   }
 
   private void balanceReplicas() {
@@ -368,8 +463,6 @@ final class CopysetTransfers {
    */
   private @Nullable Transfer findBestCopyset(
       int sourceId, int receiverId, int splitCount, int wholeCount) {
-    BrokerLocation source = Objects.requireNonNull(locationsById.get(sourceId));
-    BrokerLocation receiver = Objects.requireNonNull(locationsById.get(receiverId));
     Transfer best = null;
     double bestScore = 0;
     for (Copyset copyset : listCopysets(sourceId)) {
@@ -379,9 +472,7 @@ final class CopysetTransfers {
           partitionCount / ((isWhole ? 1.0 : 3.0) + countNewPeers(receiverId, copyset, sourceId));
       if (score > bestScore
           && getAvailableBytes(receiverId) >= 0
-          && !copyset.brokerIds.contains(receiverId)
-          && computePenalty(receiver, copyset, sourceId)
-              <= computePenalty(source, copyset, sourceId)
+          && canReplaceMember(copyset, sourceId, receiverId)
           && copyset.partitionIndexes.stream().anyMatch(index -> hasSpace(receiverId, index))) {
         best = new Transfer(copyset, sourceId, receiverId, partitionCount);
         bestScore = score;
@@ -403,12 +494,17 @@ final class CopysetTransfers {
         transfer.copyset.partitionIndexes.add(partitionIndex);
         continue;
       }
-      movePartition(
-          partitionIndex,
-          Arrays.stream(assignments.get(partitionIndex))
-              .map(brokerId -> brokerId == transfer.sourceId ? transfer.receiverId : brokerId)
-              .toArray());
+      moveReplica(partitionIndex, transfer.sourceId, transfer.receiverId);
     }
+  }
+
+  /** The caller has removed {@code partitionIndex} from its previous copyset. */
+  private void moveReplica(int partitionIndex, int sourceId, int receiverId) {
+    movePartition(
+        partitionIndex,
+        Arrays.stream(assignments.get(partitionIndex))
+            .map(brokerId -> brokerId == sourceId ? receiverId : brokerId)
+            .toArray());
   }
 
   /** The caller has removed {@code partitionIndex} from its previous copyset. */

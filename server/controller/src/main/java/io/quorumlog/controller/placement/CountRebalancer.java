@@ -72,12 +72,22 @@ final class CountRebalancer {
     this.tolerance = tolerance;
   }
 
+  /** Only the separation of replicas may take a layout out of the tolerance. */
+  void rebalanceBrokers() {
+    separateReplicas();
+    List<int[]> separatedAssignments = model.listAssignments();
+    boolean wasBalanced = describeImbalances().isEmpty();
+    balanceWithSizeLimits();
+    if (wasBalanced && !describeImbalances().isEmpty()) {
+      model.setAssignments(separatedAssignments);
+    }
+  }
+
   /**
    * A few large partitions can take the space that a broker needs for its share. If the layout then
    * stays outside the tolerance, it is planned again with ever smaller partitions for such brokers.
    */
-  void rebalanceBrokers() {
-    separateReplicas();
+  private void balanceWithSizeLimits() {
     List<int[]> initialAssignments = model.listAssignments();
     balanceUntilStable();
     long[] sizeBytes = Arrays.stream(model.listPartitionSizes()).sorted().toArray();
