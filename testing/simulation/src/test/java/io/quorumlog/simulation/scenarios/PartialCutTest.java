@@ -264,7 +264,11 @@ class PartialCutTest {
       if (leaderId != PartitionState.NO_LEADER) {
         var batch =
             new ProducerBatch(
-                partition, List.of("probe-" + scenario.simulator.getNanos()), 0, Acks.ALL, null);
+                partition,
+                List.of("probe-" + scenario.simulator.getNanos()),
+                Scenario.PADDING_BYTES,
+                Acks.ALL,
+                null);
         scenario.client.produceBatch(leaderId, batch, false, callback);
       }
       scenario.runForMillis(20);

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Scenario {
   /** Large enough that a batch fills a sector and a catch-up chunk of 512 bytes. */
-  private static final int PADDING_BYTES = 500;
+  static final int PADDING_BYTES = 500;
 
   final SimulatedCluster cluster;
   final Simulator simulator;
