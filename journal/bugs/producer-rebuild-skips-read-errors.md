@@ -10,6 +10,6 @@
 
 **Cost.** If the sector never recovers, the partition refuses the idempotent batches that it cannot classify until retention or DeleteRecords removes that range. Meanwhile the attempts cause a checkpoint every 2 s.
 
-**Limits.** The placeholders of batches that [a checkpoint has skipped](retained-wal-never-read-back.md) have wrong checksums, so a rebuild before their restore still skips them.
+**Limits.** The placeholders of batches that [a checkpoint has skipped](retained-wal-never-read-back.md) have wrong checksums, so a rebuild before their restore still skips them. [The restore causes another rebuild](restored-batch-is-missing-from-rebuilt-producers.md).
 
 **Test.** `ProducerSpillTest`: `rebuildSkipsNoBatchesBehindReadError` and `rebuildsProducersOnceBatchesWithBadSectorsAreDeleted`.

@@ -167,7 +167,7 @@ final class SkippedDataRestore {
           isBlocked = true;
           continue;
         }
-        List<Batch> batches = restoreBatches(data.batches(), output);
+        List<Batch> batches = restoreBatches(data.batches(), number, output);
         WalSuffix suffix = data.walSuffix();
         if (suffix == null || !isSuffixNeeded(suffix)) {
           suffix = null;
@@ -192,7 +192,8 @@ final class SkippedDataRestore {
   }
 
   /** Returns the {@code batches} that are still needed and unreadable. */
-  private List<Batch> restoreBatches(List<Batch> batches, FrameWriter output) throws IOException {
+  private List<Batch> restoreBatches(List<Batch> batches, int checkpointNumber, FrameWriter output)
+      throws IOException {
     FrameReader reader = new FrameReader(files, buffer);
     List<Batch> unreadableBatches = new ArrayList<>();
     List<Batch> run = new ArrayList<>();
@@ -221,7 +222,7 @@ final class SkippedDataRestore {
           && (!run.getLast().partitionId().equals(batch.partitionId())
               || run.getLast().endOffset() != batch.fromOffset()
               || runBytes.writerIndex() >= MAX_PATCH_BYTES)) {
-        patchLog(run.getFirst(), runBytes);
+        patchLog(run.getFirst(), runBytes, checkpointNumber);
         run.clear();
         runBytes.clear();
       }
@@ -229,7 +230,7 @@ final class SkippedDataRestore {
       runBytes.writeBytes(bytes);
     }
     if (!run.isEmpty()) {
-      patchLog(run.getFirst(), runBytes);
+      patchLog(run.getFirst(), runBytes, checkpointNumber);
     }
     if (!unreadableBatches.isEmpty()) {
       LOG.warn(
@@ -266,7 +267,7 @@ final class SkippedDataRestore {
   }
 
   /** Replaces the placeholders of the consecutive {@code batches} that start with {@code first}. */
-  private void patchLog(Batch first, ByteBuf batches) throws IOException {
+  private void patchLog(Batch first, ByteBuf batches, int checkpointNumber) throws IOException {
     LogState log = Objects.requireNonNull(state.logs.get(first.partitionId()));
     long fromOffset = Math.max(first.fromOffset(), log.startOffset);
     ByteBuf matching = RangePatch.selectMatchingBatches(log, fromOffset, batches);
@@ -274,6 +275,12 @@ final class SkippedDataRestore {
         new RangePatch(first.partitionId(), fromOffset, matching, first.tombstoneHorizon(), 0);
     if (matching.isReadable() && cleaner.applyPatch(patch)) {
       hasChanges = true;
+      if (log.lostSpillNumber > 0
+          && !log.spill.isEmpty()
+          && log.spill.firstFileNumber() > checkpointNumber) {
+        // A rebuild of the producers after checkpointNumber has skipped the placeholders.
+        log.applyEntry(WalEntry.Type.LOST_PRODUCERS, log.spill.firstFileNumber());
+      }
     } else {
       LOG.warn(
           "The skipped batches of partition {} at fromOffset={} are not restored, because the log has replaced them or removed later tombstones",

@@ -340,6 +340,46 @@ class ProducerSpillTest {
   }
 
   @Test
+  void rebuildsProducersAgainAfterSkippedBatchIsRestored() {
+    TestBatch skippedBatch = skipBatchAndLoseProducerFiles();
+    rebuildProducers(true);
+
+    restoreSkippedBatch();
+
+    assertThat(harness.checkSequence(harness.openLog(0), skippedBatch)).isNotEqualTo(ACCEPTED);
+    rebuildProducers(true);
+    appends.removeIf(append -> append.partitionIndex() != 0);
+    assertRetriesAreDuplicates();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A rebuild skips the placeholder of a batch that a restart may restore",
+      withExceptions = AssertionError.class)
+  void acceptsNoRetryOfSkippedBatchBeforeItIsRestored() {
+    TestBatch skippedBatch = skipBatchAndLoseProducerFiles();
+
+    harness.openLog(0).requestProducerRebuild(true);
+    harness.waitForCheckpoint();
+
+    assertThat(harness.checkSequence(harness.openLog(0), skippedBatch)).isNotEqualTo(ACCEPTED);
+  }
+
+  @Test
+  void restoreKeepsProducersThatWereRebuiltBeforeBatchWasSkipped() {
+    runProducers(100);
+    loseProducerFiles();
+    rebuildProducers(true);
+    skipBatchAtCheckpoint();
+
+    restoreSkippedBatch();
+
+    assertThat(harness.openLog(0).hasLostProducers()).isFalse();
+    appends.removeIf(append -> append.partitionIndex() != 0);
+    assertRetriesAreDuplicates();
+  }
+
+  @Test
   void rebuildsProducersOnceBatchesWithBadSectorsAreDeleted() {
     runProducers(100);
     loseProducerFiles();
@@ -573,13 +613,39 @@ class ProducerSpillTest {
     assertThat(harness.simulator.getEventCount("storage.log_compacted")).isOne();
   }
 
-  /** Truncates all producer files, and lets a retry to partition 0 find that. */
+  private void skipBatchAtCheckpoint() {
+    harness.waitForCheckpoint();
+    harness.restartAfterPowerLoss();
+    appendBatch(0, appends.getFirst().batch().producerId(), 1);
+    harness.syncStore();
+    harness.disk.markBadSector(harness.listPaths(FileNames.WAL_PREFIX).getLast(), 0);
+    harness.waitForCheckpoint();
+    harness.waitForCheckpoint();
+    assertThat(harness.openLog(0).hasUnreadableRange()).isTrue();
+  }
+
+  private TestBatch skipBatchAndLoseProducerFiles() {
+    runProducers(100);
+    skipBatchAtCheckpoint();
+    TestBatch skippedBatch = appends.getLast().batch();
+    runProducers(100);
+    loseProducerFiles();
+    return skippedBatch;
+  }
+
+  private void restoreSkippedBatch() {
+    harness.listPaths("").forEach(harness.disk::clearBadSectors);
+    harness.restartAfterPowerLoss();
+    assertThat(harness.simulator.getEventCount("storage.skipped_data_restored")).isOne();
+  }
+
   private void markAllSectorsBad(String path) {
     for (long position = 0; position < harness.disk.getSizeBytes(path); position += 512) {
       harness.disk.markBadSector(path, position);
     }
   }
 
+  /** Truncates all producer files, and lets a retry to partition 0 find that. */
   private void loseProducerFiles() {
     harness.waitForCheckpoint();
     harness.machine.losePower();

@@ -1,0 +1,17 @@
+# The retry of a restored batch was stored again
+
+**Found by** a model-run test of storage.
+
+**Symptom.** A sole replica's checkpoint skipped a batch in a bad WAL sector. Then its producer files failed, and it rebuilt the state. A restart restored the batch, and its retry was stored too.
+
+**Cause.** `ProducerRebuild` skips the placeholder as a corrupt batch, and the restore's patch did not change the producer state.
+
+**Fix.** `SkippedDataRestore` marks a log `LOST_PRODUCERS` in the checkpoint of its patch, if the state was rebuilt after the batch was skipped.
+A rebuild that waited for the restore instead would refuse idempotent batches until a restart, or until their deletion if the sector never recovers.
+
+**Cost.** A second rebuild, during which the partition refuses the idempotent batches that it cannot classify.
+
+**Limits.** A retry that arrives between the first rebuild and the restore is still stored, so the restore makes it a duplicate.
+
+**Test.** `ProducerSpillTest`: `rebuildsProducersAgainAfterSkippedBatchIsRestored` and `restoreKeepsProducersThatWereRebuiltBeforeBatchWasSkipped`.
+`acceptsNoRetryOfSkippedBatchBeforeItIsRestored` is expected to fail.
