@@ -3,7 +3,6 @@ package io.quorumlog.storage.file;
 import io.quorumlog.runtime.DeviceFailureException;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
-import io.quorumlog.runtime.InodeErrors;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -151,7 +150,7 @@ public final class OpenFiles implements Closeable {
     try {
       disk.runWithBackoff(
           () -> openFile(name),
-          InodeErrors::isInodeError,
+          DamagedInodes::isInodeError,
           isDeviceFailing || damagedInodeFileNames.contains(name)
               ? 0
               : DiskFile.FIRST_RETRY_DELAY_MILLIS);
@@ -161,7 +160,7 @@ public final class OpenFiles implements Closeable {
       // The probe may only lack a file descriptor, so no log is marked.
       throw new IOException("cannot open %s: %s".formatted(name, e.getMessage()), e);
     } catch (IOException e) {
-      if (!InodeErrors.isInodeError(e)) {
+      if (!DamagedInodes.isInodeError(e)) {
         throw e;
       }
       badSectorReadCount++;
