@@ -12,8 +12,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -38,6 +40,12 @@ final class FileReloader {
 
   private List<String> versions;
 
+  /** What has been loaded from {@link #versions}. */
+  private final Set<String> reloadedSubjects = new HashSet<>();
+
+  /** What is retried at each poll, because chown or the end of a read error changes no version. */
+  private final Set<String> failedSubjects = new HashSet<>();
+
   /** Must precede the node's start, so that a change during a long recovery is not missed. */
   FileReloader(Settings settings, Supplier<Settings> settingsReader, @Nullable Path configFile) {
     this.initialSettings = settings;
@@ -54,6 +62,10 @@ final class FileReloader {
       List<String> latestVersions = readFileVersions();
       if (!latestVersions.equals(versions)) {
         versions = latestVersions;
+        reloadedSubjects.clear();
+        failedSubjects.clear();
+        reloadFiles(node);
+      } else if (!failedSubjects.isEmpty()) {
         reloadFiles(node);
       }
     }
@@ -62,7 +74,11 @@ final class FileReloader {
   /** A mistake in the configuration file must not keep a renewed certificate from being used. */
   private void reloadFiles(RunningNode node) {
     SystemRuntime runtime = node.runtime();
+    Settings previous = settings;
     runReload(runtime, "the configuration file", this::reloadConfigFile);
+    if (!settings.equals(previous)) {
+      reloadedSubjects.clear();
+    }
     runReload(
         runtime,
         "the cluster secret or a certificate",
@@ -74,10 +90,18 @@ final class FileReloader {
         });
   }
 
-  private static void runReload(SystemRuntime runtime, String subject, Runnable reload) {
+  private void runReload(SystemRuntime runtime, String subject, Runnable reload) {
+    if (reloadedSubjects.contains(subject)) {
+      return;
+    }
     try {
       reload.run();
+      reloadedSubjects.add(subject);
+      failedSubjects.remove(subject);
     } catch (RuntimeException e) {
+      if (!failedSubjects.add(subject)) {
+        return;
+      }
       runtime.countEvent("config.reload_failed");
       LOG.warn(
           "Cannot reload {}, so the previous version stays in use: {}", subject, e.getMessage());

@@ -198,7 +198,13 @@ final class TlsContext {
         location.isEmpty() ? encodePem(pemText) : Files.readAllBytes(Path.of(location));
     List<Certificate> certificates = new ArrayList<>();
     if (location.isEmpty() || type == TlsSettings.StoreType.PEM) {
-      Matcher blocks = PEM_CERTIFICATE.matcher(new String(contents, StandardCharsets.US_ASCII));
+      String text = new String(contents, StandardCharsets.US_ASCII);
+      if (text.lastIndexOf("-----BEGIN") > text.lastIndexOf("-----END")) {
+        throw new IllegalArgumentException(
+            "the last PEM block of %s has no END line"
+                .formatted(location.isEmpty() ? "an ssl.* value" : location));
+      }
+      Matcher blocks = PEM_CERTIFICATE.matcher(text);
       while (blocks.find()) {
         certificates.add(
             CertificateFactory.getInstance("X.509")

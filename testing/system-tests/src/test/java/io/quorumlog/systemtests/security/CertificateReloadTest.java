@@ -3,6 +3,7 @@ package io.quorumlog.systemtests.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.launcher.Signal;
 import io.quorumlog.launcher.Topology;
 import io.quorumlog.systemtests.Clients;
 import io.quorumlog.systemtests.NodeHttp;
@@ -10,9 +11,11 @@ import java.io.ByteArrayInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Map;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -55,6 +58,35 @@ class CertificateReloadTest {
       secured.cluster.startStoppedNodes();
       secured.createUser("created-over-new-links", "password");
       assertThat(secured.cluster.getNode(1).pid()).isEqualTo(brokerPid);
+    }
+  }
+
+  /** The repair changes no polled attribute, like chown or the end of a read error. */
+  @Test
+  void refusesUnterminatedCertificateAndRetriesFailedReload() throws Exception {
+    try (var secured =
+        new SecuredCluster(
+            directory,
+            1,
+            Map.of("default.replication.factor", "1", "offsets.topic.replication.factor", "1"))) {
+      Path file = secured.trustedCertificatesFile;
+      String addedPem = Identity.generate(directory, "added").certificatePem();
+      String originalPem = Files.readString(file);
+      Path replacement =
+          Files.writeString(
+              directory.resolve("replacement.pem"),
+              originalPem + addedPem.replace("-----END", "        "));
+      FileTime modifiedTime = Files.getLastModifiedTime(replacement);
+      Files.move(replacement, file, StandardCopyOption.ATOMIC_MOVE);
+      Clients.waitUntil("a reload ends", () -> fetchMetrics(secured).contains("config.reload"));
+      assertThat(fetchMetrics(secured)).doesNotContain("config.reloaded");
+
+      var brokers = List.of(secured.cluster.getNode(1));
+      secured.cluster.getProcesses().signalNodes(brokers, Signal.STOP);
+      Files.setLastModifiedTime(Files.writeString(file, originalPem + addedPem), modifiedTime);
+      secured.cluster.getProcesses().signalNodes(brokers, Signal.CONT);
+
+      Clients.waitUntil("it is reloaded", () -> fetchMetrics(secured).contains("config.reloaded"));
     }
   }
 
