@@ -11,11 +11,15 @@ leader then acknowledged 1,000 records, which were lost.
 leader epochs, and relays the notice to its own fenced peers. A broker that reaches a standby already fetched its fencing from there, even without a quorum.
 A fencing takes up to 3 s, so a broker that applies a deletion also sends the topic's leaders among its peers a `DeletionNotice`, which is not relayed.
 
+A later model-run test put the topic on three added brokers, which shared no partition with any other broker, and so had no link to one. They acknowledged 100 of 100 writes.
+`FencingDialer` now sends the notice to fenced brokers that are not peers, on a connection of its own that failure detection does not observe. Three active brokers
+send it at the fencing, and the next three after each setup timeout (1.05 s). Queries from brokers without a quorum were rejected, because all brokers would dial throughout a controller outage.
+
 Stopping as soon as a peer reaches a quorum was rejected. Controllers that are cut off from most of the fleet fence nobody, so that would have stopped healthy leaders.
 
 **What remains impossible.** Take two runs. In the first, every node but the partition's replicas has crashed, and promise 5 requires that the leader acknowledges
 writes indefinitely. In the second, those nodes run behind a cut, and create the topic again. The replicas receive the same messages in both, so they acknowledge in both.
-The same holds while a notice is on its way. Only the other side could act:
+The same holds while a notice is on its way: if only one of 400 active brokers reaches the replicas and is not their peer, it dials within 140 s. Only the other side could act:
 
 | Option | Why not |
 |---|---|
@@ -25,5 +29,6 @@ The same holds while a notice is on its way. Only the other side could act:
 So such a write belongs to the deleted topic. An operator avoids it by stopping the fenced brokers first, or by choosing another name.
 
 **Cost.** A partition whose replicas have all been fenced stops serving once they learn of it, even if the controllers fail afterwards. One message for each link to a fenced broker, at each fencing, and one for each link to a leader of a deleted topic.
+About three connection attempts per second to each fenced broker until it returns or is unregistered, and at most 8 per setup timeout from one broker. None while no broker is fenced.
 
 **Test.** `FencedIsrTest`. Its last case, `refusesWritesWhenNoReachableNodeKnowsTheFencing`, is the impossible one and is expected to fail.

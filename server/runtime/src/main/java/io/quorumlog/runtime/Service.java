@@ -24,5 +24,7 @@ public enum Service {
   /** A broker's periodic reports of its traffic to a controller. */
   LOAD_REPORT,
   /** A connection that a controller passes on, between two nodes that cannot reach each other. */
-  RELAY
+  RELAY,
+  /** One message from an active broker to a fenced one with which it shares no partition. */
+  FENCING_NOTICE
 }

@@ -53,13 +53,17 @@ final class FencingNotices {
     }
     BrokerRegistration registration = link.getPeer().getRegistration();
     if (registration != null && isFenced(registration)) {
-      List<Integer> brokerIds =
-          image.getBrokers().stream()
-              .filter(FencingNotices::isFenced)
-              .map(BrokerRegistration::brokerId)
-              .toList();
-      link.sendControl(new FencingNotice(image.getEndOffset(), brokerIds));
+      link.sendControl(createNotice(image));
     }
+  }
+
+  static FencingNotice createNotice(ClusterImage image) {
+    List<Integer> brokerIds =
+        image.getBrokers().stream()
+            .filter(FencingNotices::isFenced)
+            .map(BrokerRegistration::brokerId)
+            .toList();
+    return new FencingNotice(image.getEndOffset(), brokerIds);
   }
 
   private void notifyPeers() {

@@ -79,6 +79,10 @@ public final class Peers {
     return peersById.computeIfAbsent(brokerId, _ -> new Peer(environment, this, brokerId));
   }
 
+  boolean hasPeer(int brokerId) {
+    return peersById.containsKey(brokerId);
+  }
+
   public @Nullable PeerLink findLink(int brokerId) {
     Peer peer = peersById.get(brokerId);
     return peer == null ? null : peer.getLink();

@@ -16,6 +16,7 @@ import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.catchup.CatchUpService;
 import io.quorumlog.replication.isr.IsrProposer;
 import io.quorumlog.replication.isr.LeadershipConfirmations;
+import io.quorumlog.replication.link.FencingDialer;
 import io.quorumlog.replication.link.Peers;
 import io.quorumlog.replication.partition.DiskSequenceChecks;
 import io.quorumlog.replication.partition.DivergedRecords;
@@ -55,6 +56,7 @@ public final class ReplicaManager implements Replicas {
   private final ReplicationEnvironment environment;
   private final PartitionServices services;
   private final Peers peers;
+  private final FencingDialer fencingDialer;
   private final RetentionClock retentionClock;
   private final CompactionSweep compactionSweep;
   private final Map<PartitionId, PartitionReplica> replicas = new LinkedHashMap<>();
@@ -102,6 +104,8 @@ public final class ReplicaManager implements Replicas {
                 compactionAgreement,
                 confirmations,
                 repairBudgets));
+    fencingDialer = new FencingDialer(environment, peers);
+    metadata.addListener(fencingDialer::handleDelta);
     var catchUp = new CatchUpService(environment, scheduler, peers);
     isolation = new IsolationDetector(environment, peers, replicas.values());
     services =
@@ -130,6 +134,7 @@ public final class ReplicaManager implements Replicas {
     store.addDamageListener(partitionId -> loop.execute(() -> handleDamage(partitionId)));
     loop.getNetwork().serve(Service.REPLICATION, peers::acceptConnection);
     loop.getNetwork().serve(Service.REPLICATION_CATCH_UP, catchUp::acceptConnection);
+    loop.getNetwork().serve(Service.FENCING_NOTICE, fencingDialer::acceptConnection);
     loop.schedule(environment.config().getMonitorIntervalNanos(), this::runMonitor);
   }
 
@@ -269,6 +274,7 @@ public final class ReplicaManager implements Replicas {
     compactionSweep.handleMonitorRun();
     services.tickInterval().adaptToLoad(environment.loop().getNanos(), peers.getPeerCount());
     peers.checkPeers();
+    fencingDialer.handleMonitorRun();
 
     services.proposer().reviewLeaders();
     services.confirmations().checkTimeouts();

@@ -10,6 +10,8 @@ import java.util.List;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -17,6 +19,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * them once the topic has been deleted and created again.
  */
 class FencedIsrTest {
+  private static final List<Integer> REPLICA_IDS = List.of(1, 2, 3);
+  private static final List<Integer> OTHER_BROKER_IDS = List.of(4, 5, 6, 7);
+  private static final String DIAL_EVENT = "replication.fenced_broker_dialed";
+
   private final Scenario scenario =
       new Scenario(
           Scenario.createBuilder().brokerCount(7).setting("offsets.topic.replication.factor", 1));
@@ -24,6 +30,7 @@ class FencedIsrTest {
   @Test
   void refusesWritesOnceAPeerReportsTheFencing() {
     scenario.cluster.createPartition("shared", List.of(4, 1));
+    cutFromOtherBrokersExcept(1, 4);
 
     fenceReplicasAndRecreateTopic(1, 2, 3);
 
@@ -33,6 +40,7 @@ class FencedIsrTest {
   @Test
   void refusesWritesOnceAFencedPeerRelaysTheFencing() {
     scenario.cluster.createPartition("shared", List.of(4, 3));
+    cutFromOtherBrokersExcept(3, 4);
 
     fenceReplicasAndRecreateTopic(1, 2, 3);
 
@@ -42,11 +50,13 @@ class FencedIsrTest {
   @Test
   void refusesWritesOnceALinkToAPeerReturns() {
     scenario.cluster.createPartition("shared", List.of(4, 1));
+    cutFromOtherBrokersExcept(1, 4);
     scenario.cutLink(1, 4);
     fenceReplicasAndRecreateTopic(1, 2, 3);
 
     scenario.network.heal();
     cutFromControllers(1, 2, 3);
+    cutFromOtherBrokersExcept(1, 4);
     scenario.runForMillis(5_000);
 
     assertOldLeaderRefusesRequests();
@@ -56,6 +66,7 @@ class FencedIsrTest {
   void refusesWritesToUnreplicatedPartitionOnceAPeerReportsTheFencing() {
     scenario.cluster.createPartition("shared", List.of(4, 1));
     recreateTopic(List.of(1));
+    cutLinks(List.of(1), List.of(2, 3, 5, 6, 7));
 
     fenceReplicasAndRecreateTopic(1);
 
@@ -70,6 +81,7 @@ class FencedIsrTest {
             .filter(machine -> !machine.equals(active))
             .findFirst()
             .orElseThrow();
+    cutLinks(REPLICA_IDS, OTHER_BROKER_IDS);
     fenceReplicasAndRecreateTopic(1, 2, 3);
 
     scenario.getControllerMachines().stream()
@@ -77,6 +89,7 @@ class FencedIsrTest {
         .forEach(SimulatedMachine::crash);
     scenario.runForMillis(2_000);
     scenario.network.heal();
+    cutLinks(REPLICA_IDS, OTHER_BROKER_IDS);
     scenario.runForMillis(5_000);
 
     assertOldLeaderRefusesRequests();
@@ -96,6 +109,7 @@ class FencedIsrTest {
   @Test
   void refusesWritesBeforeItsFencingOnceAPeerReportsTheDeletion() {
     scenario.cluster.createPartition("shared", List.of(4, 1));
+    cutFromOtherBrokersExcept(1, 4);
     scenario.runForMillis(3_000);
     cutFromControllers(1, 2, 3);
 
@@ -107,9 +121,55 @@ class FencedIsrTest {
   }
 
   @Test
+  void refusesWritesOnceABrokerWithoutSharedPartitionReportsTheFencing() {
+    fenceReplicasAndRecreateTopic(1, 2, 3);
+
+    assertOldLeaderRefusesRequests();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 6, 7})
+  void refusesWritesOnceAnyActiveBrokerReachesAFollower(int activeBrokerId) {
+    cutLinks(REPLICA_IDS, OTHER_BROKER_IDS);
+    fenceReplicasAndRecreateTopic(1, 2, 3);
+    scenario.runForMillis(5_000);
+
+    scenario.network.heal();
+    cutFromControllers(1, 2, 3);
+    cutFromOtherBrokersExcept(3, activeBrokerId);
+    scenario.runForMillis(3_000);
+
+    assertOldLeaderRefusesRequests();
+  }
+
+  @Test
+  void dialsNobodyAndAcceptsWritesDuringAControllerOutage() {
+    long dialCount = scenario.getEventCount(DIAL_EVENT);
+    scenario.runForMillis(3_000);
+
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    scenario.runForMillis(10_000);
+
+    assertThat(scenario.getEventCount(DIAL_EVENT)).isEqualTo(dialCount);
+    assertThat(scenario.startProduce(1, "accepted").waitForResult().error()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void dialsAFencedBrokerThreeTimesPerSetupTimeout() {
+    scenario.crashAndFence(7);
+    scenario.runForMillis(1_000);
+    long dialCount = scenario.getEventCount(DIAL_EVENT);
+
+    scenario.runForMillis(20 * 1_050);
+
+    assertThat(scenario.getEventCount(DIAL_EVENT) - dialCount).isBetween(3L * 19, 3L * 21);
+  }
+
+  @Test
   @ExpectedToFail(
       "the replicas observe the same as in a controller outage, in which they must serve")
   void refusesWritesWhenNoReachableNodeKnowsTheFencing() {
+    cutLinks(REPLICA_IDS, OTHER_BROKER_IDS);
     fenceReplicasAndRecreateTopic(1, 2, 3);
 
     assertOldLeaderRefusesRequests();
@@ -148,6 +208,16 @@ class FencedIsrTest {
     scenario.network.partition(
         Arrays.stream(brokerIds).mapToObj(scenario::getMachine).toList(),
         scenario.getControllerMachines());
+  }
+
+  private void cutFromOtherBrokersExcept(int replicaId, int reachableBrokerId) {
+    cutLinks(REPLICA_IDS, OTHER_BROKER_IDS.stream().filter(id -> id != reachableBrokerId).toList());
+    cutLinks(
+        REPLICA_IDS.stream().filter(id -> id != replicaId).toList(), List.of(reachableBrokerId));
+  }
+
+  private void cutLinks(List<Integer> brokerIds, List<Integer> otherBrokerIds) {
+    brokerIds.forEach(id -> otherBrokerIds.forEach(otherId -> scenario.cutLink(id, otherId)));
   }
 
   private void assertOldLeaderRefusesRequests() {
