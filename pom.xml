@@ -189,6 +189,12 @@
         <version>1.5.7-17</version>
       </dependency>
       <dependency>
+        <!-- The version that kafka-clients depends on. -->
+        <groupId>org.xerial.snappy</groupId>
+        <artifactId>snappy-java</artifactId>
+        <version>1.1.10.7</version>
+      </dependency>
+      <dependency>
         <groupId>it.unimi.dsi</groupId>
         <artifactId>fastutil-core</artifactId>
         <version>8.5.18</version>

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 
@@ -42,8 +41,8 @@ public final class RecordReader implements Closeable {
     records =
         compression.type() == CompressionType.NONE || batch.getInt(BatchHeader.RECORD_COUNT) == 0
             ? new ByteBufInputStream(payload)
-            : compression.wrapForInput(
-                payload.nioBuffer().slice(), RecordBatch.MAGIC_VALUE_V2, BufferSupplier.NO_CACHING);
+            : Decompression.LENIENT.openStream(
+                compression.type(), payload.nioBuffer().slice(), BufferSupplier.NO_CACHING);
   }
 
   public static Compression getCompression(ByteBuf batch) {

@@ -4,11 +4,11 @@ import io.quorumlog.broker.produce.RecordScanner.SizeLimitException;
 import io.quorumlog.broker.produce.Validation.Invalid;
 import io.quorumlog.broker.produce.Validation.Valid;
 import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.Decompression;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
@@ -142,7 +142,7 @@ final class BatchValidator {
       throw new SizeLimitException();
     }
     try (InputStream records =
-        Compression.of(codec).build().wrapForInput(compressed, MAGIC_V2, decompressionBuffers)) {
+        Decompression.STRICT.openStream(codec, compressed, decompressionBuffers)) {
       scanner.scanStream(batch, records, maxBytes);
     }
   }

@@ -3,6 +3,7 @@ package io.quorumlog.broker.produce;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.metadata.TopicCompression;
 import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.Decompression;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -36,12 +37,10 @@ final class Recompressor {
     var output = new ByteBufferOutputStream(batch.limit());
     output.write(batch.slice(0, BatchHeader.SIZE_BYTES));
     try (InputStream records =
-            Compression.of(CompressionType.forId(BatchValidator.getCompressionId(batch)))
-                .build()
-                .wrapForInput(
-                    batch.slice(BatchHeader.SIZE_BYTES, batch.limit() - BatchHeader.SIZE_BYTES),
-                    RecordBatch.MAGIC_VALUE_V2,
-                    decompressionBuffers);
+            Decompression.LENIENT.openStream(
+                CompressionType.forId(BatchValidator.getCompressionId(batch)),
+                batch.slice(BatchHeader.SIZE_BYTES, batch.limit() - BatchHeader.SIZE_BYTES),
+                decompressionBuffers);
         OutputStream compressor =
             createCompression(target, memory).wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2)) {
       int length;
