@@ -7,8 +7,8 @@
 **Cause.** `StopCheck` counted the ISR, which a full broker leaves only at a write.
 
 **Fix.** It reads the free space of the ISR members, and counts only those that accept replicated batches. Stopping a full broker stays safe.
-One remaining member must also accept producers. A first version read the space last, and so approved a stop on an ISR of 20 s ago when a broker paused. It is now read first.
+One remaining member must also accept producers. A first version read the space last, and so approved a stop on an ISR of 20 s ago when a broker paused. The quorum and the ISRs are now read again afterwards.
 
-**Cost.** Two requests to every running broker per check of a broker.
+**Cost.** The check reads the cluster twice, and sends two requests to each remaining ISR member. If one of those runs but refuses connections, as at `max.connections`, the command fails after 70 s.
 
-**Test.** `OperationReportsTest.countsNoFullIsrMemberInStopCheck`, `OperationReportsTest.refusesStopOfLastIsrMemberThatAcceptsProducers`, `FrozenBrokerOperationsTest.readsPartitionsAfterWaitForDiskUsage`.
+**Test.** `OperationReportsTest.countsNoFullIsrMemberInStopCheck`, `OperationReportsTest.refusesStopOfLastIsrMemberThatAcceptsProducers`, `FrozenBrokerOperationsTest.readsPartitionsAfterWaitForDiskUsage` and `queriesOnlyRemainingIsrMembersInStopCheck`.

@@ -14,6 +14,7 @@ import io.quorumlog.operations.StopCheck;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -95,6 +96,31 @@ class FrozenBrokerOperationsTest {
 
       assertThat(check.findUnsafeReasons(Set.of(1)))
           .anySatisfy(reason -> assertThat(reason).contains("orders-0", "[3] are not in sync"));
+    }
+  }
+
+  /** Any other broker may refuse connections, as at {@code max.connections}. */
+  @Test
+  void queriesOnlyRemainingIsrMembersInStopCheck() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
+        Admin admin = ConnectionOptions.connectTo(cluster.getBootstrapServers())) {
+      admin.createTopics(List.of(new NewTopic("orders", Map.of(0, List.of(1, 2))))).all().get();
+      List<Object> queriedIds = new ArrayList<>();
+      var recordingAdmin =
+          (Admin)
+              Proxy.newProxyInstance(
+                  Admin.class.getClassLoader(),
+                  new Class<?>[] {Admin.class},
+                  (_, method, arguments) -> {
+                    if (method.getName().equals("describeLogDirs")) {
+                      queriedIds.addAll((Collection<?>) arguments[0]);
+                    }
+                    return method.invoke(admin, arguments);
+                  });
+
+      assertThat(new StopCheck(recordingAdmin, false).findUnsafeReasons(Set.of(1))).isEmpty();
+
+      assertThat(queriedIds).contains(2).doesNotContain(1);
     }
   }
 

@@ -28,11 +28,11 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
 
   /** Returns why {@code nodeIds} must not stop now, or nothing. */
   public List<String> findUnsafeReasons(Set<Integer> nodeIds) throws InterruptedException {
-    // This can wait for a paused broker, so the quorum and the ISRs are read afterwards.
-    ClusterState brokers = ClusterState.readBrokers(admin);
-    boolean stopsBroker = !Collections.disjoint(nodeIds, brokers.brokersById().keySet());
-    DiskUsage usage =
-        brokers.readDiskUsage(admin, stopsBroker ? brokers.brokersById().keySet() : Set.of());
+    return findUnsafeReasons(nodeIds, new DiskUsage());
+  }
+
+  private List<String> findUnsafeReasons(Set<Integer> nodeIds, DiskUsage usage)
+      throws InterruptedException {
     QuorumInfo quorum = readQuorum(admin);
     ClusterState state = ClusterState.readState(admin);
     Set<Integer> voterIds =
@@ -46,10 +46,17 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
                 .formatted(nodeId, voterIds));
       }
     }
-    List<String> reasons = findPartitionReasons(state, nodeIds, usage);
-    if (reasons == null) {
-      return findUnsafeReasons(nodeIds);
+    List<Integer> runningIds = nodeIds.stream().filter(state::isRunning).toList();
+    List<Partition> partitions =
+        state.partitions().stream()
+            .filter(partition -> !Collections.disjoint(partition.replicaIds(), runningIds))
+            .toList();
+    Set<Integer> queriedIds = selectQueriedBrokerIds(state, partitions, runningIds, usage);
+    if (!usage.getBrokerIds().containsAll(queriedIds)) {
+      // This can wait for a paused broker, so the quorum and the ISRs are read again afterwards.
+      return findUnsafeReasons(nodeIds, state.readDiskUsage(admin, queriedIds));
     }
+    List<String> reasons = findPartitionReasons(partitions, runningIds, usage);
     Set<Integer> remainingIds = listCurrentVoters(quorum, MAX_VOTER_LAG_MILLIS);
     int majorityCount = voterIds.size() / 2 + 1;
     if (remainingIds.removeAll(nodeIds)
@@ -110,23 +117,24 @@ public record StopCheck(Admin admin, boolean ignoresUnreplicated) {
             .formatted(witnessIds, remainingIds);
   }
 
-  /** Returns null if {@code usage} lacks an ISR member, which has returned since it was read. */
-  private @Nullable List<String> findPartitionReasons(
-      ClusterState state, Set<Integer> nodeIds, DiskUsage usage) throws InterruptedException {
-    List<Integer> runningIds = nodeIds.stream().filter(state::isRunning).toList();
-    List<Partition> partitions =
-        state.partitions().stream()
-            .filter(partition -> !Collections.disjoint(partition.replicaIds(), runningIds))
-            .toList();
-    Map<String, Integer> minIsrs = ClusterState.readMinIsrs(admin, partitions);
-    Set<Integer> isrIds =
+  /** The space of a stopped broker matters only if a remaining ISR member lacks space. */
+  private static Set<Integer> selectQueriedBrokerIds(
+      ClusterState state, List<Partition> partitions, List<Integer> stoppedIds, DiskUsage usage) {
+    Set<Integer> brokerIds =
         partitions.stream()
             .flatMap(partition -> partition.isrIds().stream())
-            .filter(state::isRunning)
-            .collect(Collectors.toSet());
-    if (!usage.getBrokerIds().containsAll(isrIds)) {
-      return null;
+            .filter(brokerId -> state.isRunning(brokerId) && !stoppedIds.contains(brokerId))
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (brokerIds.stream().anyMatch(usage::refusesProducers)) {
+      brokerIds.addAll(stoppedIds);
     }
+    return brokerIds;
+  }
+
+  private List<String> findPartitionReasons(
+      List<Partition> partitions, List<Integer> runningIds, DiskUsage usage)
+      throws InterruptedException {
+    Map<String, Integer> minIsrs = ClusterState.readMinIsrs(admin, partitions);
     Map<String, List<TopicPartition>> partitionsByReason = new TreeMap<>();
     for (Partition partition : partitions) {
       int minIsr =
