@@ -184,14 +184,22 @@ observations from before feature level 4.
 These were seen in a model's review of the code, and have not been reproduced:
 
 - A move to a single replica that removes an ISR follower [verifies no tail](bugs/move-bypasses-tail-verification.md).
-- After an undetected rollback of all other candidates, a disk that replaces an older copy of itself may truncate without saving.
+- After an undetected rollback of all other candidates, a disk that replaces an older copy of itself may truncate without saving. So may one whose partition has moved off it meanwhile.
+- A cut-off broker with only unreplicated partitions may describe a topic with its earlier replicas, which `decommission` and `remove-node` would trust.
+- A KafkaJS retry above 1.6 MB on a 512 MiB broker may be refused repeatedly if its producer's state is only on disk.
+- A Sarama release that sets the maximum timestamp and sends Produce 7 without a software name has its retries compared, so one that an interceptor has changed is stored twice.
+- A compaction that reads a segment with a persistent error other than damage aborts the cleaner's running jobs.
+- The load reports and the load history are not charged to a controller's heap.
+- A reload may accept a certificate that is not yet valid or has an expired intermediate. One invalid file blocks the reload of the other listeners and of the secret.
+- `rolling-restart` takes a broker that lacks the command's listener for an unregistered one.
 
-A model-run test of clients saw these, and did not repeat or diagnose them:
+Model-run tests saw these, and did not repeat or diagnose them:
 
+- A sole replica that resumed from a pause acknowledged one write for a topic that had been [created again](bugs/fenced-leader-of-recreated-topic.md) meanwhile, in 1 of 4 rounds.
 - A closed Java `group.protocol=consumer` member stayed in its group for 45 s once. That did not recur in 526 closes.
 - librdkafka members left some partitions of a recreated topic unread for 25 s.
 
-It also traced two defects of librdkafka 2.14. An eager member can rejoin during its revoke callback, so that a partition has two owners for about 1 s. A cooperative member that replaces its whole
+They also traced two defects of librdkafka 2.14. An eager member can rejoin during its revoke callback, so that a partition has two owners for about 1 s. A cooperative member that replaces its whole
 subscription can fail to rejoin.
 
 ## Found by seeded runs of ed4417fe

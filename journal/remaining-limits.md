@@ -85,7 +85,8 @@ These could be narrowed or removed. They are costs that were not paid.
 | A damaged sole replica keeps its tombstones, and does not compact the records before the damage | The keys of the unreadable records. |
 | `safe-to-stop` takes an unfenced witness as reachable from every controller | A report of each standby's connections. |
 | A failed LeaveGroup is repeated only by the same coordinator, when a new classic member joins | Storing it, which is what has failed. |
-| Skipped WAL data is [restored](bugs/retained-wal-never-read-back.md) only by a restart, before any `recover` | A replay into running logs. |
+| Skipped WAL data is [restored](bugs/retained-wal-never-read-back.md) only by a restart, before any `recover` or later WAL loss | A replay into running logs. |
 | A witness's hung disk is noticed only 2 s after the next metadata entry | Writes in an idle cluster. |
 | `rebalance` and `decommission` stop at the first move that exceeds a heap | The heap sizes in the admin API. |
+| A broker that starts on a full disk, and crashes while it is still full, counts as having lost power | Space that is reserved for `incarnations`. |
 | There are no transactions | The feature. |
