@@ -98,6 +98,11 @@ final class ReassignmentAdministration {
                   minIsr,
                   Arrays.toString(request.replicas())));
     }
+    if (minIsr > 1 && state.isMovingToSoleIsrMember() && state.elrMask() == 0) {
+      throw Errors.INVALID_REPLICA_ASSIGNMENT.exception(
+          "The move to broker %d is about to complete, and the other replicas are no longer eligible to lead. Reassign the partition to %s instead."
+              .formatted(state.leaderId(), Arrays.toString(request.replicas())));
+    }
     return ReplicaChanges.planStart(request.partitionId(), state, request.replicas());
   }
 }

@@ -141,6 +141,37 @@ class ReassignmentTest {
     produceValues(1);
   }
 
+  /** A cancellation would keep brokers 2 and 3 without their eligibility. */
+  @Test
+  void refusesCancellationOfMoveToSoleIsrMemberAfterElrRelease() {
+    scenario.crashAndFence(2);
+    scenario.crashAndFence(3);
+    assertThat(scenario.getState().elrMask()).isNotZero();
+    reassign(1);
+    scenario.cluster.waitUntil("the ELR is released", () -> scenario.getState().elrMask() == 0);
+
+    assertThat(cancel()).isEqualTo(Errors.INVALID_REPLICA_ASSIGNMENT);
+    waitForReplicas(1);
+    produceValues(1);
+    scenario.startBrokers(2, 3);
+    scenario.assertReplicasHold(values);
+  }
+
+  @Test
+  void cancelsMoveToSoleIsrMemberBeforeElrRelease() {
+    scenario.crashAndFence(2);
+    scenario.crashAndFence(3);
+    scenario.getMachine(1).losePower();
+    assertThat(sendReassignment(4, scenario.partition, List.of(1))).isEqualTo(Errors.NONE);
+    assertThat(scenario.getState().isMovingToSoleIsrMember()).isTrue();
+
+    assertThat(sendReassignment(4, scenario.partition, null)).isEqualTo(Errors.NONE);
+    assertThat(scenario.getState().leaderId()).isOne();
+    scenario.startBrokers(2, 3);
+    scenario.waitForIsr(2, 3);
+    assertThat(scenario.readLog(scenario.waitForLeader())).isEqualTo(values);
+  }
+
   /** Broker 4 has acknowledged every record, and has long left the ISR when the others fail. */
   @Test
   void keepsAddedReplicaOfLeaderlessPartition() {

@@ -1,0 +1,15 @@
+# A cancelled move to the sole ISR member lost the ELR
+
+**Found by** a model-run test of reassignments under faults.
+
+**Symptom.** Brokers 2 and 3 of [1, 2, 3] were down, and a move to [1] was cancelled in the 100 ms before its completion. Broker 1 then failed, and the partition had no leader beside two complete logs. No record was lost.
+
+**Cause.** For such a move, [the leader releases the ELR below the min ISR](move-bypasses-tail-verification.md), and a later batch completes the move. A cancellation in between kept the replicas without their eligibility.
+
+**Fix.** That cancellation is refused, and the move completes.
+
+**Cost.** Such a move becomes final one heartbeat earlier.
+
+**Limits.** A new target in that interval, or a cancellation after the leader was fenced in it, does not restore the ELR. The partition then relies on the leader, as it would after the completion.
+
+**Test.** `ReassignmentTest`: `refusesCancellationOfMoveToSoleIsrMemberAfterElrRelease` and `cancelsMoveToSoleIsrMemberBeforeElrRelease`.
