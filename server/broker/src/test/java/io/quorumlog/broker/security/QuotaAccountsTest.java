@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QuotaAccountsTest {
   private final Simulator simulator = new Simulator(1);
@@ -80,6 +81,43 @@ class QuotaAccountsTest {
   }
 
   @Test
+  @ExpectedToFail("a new connection gets one batch regardless of the account's debt")
+  void limitsRateOfConsumerThatKeepsReconnecting() {
+    setQuota(Match.DEFAULT, Match.ABSENT, 1000);
+    QuotaAccounts.Account account = findAccount("alice", "app");
+    int batchBytes = 10_000;
+    int totalBytes = 0;
+    for (int connectionIndex = 0; connectionIndex < 600; connectionIndex++) {
+      // A response with a positive size limit contains at least one batch.
+      if (account.getMaxResponseBytes() > 0) {
+        account.chargeBytes(batchBytes, new ThrottleCounter());
+        totalBytes += batchBytes;
+      }
+      simulator.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(totalBytes).as("bytes fetched in 600 s").isLessThan(660_000);
+  }
+
+  /** Each acks=0 client exits at once, and leaves five requests in its socket. */
+  @Test
+  @ExpectedToFail("a closed connection with unread requests counts as established")
+  void limitsDebtOfClosedConnectionsWithUnreadRequests() {
+    setQuota(Match.DEFAULT, Match.ABSENT, 100_000);
+    int maxThrottleMillis = 0;
+    for (int stepIndex = 0; stepIndex < 250; stepIndex++) {
+      if (stepIndex < 30) {
+        chargeUnreadRequests(new ThrottleCounter(), 5, 200_000);
+      }
+      simulator.runFor(Duration.ofMillis(200));
+      int throttleMillis = findAccount("alice", "other").chargeBytes(1, new ThrottleCounter());
+      maxThrottleMillis = Math.max(maxThrottleMillis, throttleMillis);
+    }
+
+    assertThat(maxThrottleMillis).as("longest throttle of another client").isLessThan(11_100);
+  }
+
+  @Test
   void throttlesNewConnectionForItsWholeRequest() {
     setQuota(Match.DEFAULT, Match.ABSENT, 1000);
     assertThat(findAccount("alice", "app").chargeBytes(101_000, new ThrottleCounter()))
@@ -110,6 +148,14 @@ class QuotaAccountsTest {
     simulator.schedule(
         Duration.ofMillis(findAccount("alice", "app").chargeBytes(requestBytes, throttles)),
         () -> sendRequests(throttles, requestBytes, totalBytes));
+  }
+
+  private void chargeUnreadRequests(ThrottleCounter throttles, int requestCount, int requestBytes) {
+    if (requestCount > 0) {
+      simulator.schedule(
+          Duration.ofMillis(findAccount("alice", "app").chargeBytes(requestBytes, throttles)),
+          () -> chargeUnreadRequests(throttles, requestCount - 1, requestBytes));
+    }
   }
 
   private QuotaAccounts.Account findAccount(String userName, String clientId) {

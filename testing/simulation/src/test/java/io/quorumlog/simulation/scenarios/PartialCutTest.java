@@ -217,6 +217,20 @@ class PartialCutTest {
     assertThat(scenario.getState().leaderId()).isEqualTo(3);
   }
 
+  /** All replicas are unfenced and in sync, so safe-to-stop approves the stop of broker 2. */
+  @Test
+  @ExpectedToFail("neither remaining replica can learn of the smaller ISR")
+  void staysWritableAfterStopOfOnlyReplicaThatReachesControllers() {
+    var partition = scenario.cluster.createPartition("payments", List.of(1, 8, 2));
+    cutHalfOfBrokersFromControllers(Cut.DROP);
+    waitUntilWritable(partition, Duration.ofSeconds(1));
+
+    scenario.cluster.getBroker(2).shutDown();
+    scenario.cluster.waitUntil("broker 2 has exited", () -> !scenario.getMachine(2).isRunning());
+
+    waitUntilWritable(partition, Duration.ofSeconds(20));
+  }
+
   private void limitFreeSpace(int brokerId, long freeBytes) {
     var disk = scenario.getDisk(brokerId);
     disk.setCapacityBytes(
