@@ -10,6 +10,6 @@ Compressed batches beyond `produce.max.deferred.bytes`, or 3.2 MB on that broker
 **Fix.** In each queue, `BatchQueueLimit` lets one request at a time exceed the limit, if it may come from KafkaJS.
 
 **Cost.** Each queue may hold one more request, which is at most half of `connections.max.memory.bytes`. Other batches that need that queue get a retriable error until it is below its limit.
-A conversion to the topic's `compression.type` that enlarges a batch is still refused above the limit.
+A conversion to the topic's `compression.type` that enlarges a batch needed [another fix](converted-kafkajs-request-never-succeeds.md).
 
 **Test.** `SequenceReuseTest.acknowledgesEachAttemptOfRequestThatExceedsQueueLimits` and `ProduceBackpressureTest.letsOneKafkaJsRequestAtATimeExceedDeferralLimit`.

@@ -12,9 +12,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 /** Produce requests that the broker cannot append at once. */
@@ -70,6 +74,49 @@ class ProduceBackpressureTest extends ProduceFixture {
       assertThat(limited.getReplica(3).getEndOffset()).isEqualTo(round);
       assertThat(limited.simulator.getEventCount("broker.produce_deferral_overflow"))
           .isEqualTo(4L * round);
+    }
+  }
+
+  @Test
+  void convertsAllBatchesOfKafkaJsRequestThatExceedsDeferralLimit() {
+    BrokerFixture limited = new BrokerFixture(1, 1, Map.of("produce.max.deferred.bytes", "1024"));
+    limited.applyRecords(createTopicRecords("converted", 4, Map.of("compression.type", "lz4")));
+    byte[] value = new byte[2000];
+    new Random(1).nextBytes(value);
+    var batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(1000, value));
+
+    var response =
+        limited
+            .client
+            .sendRequest(
+                createProduce("converted", batch, 0, 1, 2, 3), 7, ProduceResponseData.class)
+            .waitForResponse();
+
+    assertThat(response.responses().iterator().next().partitionResponses())
+        .extracting(result -> Errors.forCode(result.errorCode()))
+        .containsExactly(Errors.NONE, Errors.NONE, Errors.NONE, Errors.NONE);
+  }
+
+  @Test
+  void boundsGrowthOfConvertedBatchesBeyondDeferralLimit() {
+    BrokerFixture limited = new BrokerFixture(1, 1, Map.of("produce.max.deferred.bytes", "1024"));
+    limited.applyRecords(
+        createTopicRecords("converted", 3, Map.of("compression.type", "uncompressed")));
+    var batch =
+        MemoryRecords.withRecords(
+            Compression.gzip().build(), new SimpleRecord(1000, new byte[100_000]));
+    for (int round = 0; round < 2; round++) {
+      limited.setAcceptingAppends(false);
+      var call =
+          limited.client.sendRequest(
+              createProduce("converted", batch, 0, 1, 2), 7, ProduceResponseData.class);
+      limited.runForMillis(100);
+      limited.setAcceptingAppends(true);
+
+      assertThat(call.waitForResponse().responses().iterator().next().partitionResponses())
+          .extracting(result -> Errors.forCode(result.errorCode()))
+          .containsExactlyInAnyOrder(
+              Errors.NONE, Errors.REQUEST_TIMED_OUT, Errors.REQUEST_TIMED_OUT);
     }
   }
 

@@ -61,6 +61,9 @@ final class DeferredBatches {
     /** Null while the worker owns {@link #batch}. */
     @Nullable Validation validation;
 
+    /** The bytes that conversions have added to {@link #batch}. */
+    int growthBytes;
+
     boolean waitingForMetadata;
     boolean metadataCurrent;
 
@@ -86,6 +89,7 @@ final class DeferredBatches {
   private final Map<QueueKey, ArrayDeque<Entry>> queues = new LinkedHashMap<>();
   private final Consumer<List<PartitionAppend>> timeoutListener = this::discardBatches;
   private final BatchQueueLimit limit;
+  private long queuedGrowthBytes;
   private boolean isDraining;
   private boolean isDrainRequested;
 
@@ -201,7 +205,7 @@ final class DeferredBatches {
         findConfig(key),
         result -> {
           int growthBytes = result.batch().limit() - entry.batch.limit();
-          if (growthBytes > 0 && limit.getQueuedBytes() > maxQueuedBytes) {
+          if (growthBytes > 0 && !admitGrowth(entry, growthBytes)) {
             entry.validation =
                 new Validation.Invalid(
                     Errors.REQUEST_TIMED_OUT,
@@ -213,6 +217,20 @@ final class DeferredBatches {
           }
           drainQueue(key);
         });
+  }
+
+  /**
+   * Returns whether a conversion may enlarge {@code entry}, and if so counts {@code growthBytes}.
+   * One admitted request may exceed {@code maxQueuedBytes} by itself, and would fail at every retry
+   * if no growth were allowed then.
+   */
+  private boolean admitGrowth(Entry entry, int growthBytes) {
+    if (limit.getQueuedBytes() > maxQueuedBytes && queuedGrowthBytes > maxQueuedBytes / 4) {
+      return false;
+    }
+    entry.growthBytes += growthBytes;
+    queuedGrowthBytes += growthBytes;
+    return true;
   }
 
   /** Frees the batches of a request that has timed out, unless an earlier batch still waits. */
@@ -278,6 +296,7 @@ final class DeferredBatches {
         return;
       }
       queue.removeFirst();
+      queuedGrowthBytes -= oldest.growthBytes;
       limit.addBytes(-(oldest.batch.limit() + OVERHEAD_BYTES));
       if (timedOut) {
         oldest.append.refuseBatch(Errors.REQUEST_TIMED_OUT, null);
