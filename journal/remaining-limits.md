@@ -89,4 +89,6 @@ These could be narrowed or removed. They are costs that were not paid.
 | A witness's hung disk is noticed only 2 s after the next metadata entry | Writes in an idle cluster. |
 | `rebalance` and `decommission` stop at the first move that exceeds a heap | The heap sizes in the admin API. |
 | A broker that starts on a full disk, and crashes while it is still full, counts as having lost power | Space that is reserved for `incarnations`. |
+| If only one of 400 active brokers reaches a fenced ISR, and is not its peer, its notice takes up to 140 s (computed) | More connection attempts to each fenced broker. |
+| Fetch returns a stored batch with thousands of empty streams unchanged, and the Java consumer can fail at it | Rewriting stored batches. |
 | There are no transactions | The feature. |
