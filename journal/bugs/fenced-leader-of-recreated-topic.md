@@ -28,7 +28,12 @@ The same holds while a notice is on its way: if only one of 400 active brokers r
 
 So such a write belongs to the deleted topic. An operator avoids it by stopping the fenced brokers first, or by choosing another name.
 
+**Open.** A model-run test found two more cases, in each of which 40 of 40 acknowledged writes were lost. No fix has been attempted.
+
+- A notice is discarded if its sender was added during the cut, because `Hello.isAcceptable` also keeps out the brokers of a restored copy.
+- Brokers that were unregistered during the cut get no notice, because no image has their addresses. They would have to ask the other brokers.
+
 **Cost.** A partition whose replicas have all been fenced stops serving once they learn of it, even if the controllers fail afterwards. One message for each link to a fenced broker, at each fencing, and one for each link to a leader of a deleted topic.
 About three connection attempts per second to each fenced broker until it returns or is unregistered, and at most 8 per setup timeout from one broker. None while no broker is fenced.
 
-**Test.** `FencedIsrTest`. Its last case, `refusesWritesWhenNoReachableNodeKnowsTheFencing`, is the impossible one and is expected to fail.
+**Test.** `FencedIsrTest`. Its case `refusesWritesWhenNoReachableNodeKnowsTheFencing` is the impossible one. It and the two open cases after it are expected to fail.

@@ -175,6 +175,38 @@ class FencedIsrTest {
     assertOldLeaderRefusesRequests();
   }
 
+  @Test
+  @ExpectedToFail("a sender that the stale image lacks could belong to a restored copy")
+  void refusesWritesOnceABrokerThatWasAddedDuringTheCutReportsTheFencing() {
+    recreateTopic(List.of(1));
+    scenario.crashAndFence(7);
+    new RecoveryScenario(scenario).unregisterBroker(7);
+    cutLinks(List.of(1), List.of(2, 3, 4, 5, 6));
+    fenceReplicasAndRecreateTopic(1);
+
+    scenario.startBrokers(7);
+    scenario.runForMillis(10_000);
+
+    assertThat(scenario.cluster.isFenced(7)).isFalse();
+    assertOldLeaderRefusesRequests();
+  }
+
+  @Test
+  @ExpectedToFail("no image has the address of an unregistered broker")
+  void refusesWritesOnceUnregisteredReplicasReachActiveBrokers() {
+    List<SimulatedMachine> replicas = REPLICA_IDS.stream().map(scenario::getMachine).toList();
+    List<SimulatedMachine> others = OTHER_BROKER_IDS.stream().map(scenario::getMachine).toList();
+    scenario.network.reject(replicas, others);
+    fenceReplicasAndRecreateTopic(1, 2, 3);
+    REPLICA_IDS.forEach(new RecoveryScenario(scenario)::unregisterBroker);
+    scenario.runForMillis(5_000);
+
+    scenario.network.stopRejecting(replicas, others);
+    scenario.runForMillis(10_000);
+
+    assertOldLeaderRefusesRequests();
+  }
+
   private void fenceReplicasAndRecreateTopic(int... brokerIds) {
     scenario.runForMillis(3_000);
     cutFromControllers(brokerIds);
