@@ -190,6 +190,7 @@ These were seen in a model's review of the code, and have not been reproduced:
 - A Sarama release that sets the maximum timestamp and sends Produce 7 without a software name has its retries compared, so one that an interceptor has changed is stored twice.
 - A compaction that reads a segment with a persistent error other than damage aborts the cleaner's running jobs.
 - After a restore of several skipped ranges, a log's size may be too small for `retention.bytes`.
+- A batch with thousands of empty Snappy chunks passes validation, and may overflow the stack of a Java 2.8.2 consumer.
 - A reload may accept a certificate that is not yet valid or has an expired intermediate. One invalid file blocks the reload of the other listeners and of the secret.
 - `rolling-restart` takes a broker that lacks the command's listener for an unregistered one.
 
@@ -197,6 +198,7 @@ Model-run tests saw these, and did not repeat or diagnose them:
 
 - A sole replica that resumed from a pause acknowledged one write for a topic that had been [created again](bugs/fenced-leader-of-recreated-topic.md) meanwhile, in 1 of 4 rounds.
 - A closed Java `group.protocol=consumer` member stayed in its group for 45 s once. That did not recur in 526 closes.
+- A Java `group.protocol=consumer` group left partitions without an owner for over 25 s once, under faults, topic deletions and CPU contention.
 - librdkafka members left some partitions of a recreated topic unread for 25 s.
 
 They also traced two defects of librdkafka 2.14. An eager member can rejoin during its revoke callback, so that a partition has two owners for about 1 s. A cooperative member that replaces its whole
