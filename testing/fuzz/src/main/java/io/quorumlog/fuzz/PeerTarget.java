@@ -26,11 +26,19 @@ final class PeerTarget implements Target {
 
   @Override
   public void runInput(FuzzInput input) {
-    SimulatedCluster cluster = Clusters.startCluster(3, 3);
+    // A simulated node has no monitor.
+    Service service =
+        input.readChoice(List.copyOf(EnumSet.complementOf(EnumSet.of(Service.MONITORING))));
+    SimulatedCluster cluster =
+        Clusters.startCluster(
+            Clusters.configureCluster(3, 3).brokerCount(service == Service.FENCING_NOTICE ? 4 : 3));
     TopicPartition partition = cluster.createPartition("a", List.of(1, 2, 3));
-    Mutator mutator = new Mutator(input, cluster);
+    Mutator mutator = new Mutator(input, cluster, service);
     cluster.getSimulator().getNetwork().setFrameFilter(mutator::filterFrame);
     cluster.getSimulator().addInvariantCheck(mutator::checkOutcome);
+    if (service == Service.FENCING_NOTICE) {
+      fenceBrokerWithoutPeers(cluster);
+    }
     runFailovers(cluster, partition);
     cluster.getSimulator().getNetwork().setFrameFilter((_, frame) -> frame);
     if (!mutator.accepted) {
@@ -40,6 +48,16 @@ final class PeerTarget implements Target {
       cluster.waitUntilConverged();
       cluster.readCommittedValues(partition);
     }
+  }
+
+  /** Broker 4 shares no partition, so the others dial it once it is fenced. */
+  private static void fenceBrokerWithoutPeers(SimulatedCluster cluster) {
+    SimulatedNetwork network = cluster.getSimulator().getNetwork();
+    network.reject(
+        cluster.getControllers().stream().map(ClusterNode::getMachine).toList(),
+        List.of(cluster.getBroker(4).getMachine()));
+    cluster.getSimulator().runFor(Duration.ofSeconds(6));
+    network.heal();
   }
 
   private static void runFailovers(SimulatedCluster cluster, TopicPartition partition) {
@@ -92,12 +110,11 @@ final class PeerTarget implements Target {
     private int mutationCount;
     private boolean accepted;
 
-    Mutator(FuzzInput input, SimulatedCluster cluster) {
+    Mutator(FuzzInput input, SimulatedCluster cluster, Service service) {
       this.input = input;
       this.cluster = cluster;
       simulator = cluster.getSimulator();
-      // A simulated node has no monitor.
-      service = input.readChoice(List.copyOf(EnumSet.complementOf(EnumSet.of(Service.MONITORING))));
+      this.service = service;
       simulator.allowHalts(halt -> hasUnrejectedFrame() && Clusters.isDeliberateHalt(halt.cause()));
     }
 
