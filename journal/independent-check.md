@@ -1,7 +1,7 @@
 # Independent check
 
 A model-written check of the documented promises, by a model that wrote none of the code under test. Its harness is `testing/independent-check`
-([how to run it](../docs/testing.md#the-independent-check)). [The check of 0.1.0](#the-check-of-010) follows below.
+([how to run it](../docs/development/testing.md#the-independent-check)). [The check of 0.1.0](#the-check-of-010) follows below.
 
 ## The check of the second release
 

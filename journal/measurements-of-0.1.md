@@ -14,7 +14,7 @@ records of 200 bytes with a Zipf skew.
 
 The `standard` workload: 12 brokers, 6,000 partitions x 3, and 60,000 records/s from 8 stock Java producers to 240 stock groups. The cluster
 and the clients shared one AMD EPYC virtual machine with 32 vCPUs. Each cell is a median in milliseconds, with the worst in parentheses.
-[benchmark.md](../docs/benchmark.md#faults) defines the measures. No send failed, no group rebalanced, and no record was lost.
+[benchmark.md](../docs/development/benchmark.md#faults) defines the measures. No send failed, no group rebalanced, and no record was lost.
 
     export QUORUMLOG_BENCH_JAVA_OPTS='-XX:+UseG1GC -Xms3g -Xmn1g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages'
     bin/quorumlog bench -w standard --duration 10 --faults FAULT --repeat COUNT
@@ -37,7 +37,7 @@ Commit 6f11f45 had 10 faults of each kind. The machine was 50% busy, 13 cores of
 **The first broker kill or stop that a client JVM sees stalls it for about a second**, here 1,198 and 871 ms, although a direct client could write after 115 ms.
 The JVM deoptimizes the clients' loops over all partitions; see [journal/broker-failover.md](broker-failover.md). No later kill
 stalled for more than 289 ms. In the two stalls above 1.6 s, all clients stopped at once while the nodes logged no delay. The likely cause is the load generator's growing heap, which paused it
-for 1.3 s in a later run with a GC log. [Fix the heap's size](../docs/benchmark.md) to avoid that.
+for 1.3 s in a later run with a GC log. [Fix the heap's size](../docs/development/benchmark.md) to avoid that.
 
 The launcher gives each node its own session, and so its own scheduler group. That matters only where clients share the machine. The benchmark starts
 Kafka's nodes in the same way.
@@ -97,7 +97,7 @@ processes by it (`kernel.sched_autogroup_enabled`).
 
 ### Noise
 
-Thirty minutes of [pauses, busy CPUs, slow syncs and packet loss](../docs/benchmark.md#noise) caused no election and no fencing. That was one run of
+Thirty minutes of [pauses, busy CPUs, slow syncs and packet loss](../docs/development/benchmark.md#noise) caused no election and no fencing. That was one run of
 commit 7ceeb16 on 8 vCPUs, with the `standard` layout at a quarter of its rate.
 
     bin/bench-noisy -w standard --rate 15000 --duration 1800 \
@@ -276,7 +276,7 @@ Such a broker is not fenced if one of its partitions needs it for its minimum IS
 
     bin/quorumlog bench -w PRESET --duration 12 --lean-threads 4
 
-[benchmark.md](../docs/benchmark.md#workloads) describes the presets. Each cell is one run. Kafka, which does not sync, ran earlier on another machine of this kind.
+[benchmark.md](../docs/development/benchmark.md#workloads) describes the presets. Each cell is one run. Kafka, which does not sync, ran earlier on another machine of this kind.
 Cores count brokers and controllers.
 
 | Preset | Produce p99, ms | Kafka | End-to-end p99, ms | Cores | Kafka |
@@ -441,7 +441,7 @@ with batched clients, but missed the latency target and most failover targets. W
 | 5 x 8 cores, one controller each | 2.0 (2.2) | 1.5 | 252 MiB |
 | 32 x 6 cores, one load generator each | 2.0 (2.6) | 31.6 | 3 GiB heap |
 
-Faults at that load, as median (worst) in milliseconds. [benchmark.md](../docs/benchmark.md#several-machines) defines the columns. Stalls are the stock producers'.
+Faults at that load, as median (worst) in milliseconds. [benchmark.md](../docs/development/benchmark.md#several-machines) defines the columns. Stalls are the stock producers'.
 
 | Fault | Count | Writable | Stall | Stall after the undo | Metadata change | In every ISR | Target |
 |---|---|---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Retention and compaction
 
-The rules are in `docs/storage-format.md`. Alternatives were rejected by reasoning and not built.
+The rules are in `docs/development/storage-format.md`. Alternatives were rejected by reasoning and not built.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Storage engine
 
-The layout is in `docs/storage-format.md`. This entry records why it is that way.
+The layout is in `docs/development/storage-format.md`. This entry records why it is that way.
 
 ## The problem
 

@@ -9,7 +9,7 @@ from cluster import BROKER_IDS, CONTROLLER_IDS, NODE_IDS, RACKS, exclude_ids
 from direct_clients import DIRECT_ASSIGNMENTS, DIRECT_TOPIC
 from driver import find_health_problem, try_brokers, wait_until
 
-# The documents say "within seconds". The simulator's bound in docs/testing.md is the only number.
+# The documents say "within seconds". The simulator's bound in docs/development/testing.md is the only number.
 FAILOVER_BOUND_SECONDS = 8
 TAKEOVER_BOUND_SECONDS = 1
 REFUSAL_DELAY_SECONDS = 2

@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
     description =
         "Measures start-up, idle cost, failover, restart and overload of the control plane.")
 final class ControlPlaneCommand implements Callable<Integer> {
-  /** The parts of a run. docs/benchmark.md describes each. */
+  /** The parts of a run. docs/development/benchmark.md describes each. */
   enum Phase {
     IDLE,
     KILL_BROKER,

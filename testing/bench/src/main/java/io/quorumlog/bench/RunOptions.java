@@ -22,7 +22,7 @@ final class RunOptions {
       names = {"-w", "--workload"},
       paramLabel = "NAME|FILE",
       description =
-          "smoke, quarter, standard, dense, fleet, full, another preset of docs/benchmark.md, or a JSON file (default: ${DEFAULT-VALUE}).")
+          "smoke, quarter, standard, dense, fleet, full, another preset of docs/development/benchmark.md, or a JSON file (default: ${DEFAULT-VALUE}).")
   String workloadName = "quarter";
 
   @Mixin private WorkloadOverrides overrides = new WorkloadOverrides();

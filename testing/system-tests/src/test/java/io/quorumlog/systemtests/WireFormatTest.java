@@ -49,7 +49,7 @@ class WireFormatTest {
     Path actualFile = Files.write(Path.of("target/wire-formats.txt"), layouts);
 
     assertThat(actualFile)
-        .as("layouts; docs/testing.md explains how to add one")
+        .as("layouts; docs/development/testing.md explains how to add one")
         .hasSameTextualContentAs(Path.of("src/test/resources/wire-formats.txt"));
   }
 

@@ -2,7 +2,7 @@ package io.quorumlog.bench.report;
 
 import java.util.Locale;
 
-/** What is measured for a fault. docs/benchmark.md defines each. */
+/** What is measured for a fault. docs/development/benchmark.md defines each. */
 public enum FaultMeasure {
   WRITABLE_MS,
   STALL_MS,

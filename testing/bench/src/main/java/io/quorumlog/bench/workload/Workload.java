@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The shape of a cluster and its load, summed over all shards. docs/benchmark.md describes the
+ * The shape of a cluster and its load, summed over all shards. docs/development/benchmark.md describes the
  * fields.
  */
 public record Workload(

@@ -42,7 +42,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Writes {@link FormatSample#ARCHIVE_FILE}. Its name keeps it out of the test suite, and
- * docs/testing.md has the command that runs it.
+ * docs/development/testing.md has the command that runs it.
  */
 class FormatSampleGenerator {
   private static final Map<String, String> KEEP_FOREVER = Map.of("retention.ms", "-1");
