@@ -5,6 +5,7 @@ import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.Timing;
 import io.quorumlog.controller.leadership.ConsistentObservers;
 import io.quorumlog.controller.leadership.Failback;
+import io.quorumlog.controller.leadership.PeerLinks;
 import io.quorumlog.controller.leadership.PositionCheckpoint;
 import io.quorumlog.controller.leadership.ReassignmentCompletion;
 import io.quorumlog.controller.liveness.BrokerContact;
@@ -122,6 +123,7 @@ final class MaintenanceTasks {
                         || pipeline.getImage().getFullBrokerIds().contains(brokerId)
                     ? Failback.Capacity.NONE
                     : failback.assessCapacity(healthyHeartbeats.get(brokerId)),
+            PeerLinks.fromHeartbeats(healthyHeartbeats),
             nowNanos);
     if (!records.isEmpty()) {
       LOG.info(

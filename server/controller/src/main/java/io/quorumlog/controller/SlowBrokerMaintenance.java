@@ -2,6 +2,7 @@ package io.quorumlog.controller;
 
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.controller.leadership.Failback;
+import io.quorumlog.controller.leadership.PeerLinks;
 import io.quorumlog.controller.leadership.SlowLeaderMoves;
 import io.quorumlog.controller.liveness.BrokerContact;
 import io.quorumlog.controller.liveness.SlowBrokerDetector;
@@ -72,6 +73,7 @@ final class SlowBrokerMaintenance {
         SlowLeaderMoves.planBatch(
             image,
             slowBrokerIds,
+            PeerLinks.fromHeartbeats(heartbeats),
             context.tracker()::getLeaderCount,
             brokerId ->
                 context.config().failback().assessCapacity(heartbeats.get(brokerId))

@@ -3,17 +3,11 @@ package io.quorumlog.controller.leadership;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
-import io.quorumlog.controllerclient.message.Observation;
-import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.RecoveryState;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,20 +27,14 @@ import java.util.TreeMap;
  * nor learn of the epoch, so writes wait.
  */
 public final class DisconnectedLeaderMoves {
-  /** The peers that each healthy, active broker observes alive. */
-  private final Int2ObjectMap<IntSet> livePeerIdsByBrokerId = new Int2ObjectOpenHashMap<>();
+  private final Map<Integer, Heartbeat> activeHeartbeats = new TreeMap<>();
+  private final PeerLinks links = PeerLinks.fromHeartbeats(activeHeartbeats);
 
   private DisconnectedLeaderMoves(ClusterImage image, Map<Integer, Heartbeat> healthyHeartbeats) {
     for (Heartbeat heartbeat : healthyHeartbeats.values()) {
       BrokerRegistration broker = image.getBroker(heartbeat.brokerId());
       if (broker != null && broker.state() == BrokerRegistration.State.ACTIVE) {
-        IntSet livePeerIds = new IntOpenHashSet();
-        for (PeerObservation peer : heartbeat.peers()) {
-          if (peer.observation().status() == Observation.Status.ALIVE) {
-            livePeerIds.add(peer.brokerId());
-          }
-        }
-        livePeerIdsByBrokerId.put(broker.brokerId(), livePeerIds);
+        activeHeartbeats.put(broker.brokerId(), heartbeat);
       }
     }
   }
@@ -147,8 +135,8 @@ public final class DisconnectedLeaderMoves {
 
   private boolean isLeaderDisconnected(PartitionState state, int minIsr) {
     return isBelowMinIsr(state, minIsr)
-        && livePeerIdsByBrokerId.containsKey(state.leaderId())
-        && countConnectedReplicas(state, state.leaderId()) < minIsr;
+        && activeHeartbeats.containsKey(state.leaderId())
+        && links.countConnectedReplicas(state, state.leaderId()) < minIsr;
   }
 
   /** Returns the mask of the replicas that may replace the leader. */
@@ -158,24 +146,11 @@ public final class DisconnectedLeaderMoves {
     int elrMask = isBelowMinIsr(state, minIsr) ? state.elrMask() : 0;
     int completeMask = (state.isrMask() | elrMask) & ~unprovableMask;
     for (int brokerId : state.selectReplicas(completeMask)) {
-      if (livePeerIdsByBrokerId.containsKey(brokerId)
-          && countConnectedReplicas(state, brokerId) >= minIsr) {
+      if (activeHeartbeats.containsKey(brokerId)
+          && links.countConnectedReplicas(state, brokerId) >= minIsr) {
         successorMask |= state.getReplicaBit(brokerId);
       }
     }
     return successorMask;
-  }
-
-  /** Counts {@code brokerId} and each replica to which its link works in both directions. */
-  private int countConnectedReplicas(PartitionState state, int brokerId) {
-    int replicaCount = 1;
-    for (int peerId : state.replicas()) {
-      replicaCount += observesAlive(brokerId, peerId) && observesAlive(peerId, brokerId) ? 1 : 0;
-    }
-    return replicaCount;
-  }
-
-  private boolean observesAlive(int observerId, int peerId) {
-    return livePeerIdsByBrokerId.getOrDefault(observerId, IntSet.of()).contains(peerId);
   }
 }

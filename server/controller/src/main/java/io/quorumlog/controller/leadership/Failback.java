@@ -92,6 +92,7 @@ public record Failback(
       ClusterImage image,
       PartitionTracker tracker,
       IntFunction<Capacity> capacities,
+      PeerLinks links,
       long nowNanos) {
     ChangeBatch batch = new ChangeBatch(image);
     int freeCount = MAX_ENTRY_CHANGE_COUNT;
@@ -109,7 +110,8 @@ public record Failback(
           };
       stepSize = Math.min(stepSize, Math.min(maxChangeCount, freeCount));
       var topics =
-          groupDuePartitions(image, broker.getValue(), CANDIDATES_PER_CHANGE * stepSize, nowNanos);
+          groupDuePartitions(
+              image, links, broker.getValue(), CANDIDATES_PER_CHANGE * stepSize, nowNanos);
       for (PartitionId partitionId : selectStep(topics, stepSize)) {
         PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
         batch.addIsrChange(partitionId, state, brokerId, state.isrMask());
@@ -131,15 +133,24 @@ public record Failback(
 
   /** Returns those of the first {@code maxCount} candidates that may move now, grouped by topic. */
   private Collection<List<PartitionId>> groupDuePartitions(
-      ClusterImage image, Map<PartitionId, LastChange> candidates, int maxCount, long nowNanos) {
+      ClusterImage image,
+      PeerLinks links,
+      Map<PartitionId, LastChange> candidates,
+      int maxCount,
+      long nowNanos) {
     Map<UUID, List<PartitionId>> topics = new LinkedHashMap<>();
     int visitedCount = 0;
     for (var candidate : candidates.entrySet()) {
-      if (visitedCount++ == maxCount || !isStable(candidate.getValue(), nowNanos)) {
+      if (visitedCount == maxCount || !isStable(candidate.getValue(), nowNanos)) {
         break;
       }
       PartitionId partitionId = candidate.getKey();
       PartitionState state = image.getPartition(partitionId);
+      // A cut link can last, so such a candidate must not hide those behind it.
+      if (state != null && !links.reachesFollowers(state, state.replicas()[0])) {
+        continue;
+      }
+      visitedCount++;
       if (state != null && state.partitionEpoch() == candidate.getValue().partitionEpoch()) {
         topics.computeIfAbsent(partitionId.topicId(), _ -> new ArrayList<>()).add(partitionId);
       }

@@ -7,6 +7,7 @@ import io.quorumlog.metadata.PartitionState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
@@ -27,12 +28,14 @@ public final class SlowLeaderMoves {
   public static List<MetadataRecord> planBatch(
       ClusterImage image,
       Set<Integer> slowBrokerIds,
+      PeerLinks links,
       IntUnaryOperator leaderCounts,
       IntPredicate hasSpareCapacity) {
     return planMoves(
         image,
         slowBrokerIds,
-        brokerId -> !slowBrokerIds.contains(brokerId),
+        (state, brokerId) ->
+            !slowBrokerIds.contains(brokerId) && links.reachesFollowers(state, brokerId),
         leaderCounts,
         hasSpareCapacity);
   }
@@ -46,7 +49,7 @@ public final class SlowLeaderMoves {
     return planMoves(
         image,
         sourceIds,
-        _ -> true,
+        (_, _) -> true,
         leaderCounts,
         brokerId -> !image.getSlowBrokerIds().contains(brokerId));
   }
@@ -54,7 +57,7 @@ public final class SlowLeaderMoves {
   private static List<MetadataRecord> planMoves(
       ClusterImage image,
       Set<Integer> sourceIds,
-      IntPredicate isCandidate,
+      BiPredicate<PartitionState, Integer> isCandidate,
       IntUnaryOperator leaderCounts,
       IntPredicate isPreferred) {
     ChangeBatch batch = new ChangeBatch(image);
@@ -69,7 +72,8 @@ public final class SlowLeaderMoves {
             selectIsrMembers(
                 state,
                 replicaId ->
-                    isCandidate.test(replicaId) && !image.getFullBrokerIds().contains(replicaId));
+                    isCandidate.test(state, replicaId)
+                        && !image.getFullBrokerIds().contains(replicaId));
         if (state.leaderId() == brokerId && candidateMask != 0) {
           int preferredMask = candidateMask & selectIsrMembers(state, isPreferred);
           int leaderId =

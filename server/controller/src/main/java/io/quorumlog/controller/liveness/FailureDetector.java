@@ -250,7 +250,8 @@ final class FailureDetector {
     return delaysNanos.length == 0
         ? null
         : new FencingRule.Stall(
-            contact.heartbeat().timing().workDelayNanos(), delaysNanos[delaysNanos.length / 2]);
+            contact.heartbeat().timing().workDelayNanos(),
+            delaysNanos[(delaysNanos.length - 1) / 2]);
   }
 
   /**

@@ -50,7 +50,8 @@ final class FencingRule {
   /**
    * A stall that a broker reports.
    *
-   * @param sharedDelayNanos the median work delay of its peers, or of all brokers if it has none
+   * @param sharedDelayNanos the lower median of the work delays of its peers, or of all brokers if
+   *     it has none. The upper median of two peers would let two stalled brokers excuse each other.
    */
   record Stall(long delayNanos, long sharedDelayNanos) {}
 

@@ -71,8 +71,11 @@ class FailbackTest {
     createDisplacedPartitions(10);
     Failback failback = createFailback(250);
 
-    assertThat(failback.planBatch(image, tracker, _ -> Capacity.HIGH, DELAY_NANOS - 1)).isEmpty();
-    assertThat(failback.planBatch(image, tracker, _ -> Capacity.NONE, DELAY_NANOS)).isEmpty();
+    assertThat(
+            failback.planBatch(image, tracker, _ -> Capacity.HIGH, (_, _) -> true, DELAY_NANOS - 1))
+        .isEmpty();
+    assertThat(failback.planBatch(image, tracker, _ -> Capacity.NONE, (_, _) -> true, DELAY_NANOS))
+        .isEmpty();
   }
 
   @Test
@@ -81,7 +84,8 @@ class FailbackTest {
     Failback failback = createFailback(250);
     UUID laggingTopicId = createLaggingTopic("first", 1);
     createLaggingTopic("second", 2);
-    assertThat(failback.planBatch(image, tracker, _ -> Capacity.HIGH, DELAY_NANOS)).isEmpty();
+    assertThat(failback.planBatch(image, tracker, _ -> Capacity.HIGH, (_, _) -> true, DELAY_NANOS))
+        .isEmpty();
 
     applyRecords(List.of(new MetadataRecord.DeleteTopic(laggingTopicId)));
     assertThat(returnAllLeaderships(failback, Capacity.HIGH)).containsExactly(4, 4, 8);
@@ -102,9 +106,9 @@ class FailbackTest {
                   return method.invoke(image, arguments);
                 });
 
-    failback.planBatch(countingImage, tracker, _ -> Capacity.NONE, DELAY_NANOS);
+    failback.planBatch(countingImage, tracker, _ -> Capacity.NONE, (_, _) -> true, DELAY_NANOS);
     assertThat(lookupCount).hasValueLessThan(10);
-    failback.planBatch(countingImage, tracker, _ -> Capacity.HIGH, DELAY_NANOS);
+    failback.planBatch(countingImage, tracker, _ -> Capacity.HIGH, (_, _) -> true, DELAY_NANOS);
     assertThat(lookupCount).hasValueLessThan(2_000);
     assertThat(Collections.max(returnAllLeaderships(failback, Capacity.HIGH))).isEqualTo(8_192);
   }
@@ -165,7 +169,7 @@ class FailbackTest {
     List<Integer> batchSizes = new ArrayList<>();
     while (failback.isDue(tracker, DELAY_NANOS)) {
       int previousCount = tracker.getLeaderCount(RESTARTED_BROKER_ID);
-      applyRecords(failback.planBatch(image, tracker, _ -> capacity, DELAY_NANOS));
+      applyRecords(failback.planBatch(image, tracker, _ -> capacity, (_, _) -> true, DELAY_NANOS));
       batchSizes.add(tracker.getLeaderCount(RESTARTED_BROKER_ID) - previousCount);
       assertThat(batchSizes.getLast()).isPositive();
     }

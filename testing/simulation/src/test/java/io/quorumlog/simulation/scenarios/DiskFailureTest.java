@@ -258,6 +258,22 @@ class DiskFailureTest {
     scenario.assertReplicasHold("before", "stalled", "during");
   }
 
+  @Test
+  void fencesTwoOfThreeBrokersWhoseDisksStallTogether() {
+    var scenario =
+        new Scenario(Scenario.createBuilder().brokerCount(3).setting("min.insync.replicas", 1));
+    scenario.produceValues("before");
+    List.of(1, 2).forEach(brokerId -> scenario.getDisk(brokerId).setStalled(true));
+    scenario.startProduce(1, "stalled");
+
+    scenario.simulator.waitUntil(
+        "broker 3 leads", Duration.ofSeconds(4), () -> scenario.getState().leaderId() == 3);
+
+    scenario.produceValues("during");
+    List.of(1, 2).forEach(brokerId -> scenario.getDisk(brokerId).setStalled(false));
+    scenario.assertReplicasHold("before", "stalled", "during");
+  }
+
   /**
    * A follower throws in the middle of applying a leader's frame, and the leader is then paused.
    */

@@ -1,0 +1,49 @@
+package io.quorumlog.controller.leadership;
+
+import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
+import io.quorumlog.controllerclient.message.Observation;
+import io.quorumlog.controllerclient.message.PeerObservation;
+import io.quorumlog.metadata.PartitionState;
+import java.util.Map;
+
+/** The links between brokers, on which the choice of a new leader depends. */
+@FunctionalInterface
+public interface PeerLinks {
+  boolean observesAlive(int observerId, int peerId);
+
+  /** A broker without an entry in {@code heartbeats} observes no peer alive. */
+  static PeerLinks fromHeartbeats(Map<Integer, Heartbeat> heartbeats) {
+    return (observerId, peerId) -> {
+      Heartbeat heartbeat = heartbeats.get(observerId);
+      if (heartbeat != null) {
+        for (PeerObservation peer : heartbeat.peers()) {
+          if (peer.brokerId() == peerId) {
+            return peer.observation().status() == Observation.Status.ALIVE;
+          }
+        }
+      }
+      return false;
+    };
+  }
+
+  /** Returns whether {@code candidateId} could lead without losing a follower of the ISR. */
+  default boolean reachesFollowers(PartitionState state, int candidateId) {
+    for (int memberId : state.selectReplicas(state.isrMask())) {
+      if (memberId != candidateId
+          && memberId != state.leaderId()
+          && !observesAlive(candidateId, memberId)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Counts {@code brokerId} and each replica to which its link works in both directions. */
+  default int countConnectedReplicas(PartitionState state, int brokerId) {
+    int replicaCount = 1;
+    for (int peerId : state.replicas()) {
+      replicaCount += observesAlive(brokerId, peerId) && observesAlive(peerId, brokerId) ? 1 : 0;
+    }
+    return replicaCount;
+  }
+}
