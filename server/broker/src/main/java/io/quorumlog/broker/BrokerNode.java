@@ -22,6 +22,7 @@ import io.quorumlog.coordinator.CoordinatorSettings;
 import io.quorumlog.coordinator.GroupCoordinator;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.ClusterImages;
+import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataFootprint;
 import io.quorumlog.metadata.MetadataLoader;
 import io.quorumlog.metadata.MetadataView;
@@ -132,6 +133,9 @@ public final class BrokerNode implements Node {
             loop,
             NodeSettings.getSupportedLevels(settings),
             ClusterImages.createEmptyForBroker(brokerId));
+    metadata.addListener(
+        ListenerStage.FEATURE_LEVEL,
+        delta -> store.raiseFeatureLevel(delta.image().getFeatures().level()));
     security = new ClientSecurity(runtime, loop, settings, metadata);
     Observer observer = RaftObserver.start(runtime, settings, identity, loop, metadata);
     ControllerSession session =

@@ -30,7 +30,7 @@ public final class FeatureLevels {
    */
   public static final int MIN_SUPPORTED = 5;
 
-  public static final int LATEST = 5;
+  public static final int LATEST = 6;
 
   private FeatureLevels() {}
 }

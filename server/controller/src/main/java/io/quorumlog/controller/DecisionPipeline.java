@@ -123,7 +123,7 @@ final class DecisionPipeline {
       return true;
     }
     progressListener.run();
-    byte[] payload = MetadataBatches.encode(records);
+    byte[] payload = MetadataBatches.encode(records, pendingImage.getFeatures().level());
     progressListener.run();
     if (payload.length > Voter.MAX_ENTRY_BYTES) {
       return false;

@@ -2,6 +2,7 @@ package io.quorumlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.GroupStore;
 import io.quorumlog.coordinator.state.OffsetsLogRecord.CheckpointChunk;
@@ -121,9 +122,9 @@ class IncompleteCheckpointTest {
         };
     IntStream.range(0, GROUP_COUNT)
         .forEach(index -> writer.accept(createCommit(fixture, index, 10)));
-    byte[] earlier = store.captureCheckpoint().get();
+    byte[] earlier = store.captureCheckpoint(FeatureLevels.MIN_SUPPORTED).get();
     writer.accept(createCommit(fixture, 0, 20));
-    byte[] later = store.captureCheckpoint().get();
+    byte[] later = store.captureCheckpoint(FeatureLevels.MIN_SUPPORTED).get();
     int boundaryIndex = later.length * 45 / 100;
     if (hasFirstChunk) {
       fixture.partition.storeRecord(

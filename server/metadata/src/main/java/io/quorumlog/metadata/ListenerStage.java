@@ -2,6 +2,8 @@ package io.quorumlog.metadata;
 
 /** A broker's metadata listeners, in the order in which they see each change. */
 public enum ListenerStage {
+  /** The store adopts the feature level before anything of that level is written. */
+  FEATURE_LEVEL,
   /** Credentials, ACLs and quotas apply before any request that the change releases. */
   CLIENT_SECURITY,
   /** Replicas start and end their roles. Every later stage relies on them. */

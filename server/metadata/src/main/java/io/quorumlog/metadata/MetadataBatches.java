@@ -1,5 +1,6 @@
 package io.quorumlog.metadata;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
@@ -14,9 +15,10 @@ import java.util.Objects;
 import java.util.UUID;
 
 /**
- * The payload of a metadata log entry: a format version, a count, and the records as {@link
- * WireCodec} encodes them. The records that come in hundreds are coded by hand, to the same bytes:
- * a broker loss is rare, so its batch is decoded by cold code, where reflection is slowest.
+ * The payload of a metadata log entry: its feature level, a format version, a count, and the
+ * records as {@link WireCodec} encodes them. The records that come in hundreds are coded by hand,
+ * to the same bytes: a broker loss is rare, so its batch is decoded by cold code, where reflection
+ * is slowest.
  */
 public final class MetadataBatches {
   private static final int FORMAT_VERSION = 1;
@@ -30,8 +32,14 @@ public final class MetadataBatches {
 
   private MetadataBatches() {}
 
+  /** Encodes at the latest level, which bounds the size at any level. */
   public static byte[] encode(List<MetadataRecord> records) {
-    var output = new PayloadWriter(TYPICAL_RECORD_BYTES * records.size());
+    return encode(records, FeatureLevels.LATEST);
+  }
+
+  /** Encodes an entry that follows an image at {@code clusterLevel}. */
+  public static byte[] encode(List<MetadataRecord> records, int clusterLevel) {
+    var output = new PayloadWriter(TYPICAL_RECORD_BYTES * records.size(), clusterLevel);
     output.writeLong(FORMAT_VERSION);
     output.writeLong(records.size());
     for (MetadataRecord record : records) {
@@ -56,7 +64,7 @@ public final class MetadataBatches {
     if (payload.length == 0) {
       return records;
     }
-    var input = new PayloadReader(payload, 0);
+    var input = new PayloadReader(payload);
     try {
       int version = input.readInt();
       if (version != FORMAT_VERSION) {

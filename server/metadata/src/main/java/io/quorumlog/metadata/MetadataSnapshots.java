@@ -17,9 +17,9 @@ import java.util.TreeSet;
 import java.util.UUID;
 
 /**
- * The snapshot format: a versioned header, then each topic's header followed by its partitions as
- * varints, then the credentials, ACLs and quotas. Equal contents give equal bytes. The end offset
- * and the checksum belong to the file that Raft writes around it.
+ * The snapshot format: its feature level, a versioned header, then each topic's header followed by
+ * its partitions as varints, then the credentials, ACLs and quotas. Equal contents give equal
+ * bytes. The end offset and the checksum belong to the file that Raft writes around it.
  */
 public final class MetadataSnapshots {
   /** The tag is the format version of the whole snapshot. */
@@ -97,7 +97,8 @@ public final class MetadataSnapshots {
   private MetadataSnapshots() {}
 
   public static byte[] encode(ClusterImage image) {
-    return PayloadWriter.encodeWithoutCopy(output -> writeImage(image, output));
+    return PayloadWriter.encodeWithoutCopy(
+        image.getFeatures().level(), output -> writeImage(image, output));
   }
 
   private static void writeImage(ClusterImage image, PayloadWriter output) {
@@ -140,7 +141,7 @@ public final class MetadataSnapshots {
    */
   public static ClusterImage decode(long endOffset, byte[] snapshot, ClusterImage previous) {
     try {
-      return readImage(endOffset, new PayloadReader(snapshot, 0), previous);
+      return readImage(endOffset, new PayloadReader(snapshot), previous);
     } catch (IndexOutOfBoundsException e) {
       throw new MalformedMessageException("truncated snapshot at endOffset=" + endOffset, e);
     }
@@ -159,7 +160,8 @@ public final class MetadataSnapshots {
   }
 
   private static byte[] encodeSecurity(ClusterImage image) {
-    return PayloadWriter.encodeWithoutCopy(output -> writeSecurity(image.getSecurity(), output));
+    return PayloadWriter.encodeWithoutCopy(
+        image.getFeatures().level(), output -> writeSecurity(image.getSecurity(), output));
   }
 
   private static void writeSecurity(SecurityImage security, PayloadWriter output) {

@@ -3,6 +3,7 @@ package io.quorumlog.metadata;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.Varints;
 import io.quorumlog.common.wire.WireCodec;
 
@@ -13,11 +14,20 @@ import io.quorumlog.common.wire.WireCodec;
  */
 final class PayloadReader {
   private final byte[] bytes;
+  private final int level;
   private int position;
 
-  PayloadReader(byte[] bytes, int position) {
+  /** Starts behind the {@link StoredLevels} prefix of {@code bytes}. */
+  PayloadReader(byte[] bytes) {
     this.bytes = bytes;
-    this.position = position;
+    ByteBuf input = Unpooled.wrappedBuffer(bytes);
+    level = StoredLevels.readLevel(input);
+    position = input.readerIndex();
+  }
+
+  /** Returns the feature level of the payload's format. */
+  int getLevel() {
+    return level;
   }
 
   int getPosition() {
@@ -98,7 +108,7 @@ final class PayloadReader {
 
   <T> T readValue(WireCodec<T> codec) {
     ByteBuf input = Unpooled.wrappedBuffer(bytes).readerIndex(position);
-    T value = codec.decode(input);
+    T value = codec.decode(input, level);
     position = input.readerIndex();
     return value;
   }

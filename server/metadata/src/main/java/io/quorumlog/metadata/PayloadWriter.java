@@ -1,5 +1,8 @@
 package io.quorumlog.metadata;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.WireCodec;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -9,6 +12,7 @@ final class PayloadWriter {
   private static final int MAX_VARINT_BYTES = 10;
   private static final int COUNTER_BUFFER_BYTES = 4096;
 
+  private final int level;
   private byte[] bytes;
   private int position;
 
@@ -17,16 +21,30 @@ final class PayloadWriter {
 
   private int discardedByteCount;
 
-  PayloadWriter(int expectedSizeBytes) {
+  /**
+   * Starts the payload of a cluster at {@code clusterLevel} with its {@link StoredLevels} prefix.
+   */
+  PayloadWriter(int expectedSizeBytes, int clusterLevel) {
     bytes = new byte[expectedSizeBytes];
+    level = StoredLevels.getFormatLevel(clusterLevel);
+    ByteBuf prefix = Unpooled.buffer(MAX_VARINT_BYTES);
+    StoredLevels.writeLevel(prefix, level);
+    writeBytes(prefix);
+  }
+
+  /** Returns the feature level of the payload's format. */
+  int getLevel() {
+    return level;
   }
 
   /** Runs {@code encoder} twice, so that its output is the only large array. */
-  static byte[] encodeWithoutCopy(Consumer<PayloadWriter> encoder) {
-    var counter = new PayloadWriter(COUNTER_BUFFER_BYTES);
+  static byte[] encodeWithoutCopy(int clusterLevel, Consumer<PayloadWriter> encoder) {
+    var counter = new PayloadWriter(COUNTER_BUFFER_BYTES, clusterLevel);
     counter.discardsBytes = true;
     encoder.accept(counter);
-    var output = new PayloadWriter(Math.addExact(counter.discardedByteCount, counter.position));
+    var output =
+        new PayloadWriter(
+            Math.addExact(counter.discardedByteCount, counter.position), clusterLevel);
     encoder.accept(output);
     return output.bytes;
   }
@@ -62,10 +80,16 @@ final class PayloadWriter {
   }
 
   <T> void writeValue(WireCodec<T> codec, T value) {
-    byte[] encoded = codec.encodeToBytes(value);
-    ensureRemaining(encoded.length);
-    System.arraycopy(encoded, 0, bytes, position, encoded.length);
-    position += encoded.length;
+    ByteBuf encoded = Unpooled.buffer();
+    codec.encode(value, level, encoded);
+    writeBytes(encoded);
+  }
+
+  private void writeBytes(ByteBuf source) {
+    int length = source.readableBytes();
+    ensureRemaining(length);
+    source.readBytes(bytes, position, length);
+    position += length;
   }
 
   byte[] copyBytes() {

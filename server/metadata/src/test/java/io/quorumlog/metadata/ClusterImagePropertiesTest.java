@@ -2,6 +2,7 @@ package io.quorumlog.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.WireCodec;
 import java.util.ArrayList;
@@ -142,9 +143,10 @@ class ClusterImagePropertiesTest {
 
   @Property(tries = 100, shrinking = ShrinkingMode.OFF)
   void batchEncodingEqualsTheOneDerivedFromTheRecordDeclarations(@ForAll long seed) {
-    record Batch(int version, List<MetadataRecord> records) {}
+    record Batch(int negatedLevel, int version, List<MetadataRecord> records) {}
     List<MetadataRecord> records = new RandomHistory(seed).generateBatch();
-    byte[] expected = WireCodec.forType(Batch.class).encodeToBytes(new Batch(1, records));
+    byte[] expected =
+        WireCodec.forType(Batch.class).encodeToBytes(new Batch(-FeatureLevels.LATEST, 1, records));
 
     assertThat(MetadataBatches.encode(records)).isEqualTo(expected);
     assertThat(MetadataBatches.encode(MetadataBatches.decode(expected))).isEqualTo(expected);

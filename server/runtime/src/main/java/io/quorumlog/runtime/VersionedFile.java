@@ -2,8 +2,10 @@ package io.quorumlog.runtime;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.WireCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,15 +15,21 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A small file that is replaced atomically. Layout: format version (int32), the encoded value, and
- * a CRC-32C of both (int32).
+ * A small file that is replaced atomically. Layout: feature level (int16, 0 for {@link
+ * StoredLevels#IMPLICIT_LEVEL}), format version (int16), the encoded value, and a CRC-32C of all
+ * three (int32).
  */
 public record VersionedFile<T>(String name, int formatVersion, WireCodec<T> codec) {
   private static final int WRITE_CHUNK_BYTES = 256 << 10;
 
-  /** Replaces the file durably. Blocks. */
+  /** Replaces the file durably, in the format of the lowest supported level. Blocks. */
   public void write(Disk disk, T value) throws IOException {
-    writeContents(disk, encodeContents(value, Unpooled.buffer()));
+    write(disk, value, FeatureLevels.MIN_SUPPORTED);
+  }
+
+  /** Replaces the file durably, in the format of a cluster at {@code clusterLevel}. Blocks. */
+  public void write(Disk disk, T value, int clusterLevel) throws IOException {
+    writeContents(disk, encodeContents(value, clusterLevel, Unpooled.buffer()));
   }
 
   /**
@@ -29,7 +37,8 @@ public record VersionedFile<T>(String name, int formatVersion, WireCodec<T> code
    * which is copied in chunks.
    */
   public void writeEncodedValue(Disk disk, ByteBuf prefix, byte[] suffix) throws IOException {
-    ByteBuf chunk = Unpooled.buffer().writeInt(formatVersion).writeBytes(prefix);
+    ByteBuf chunk =
+        Unpooled.buffer().writeInt(encodeHeader(FeatureLevels.MIN_SUPPORTED)).writeBytes(prefix);
     CRC32C checksum = new CRC32C();
     checksum.update(chunk.nioBuffer());
     checksum.update(suffix);
@@ -50,9 +59,10 @@ public record VersionedFile<T>(String name, int formatVersion, WireCodec<T> code
   }
 
   /** Fills the empty buffer {@code contents}, and returns it. */
-  public ByteBuf encodeContents(T value, ByteBuf contents) {
-    contents.writeInt(formatVersion);
-    codec.encode(value, contents);
+  public ByteBuf encodeContents(T value, int clusterLevel, ByteBuf contents) {
+    int level = StoredLevels.getFormatLevel(clusterLevel);
+    contents.writeInt(encodeHeader(level));
+    codec.encode(value, level, contents);
     return contents.writeInt(computeChecksum(contents.nioBuffer()));
   }
 
@@ -118,9 +128,17 @@ public record VersionedFile<T>(String name, int formatVersion, WireCodec<T> code
       throw new MalformedMessageException(
           "checksum mismatch in %s/%s".formatted(disk.getPath(), name));
     }
-    int storedVersion = contents.readInt();
+    int level = Math.max(StoredLevels.IMPLICIT_LEVEL, contents.readUnsignedShort());
+    if (level > FeatureLevels.LATEST) {
+      throw new StartupException(
+          "%s/%s has feature level %d, but this release reads levels up to %d: start the newer release that wrote it"
+              .formatted(disk.getPath(), name, level, FeatureLevels.LATEST));
+    }
+    int storedVersion = contents.readUnsignedShort();
     Function<ByteBuf, T> decoder =
-        storedVersion == formatVersion ? codec::decodeFully : olderDecoders.get(storedVersion);
+        storedVersion == formatVersion
+            ? input -> codec.decodeFully(input, level)
+            : olderDecoders.get(storedVersion);
     if (decoder == null) {
       throw createVersionError(disk, name, storedVersion, formatVersion);
     }
@@ -141,6 +159,10 @@ public record VersionedFile<T>(String name, int formatVersion, WireCodec<T> code
                 storedVersion,
                 supportedVersion,
                 storedVersion > supportedVersion ? "newer" : "older"));
+  }
+
+  private int encodeHeader(int level) {
+    return (level == StoredLevels.IMPLICIT_LEVEL ? 0 : level << Short.SIZE) | formatVersion;
   }
 
   private static int computeChecksum(ByteBuffer bytes) {

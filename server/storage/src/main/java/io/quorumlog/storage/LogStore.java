@@ -23,6 +23,12 @@ public interface LogStore {
    */
   @Nullable PartitionId findNextPartition(@Nullable PartitionId previous);
 
+  /** Returns the feature level whose formats the store writes. It survives restarts. */
+  int getFeatureLevel();
+
+  /** Adopts the committed {@code clusterLevel} as a mutation, if that is a higher one. */
+  void raiseFeatureLevel(int clusterLevel);
+
   /** Deletes a log. A later {@link #openLog} returns an empty one. */
   void deleteLog(PartitionId partitionId);
 

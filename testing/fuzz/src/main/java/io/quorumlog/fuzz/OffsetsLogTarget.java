@@ -1,5 +1,6 @@
 package io.quorumlog.fuzz;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.coordinator.state.GroupRecord;
@@ -22,16 +23,18 @@ final class OffsetsLogTarget implements Target {
       try {
         if (input.readOneIn(4)) {
           store =
-              GroupStore.decodeCheckpoint(input.mutateBytes(store.captureCheckpoint().get(), 0));
+              GroupStore.decodeCheckpoint(
+                  input.mutateBytes(store.captureCheckpoint(FeatureLevels.LATEST).get(), 0));
         } else {
           applyRecord(input, store, offset);
         }
       } catch (MalformedMessageException e) {
         continue;
       }
-      byte[] checkpoint = store.captureCheckpoint().get();
+      byte[] checkpoint = store.captureCheckpoint(FeatureLevels.LATEST).get();
       if (!Arrays.equals(
-          GroupStore.decodeCheckpoint(checkpoint).captureCheckpoint().get(), checkpoint)) {
+          GroupStore.decodeCheckpoint(checkpoint).captureCheckpoint(FeatureLevels.LATEST).get(),
+          checkpoint)) {
         throw new AssertionError(
             "the checkpoint at offset=%d restores another state".formatted(offset));
       }

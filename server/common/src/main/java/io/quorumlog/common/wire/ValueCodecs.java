@@ -105,13 +105,13 @@ final class ValueCodecs {
       return codec;
     }
     return new ValueCodec(
-        (value, output) -> {
+        (value, level, output) -> {
           output.writeBoolean(value != null);
           if (value != null) {
-            codec.encoder().accept(value, output);
+            codec.encoder().encode(value, level, output);
           }
         },
-        input -> input.readBoolean() ? codec.decoder().apply(input) : null);
+        (input, level) -> input.readBoolean() ? codec.decoder().decode(input, level) : null);
   }
 
   private static ValueCodec createCollectionCodec(AnnotatedParameterizedType type) {
@@ -128,18 +128,18 @@ final class ValueCodecs {
 
   private static ValueCodec createListCodec(ValueCodec elementCodec) {
     return new ValueCodec(
-        (value, output) -> {
+        (value, level, output) -> {
           List<?> elements = (List<?>) value;
           Varints.writeLong(output, elements.size());
           for (Object element : elements) {
-            elementCodec.encoder().accept(element, output);
+            elementCodec.encoder().encode(element, level, output);
           }
         },
-        input -> {
+        (input, level) -> {
           int elementCount = Varints.readLength(input);
           List<@Nullable Object> elements = new ArrayList<>();
           for (int index = 0; index < elementCount; index++) {
-            elements.add(elementCodec.decoder().apply(input));
+            elements.add(elementCodec.decoder().decode(input, level));
           }
           return Collections.unmodifiableList(elements);
         });
@@ -147,36 +147,55 @@ final class ValueCodecs {
 
   private static ValueCodec createMapCodec(ValueCodec keyCodec, ValueCodec valueCodec) {
     return new ValueCodec(
-        (value, output) -> {
+        (value, level, output) -> {
           Map<?, ?> entries = (Map<?, ?>) value;
           Varints.writeLong(output, entries.size());
           for (Map.Entry<?, ?> entry : entries.entrySet()) {
-            keyCodec.encoder().accept(entry.getKey(), output);
-            valueCodec.encoder().accept(entry.getValue(), output);
+            keyCodec.encoder().encode(entry.getKey(), level, output);
+            valueCodec.encoder().encode(entry.getValue(), level, output);
           }
         },
-        input -> {
+        (input, level) -> {
           int entryCount = Varints.readLength(input);
           Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
           for (int index = 0; index < entryCount; index++) {
-            entries.put(keyCodec.decoder().apply(input), valueCodec.decoder().apply(input));
+            entries.put(
+                keyCodec.decoder().decode(input, level), valueCodec.decoder().decode(input, level));
           }
           return Collections.unmodifiableMap(entries);
         });
   }
 
   private static ValueCodec createEnumCodec(Class<?> type) {
-    Object[] constants = Objects.requireNonNull(type.getEnumConstants());
+    ValueCodec[] codecs =
+        Arrays.stream(Objects.requireNonNull(type.getEnumConstants()))
+            .map(constant -> createConstantCodec((Enum<?>) constant))
+            .toArray(ValueCodec[]::new);
     return new ValueCodec(
-        (value, output) -> Varints.writeLong(output, ((Enum<?>) value).ordinal()),
-        input -> {
+        (value, level, output) -> {
+          int ordinal = ((Enum<?>) value).ordinal();
+          Varints.writeLong(output, ordinal);
+          codecs[ordinal].encoder().encode(value, level, output);
+        },
+        (input, level) -> {
           int ordinal = Varints.readInt(input);
-          if (ordinal < 0 || ordinal >= constants.length) {
+          if (ordinal < 0 || ordinal >= codecs.length) {
             throw new MalformedMessageException(
                 "unknown ordinal=%d of %s".formatted(ordinal, type.getSimpleName()));
           }
-          return constants[ordinal];
+          return codecs[ordinal].decoder().decode(input, level);
         });
+  }
+
+  private static ValueCodec createConstantCodec(Enum<?> constant) {
+    try {
+      return LevelCodecs.restrictVariant(
+          new ValueCodec((_, _, _) -> {}, (_, _) -> constant),
+          constant.getDeclaringClass().getField(constant.name()).getAnnotation(Since.class),
+          constant.name());
+    } catch (NoSuchFieldException e) {
+      throw new LinkageError("no field for " + constant, e);
+    }
   }
 
   private static ValueCodec createRecordCodec(Class<?> type) {
@@ -185,7 +204,10 @@ final class ValueCodecs {
         Arrays.stream(components).map(RecordComponent::getAccessor).toArray(Method[]::new);
     ValueCodec[] codecs =
         Arrays.stream(components)
-            .map(component -> createComponentCodec(component.getAnnotatedType()))
+            .map(
+                component ->
+                    LevelCodecs.restrictComponent(
+                        createComponentCodec(component.getAnnotatedType()), component))
             .toArray(ValueCodec[]::new);
     Constructor<?> constructor;
     try {
@@ -198,19 +220,19 @@ final class ValueCodecs {
     AccessibleObject.setAccessible(accessors, true);
     constructor.setAccessible(true);
     return new ValueCodec(
-        (value, output) -> {
+        (value, level, output) -> {
           try {
             for (int index = 0; index < codecs.length; index++) {
-              codecs[index].encoder().accept(accessors[index].invoke(value), output);
+              codecs[index].encoder().encode(accessors[index].invoke(value), level, output);
             }
           } catch (ReflectiveOperationException e) {
             throw new LinkageError("cannot read the components of " + type, e);
           }
         },
-        input -> {
+        (input, level) -> {
           @Nullable Object[] arguments = new Object[codecs.length];
           for (int index = 0; index < codecs.length; index++) {
-            arguments[index] = codecs[index].decoder().apply(input);
+            arguments[index] = codecs[index].decoder().decode(input, level);
           }
           try {
             return constructor.newInstance(arguments);
@@ -227,7 +249,11 @@ final class ValueCodecs {
     Map<Integer, ValueCodec> codecsByTag = new HashMap<>();
     for (Class<?> recordType : listRecordTypes(type).toList()) {
       WireTag tag = recordType.getAnnotation(WireTag.class);
-      ValueCodec codec = createRecordCodec(recordType);
+      ValueCodec codec =
+          LevelCodecs.restrictVariant(
+              createRecordCodec(recordType),
+              recordType.getAnnotation(Since.class),
+              recordType.getSimpleName());
       if (tag == null || codecsByTag.put(tag.value(), codec) != null) {
         throw new IllegalArgumentException(
             recordType + " needs a @WireTag that is unique in " + type);
@@ -235,12 +261,12 @@ final class ValueCodecs {
       codecsByClass.put(recordType, new TaggedCodec(tag.value(), codec));
     }
     return new ValueCodec(
-        (value, output) -> {
+        (value, level, output) -> {
           TaggedCodec tagged = Objects.requireNonNull(codecsByClass.get(value.getClass()));
           Varints.writeLong(output, tagged.tag());
-          tagged.codec().encoder().accept(value, output);
+          tagged.codec().encoder().encode(value, level, output);
         },
-        input -> {
+        (input, level) -> {
           int tag = Varints.readInt(input);
           ValueCodec codec = codecsByTag.get(tag);
           if (codec == null) {
@@ -248,7 +274,7 @@ final class ValueCodecs {
                 "unknown tag=%d of %s, which a newer release may have written"
                     .formatted(tag, type.getSimpleName()));
           }
-          return codec.decoder().apply(input);
+          return codec.decoder().decode(input, level);
         });
   }
 
@@ -265,7 +291,8 @@ final class ValueCodecs {
     LEAF_CODECS.put(
         type,
         new ValueCodec(
-            (value, output) -> encoder.accept(type.cast(value), output), decoder::apply));
+            (value, _, output) -> encoder.accept(type.cast(value), output),
+            (input, _) -> decoder.apply(input)));
   }
 
   private static void writeBytes(byte[] bytes, ByteBuf output) {

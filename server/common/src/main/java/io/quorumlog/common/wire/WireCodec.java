@@ -3,6 +3,7 @@ package io.quorumlog.common.wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.FeatureLevels;
 import java.util.Objects;
 
 /**
@@ -14,8 +15,8 @@ import java.util.Objects;
  * interfaces, each optionally {@code @Nullable}. Implementations of a sealed interface carry a
  * {@link WireTag}. Types are not recursive, so input cannot choose the nesting depth.
  *
- * <p>The declaration is the format: once released, a record's components and an enum's order do not
- * change, and a new layout is a new record with a new tag.
+ * <p>The declaration is the format: the encoding at a released feature level never changes, and
+ * {@link Since} marks what a later level adds. A method without a level uses the latest.
  */
 public final class WireCodec<T> {
   private final Class<T> type;
@@ -32,7 +33,33 @@ public final class WireCodec<T> {
   }
 
   public void encode(T value, ByteBuf output) {
-    root.encoder().accept(value, output);
+    encode(value, FeatureLevels.LATEST, output);
+  }
+
+  /**
+   * Appends {@code value} in the format of {@code level}, which the reader must learn elsewhere.
+   *
+   * @throws LevelTooLowException if {@code value} needs a higher level
+   */
+  public void encode(T value, int level, ByteBuf output) {
+    root.encoder().encode(value, level, output);
+  }
+
+  /**
+   * Encodes a variant of a sealed interface for a cluster at {@code clusterLevel}, behind a {@link
+   * StoredLevels} prefix.
+   */
+  public byte[] encodeStored(T value, int clusterLevel) {
+    int level = StoredLevels.getFormatLevel(clusterLevel);
+    ByteBuf output = Unpooled.buffer();
+    StoredLevels.writeLevel(output, level);
+    encode(value, level, output);
+    return ByteBufUtil.getBytes(output);
+  }
+
+  /** Reads a whole result of {@link #encodeStored}. */
+  public T decodeStored(ByteBuf input) {
+    return decodeFully(input, StoredLevels.readLevel(input));
   }
 
   public byte[] encodeToBytes(T value) {
@@ -48,8 +75,12 @@ public final class WireCodec<T> {
    *     them
    */
   public T decode(ByteBuf input) {
+    return decode(input, FeatureLevels.LATEST);
+  }
+
+  public T decode(ByteBuf input, int level) {
     try {
-      return type.cast(Objects.requireNonNull(root.decoder().apply(input)));
+      return type.cast(Objects.requireNonNull(root.decoder().decode(input, level)));
     } catch (IndexOutOfBoundsException e) {
       throw new MalformedMessageException("truncated " + type.getSimpleName(), e);
     }
@@ -57,7 +88,11 @@ public final class WireCodec<T> {
 
   /** Reads one value that must end where {@code input} ends. */
   public T decodeFully(ByteBuf input) {
-    T value = decode(input);
+    return decodeFully(input, FeatureLevels.LATEST);
+  }
+
+  public T decodeFully(ByteBuf input, int level) {
+    T value = decode(input, level);
     if (input.isReadable()) {
       throw new MalformedMessageException(
           "%d trailing bytes after %s".formatted(input.readableBytes(), type.getSimpleName()));

@@ -21,12 +21,10 @@ record LogEntry(long offset, int sizeBytes, OffsetsLogRecord record) {
   private static final WireCodec<OffsetsLogRecord> CODEC =
       WireCodec.forType(OffsetsLogRecord.class);
 
-  static ByteBuf encodeBatch(OffsetsLogRecord record, long timestampMillis) {
-    ByteBuf value = Unpooled.buffer();
-    CODEC.encode(record, value);
+  static ByteBuf encodeBatch(OffsetsLogRecord record, int clusterLevel, long timestampMillis) {
+    byte[] value = CODEC.encodeStored(record, clusterLevel);
     return Unpooled.wrappedBuffer(
-        MemoryRecords.withRecords(
-                Compression.NONE, new SimpleRecord(timestampMillis, null, value.nioBuffer()))
+        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestampMillis, null, value))
             .buffer());
   }
 
@@ -46,7 +44,7 @@ record LogEntry(long offset, int sizeBytes, OffsetsLogRecord record) {
           new LogEntry(
               stored.offset(),
               BatchHeader.SIZE_BYTES + stored.sizeInBytes(),
-              CODEC.decodeFully(Unpooled.wrappedBuffer(stored.value()))));
+              CODEC.decodeStored(Unpooled.wrappedBuffer(stored.value()))));
     }
     return entries;
   }

@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.log;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.coordinator.group.BackgroundWork;
 import io.quorumlog.coordinator.state.CheckpointFragments;
 import io.quorumlog.coordinator.state.GroupRecord;
@@ -39,7 +40,7 @@ public final class OffsetsLogSalvage {
     this.background = background;
     this.replica = replica;
     this.reader = reader;
-    writer = new OffsetsLogWriter(loop, replica, reader, limits);
+    writer = new OffsetsLogWriter(loop, replica, reader, limits, () -> FeatureLevels.MIN_SUPPORTED);
     checkpointWriter = new CheckpointWriter(runtime, loop, background.slices(), writer, limits);
   }
 
@@ -59,7 +60,7 @@ public final class OffsetsLogSalvage {
               background
                   .worker()
                   .computeResult(
-                      store.captureCheckpoint(),
+                      store.captureCheckpoint(writer.getClusterLevel()),
                       checkpoint ->
                           checkpointWriter.writeCheckpoint(
                               checkpoint,

@@ -22,6 +22,7 @@ public final class OffsetsLogTrimmer {
   private final BackgroundWork background;
   private final Replica replica;
   private final OffsetsLogReader reader;
+  private final OffsetsLogWriter writer;
   private final CheckpointWriter checkpointWriter;
   private final int intervalBytes;
   private boolean writing;
@@ -39,6 +40,7 @@ public final class OffsetsLogTrimmer {
     this.background = background;
     this.replica = replica;
     this.reader = reader;
+    this.writer = writer;
     checkpointWriter = new CheckpointWriter(runtime, loop, background.slices(), writer, limits);
     intervalBytes = limits.checkpointIntervalBytes();
   }
@@ -63,7 +65,7 @@ public final class OffsetsLogTrimmer {
       background
           .worker()
           .computeResult(
-              store.captureCheckpoint(),
+              store.captureCheckpoint(writer.getClusterLevel()),
               checkpoint ->
                   checkpointWriter.writeCheckpoint(
                       checkpoint, checkpointOffset, chunk -> chunk, () -> writing = false));

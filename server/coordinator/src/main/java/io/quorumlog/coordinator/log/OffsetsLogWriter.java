@@ -7,6 +7,7 @@ import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public final class OffsetsLogWriter {
   private final Replica replica;
   private final OffsetsLogReader reader;
   private final long timeoutNanos;
+  private final IntSupplier clusterLevel;
 
   /** In log order, and therefore in deadline order. */
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
@@ -38,7 +40,12 @@ public final class OffsetsLogWriter {
   private boolean closed;
 
   public OffsetsLogWriter(
-      EventLoop loop, Replica replica, OffsetsLogReader reader, LogLimits limits) {
+      EventLoop loop,
+      Replica replica,
+      OffsetsLogReader reader,
+      LogLimits limits,
+      IntSupplier clusterLevel) {
+    this.clusterLevel = clusterLevel;
     this.loop = loop;
     this.replica = replica;
     this.reader = reader;
@@ -58,7 +65,7 @@ public final class OffsetsLogWriter {
 
   private boolean writeRecord(
       OffsetsLogRecord record, int maxBatchBytes, Consumer<Errors> callback) {
-    ByteBuf batch = LogEntry.encodeBatch(record, loop.getWallClockMillis());
+    ByteBuf batch = LogEntry.encodeBatch(record, getClusterLevel(), loop.getWallClockMillis());
     Errors refusal = checkCapacity(batch, maxBatchBytes);
     if (refusal != Errors.NONE) {
       loop.execute(() -> callback.accept(refusal));
@@ -105,6 +112,10 @@ public final class OffsetsLogWriter {
       }
       pendingWrites.removeFirst().callback.accept(outcome);
     }
+  }
+
+  int getClusterLevel() {
+    return clusterLevel.getAsInt();
   }
 
   boolean isClosed() {

@@ -74,7 +74,13 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups {
     leaderEpoch = replica.getLeaderEpoch();
     this.commitOrder = commitOrder;
     retention = new OffsetRetention(this, environment);
-    writer = new OffsetsLogWriter(environment.loop(), replica, reader, environment.logLimits());
+    writer =
+        new OffsetsLogWriter(
+            environment.loop(),
+            replica,
+            reader,
+            environment.logLimits(),
+            () -> environment.metadata().getImage().getFeatures().level());
     trimmer =
         new OffsetsLogTrimmer(
             environment.runtime(),

@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.state;
 
+import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
 import java.util.Collection;
@@ -35,7 +36,7 @@ public final class GroupStore {
   /** Restores a store from the result of {@link #captureCheckpoint}. */
   public static GroupStore decodeCheckpoint(byte[] bytes) {
     GroupStore store = new GroupStore();
-    switch (CHECKPOINT_CODEC.decodeFromBytes(bytes)) {
+    switch (CHECKPOINT_CODEC.decodeStored(Unpooled.wrappedBuffer(bytes))) {
       case Checkpoint.Version1(List<StoredGroup.Snapshot> groups) ->
           groups.forEach(
               snapshot -> store.groupsById.put(snapshot.groupId(), new StoredGroup(snapshot)));
@@ -52,11 +53,11 @@ public final class GroupStore {
   }
 
   /** Captures the state without copying any offset. The result encodes it later, on any thread. */
-  public Supplier<byte[]> captureCheckpoint() {
+  public Supplier<byte[]> captureCheckpoint(int clusterLevel) {
     var checkpoint =
         new Checkpoint.Version3(
             groupsById.values().stream().map(StoredGroup::createSnapshot).toList());
-    return () -> CHECKPOINT_CODEC.encodeToBytes(checkpoint);
+    return () -> CHECKPOINT_CODEC.encodeStored(checkpoint, clusterLevel);
   }
 
   /** Returns the size of all groups, as {@link HeapSizes} estimates it. */

@@ -2,6 +2,7 @@ package io.quorumlog.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +21,7 @@ class GroupStoreTest {
   @Test
   void checkpointIsUnaffectedByChangesBeforeItIsEncoded() {
     commitOffset(3, 10, "old");
-    Supplier<byte[]> checkpoint = store.captureCheckpoint();
+    Supplier<byte[]> checkpoint = store.captureCheckpoint(FeatureLevels.LATEST);
     commitOffset(3, 20, "new");
     commitOffset(1, 30, "");
 
@@ -52,7 +53,9 @@ class GroupStoreTest {
             .isEqualTo(expected.getOrDefault(index, CommittedOffset.NONE));
       }
       if (random.nextInt(5) == 0) {
-        assertThat(GroupStore.decodeCheckpoint(store.captureCheckpoint().get()).getHeapBytes())
+        assertThat(
+                GroupStore.decodeCheckpoint(store.captureCheckpoint(FeatureLevels.LATEST).get())
+                    .getHeapBytes())
             .isEqualTo(store.getHeapBytes());
       }
     }
@@ -70,7 +73,9 @@ class GroupStoreTest {
     store.applyRecord(new GroupRecord.SetMembership("group", stable), 0);
 
     removeMembers("c", "unknown", "a");
-    assertThat(GroupStore.decodeCheckpoint(store.captureCheckpoint().get()).getHeapBytes())
+    assertThat(
+            GroupStore.decodeCheckpoint(store.captureCheckpoint(FeatureLevels.LATEST).get())
+                .getHeapBytes())
         .isEqualTo(store.getHeapBytes());
     assertThat(store.getGroup("group").getMembership())
         .isEqualTo(stable.retainMembers(List.of(members.get(1), members.get(3))));

@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.Since;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
@@ -41,6 +43,7 @@ import org.slf4j.LoggerFactory;
  */
 record Checkpoint(
     int number,
+    @Since(value = 6, defaultValue = StoredLevels.IMPLICIT_LEVEL) int featureLevel,
     long runningMillis,
     WalCursor walStart,
     boolean hasUnacknowledgedLoss,
@@ -64,6 +67,7 @@ record Checkpoint(
   static Checkpoint createEmpty(WalCursor walStart, boolean hasUnacknowledgedLoss) {
     return new Checkpoint(
         0,
+        StoredLevels.IMPLICIT_LEVEL,
         0,
         walStart,
         hasUnacknowledgedLoss,
@@ -76,6 +80,7 @@ record Checkpoint(
   Checkpoint withoutLogs() {
     return new Checkpoint(
         number,
+        featureLevel,
         runningMillis,
         walStart,
         hasUnacknowledgedLoss,
@@ -159,7 +164,7 @@ record Checkpoint(
     // With many partitions it has tens of megabytes, and growing it in the heap starts collections.
     ByteBuf contents = Unpooled.directBuffer();
     try {
-      getFile(FILE_NAMES.getFirst()).encodeContents(this, contents);
+      getFile(FILE_NAMES.getFirst()).encodeContents(this, featureLevel, contents);
       for (String name : FILE_NAMES) {
         getFile(name).writeTemporaryFile(disk, contents);
       }
@@ -182,6 +187,7 @@ record Checkpoint(
   /** Returns a mutable copy of the state, on which replay continues. */
   StoreState createState() {
     StoreState state = new StoreState();
+    state.featureLevel = featureLevel;
     state.hasUnacknowledgedLoss = hasUnacknowledgedLoss;
     for (LogState.Stored stored : logs) {
       LogState log = LogState.fromStored(stored);

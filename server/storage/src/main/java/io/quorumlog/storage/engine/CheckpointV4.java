@@ -2,6 +2,7 @@ package io.quorumlog.storage.engine;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.storage.PartitionLog.Damage;
 import io.quorumlog.storage.producer.SpilledProducers;
@@ -76,6 +77,7 @@ record CheckpointV4(
     CheckpointV4 stored = CODEC.decodeFully(input);
     return new Checkpoint(
         stored.number,
+        StoredLevels.IMPLICIT_LEVEL,
         stored.runningMillis,
         stored.walStart,
         stored.hasUnacknowledgedLoss,

@@ -2,6 +2,7 @@ package io.quorumlog.storage.engine;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.storage.producer.SpilledProducers;
 import io.quorumlog.storage.segment.Segment;
@@ -74,6 +75,7 @@ record CheckpointV5(
     CheckpointV5 stored = CODEC.decodeFully(input);
     return new Checkpoint(
         stored.number,
+        StoredLevels.IMPLICIT_LEVEL,
         stored.runningMillis,
         stored.walStart,
         stored.hasUnacknowledgedLoss,

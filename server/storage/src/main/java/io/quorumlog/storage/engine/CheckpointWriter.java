@@ -311,6 +311,7 @@ final class CheckpointWriter {
     Checkpoint checkpoint =
         new Checkpoint(
             number,
+            state.featureLevel,
             nowMillis,
             walStart,
             state.hasUnacknowledgedLoss,

@@ -4,6 +4,7 @@ import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
@@ -73,6 +74,7 @@ public final class WalLogStore implements LogStore {
 
   private @Nullable Timer highWatermarkTimer;
   private boolean hasUnacknowledgedLoss;
+  private int featureLevel;
   private boolean wasAcceptingCatchUp;
   private long totalSegmentBytes;
 
@@ -149,6 +151,7 @@ public final class WalLogStore implements LogStore {
                 logs.put(partitionId, new WalPartitionLog(this, wal, partitionId, state)));
     this.scrubber = new Scrubber(loop, settings, recovered.disk(), checkpointer, coldReader, logs);
     this.hasUnacknowledgedLoss = recovered.state().hasUnacknowledgedLoss;
+    this.featureLevel = recovered.state().featureLevel;
     this.recoveredPosition = recovered.recoveredPosition();
     this.hasLostSyncedData =
         hasUnacknowledgedLoss
@@ -221,6 +224,21 @@ public final class WalLogStore implements LogStore {
     if (log != null) {
       log.delete();
       checkpointer.scheduleCheckpoint();
+    }
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return featureLevel;
+  }
+
+  @Override
+  public void raiseFeatureLevel(int clusterLevel) {
+    int level = StoredLevels.getFormatLevel(clusterLevel);
+    if (level > featureLevel) {
+      featureLevel = level;
+      wal.appendEntry(WalEntry.Type.FEATURE_LEVEL, WalEntry.NO_PARTITION, level);
+      wal.requestSync();
     }
   }
 
@@ -511,6 +529,7 @@ public final class WalLogStore implements LogStore {
     @Override
     public StoreState copyState() {
       StoreState state = new StoreState();
+      state.featureLevel = featureLevel;
       state.hasUnacknowledgedLoss = hasUnacknowledgedLoss;
       logs.forEach(
           (partitionId, log) -> {

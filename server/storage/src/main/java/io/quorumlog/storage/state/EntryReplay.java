@@ -2,8 +2,10 @@ package io.quorumlog.storage.state;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.StartupException;
 import io.quorumlog.storage.BatchHeader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.HashMap;
@@ -64,6 +66,8 @@ public final class EntryReplay implements AutoCloseable {
       state.logs.remove(partitionId);
     } else if (type == WalEntry.Type.LOSS_ACKNOWLEDGED) {
       state.hasUnacknowledgedLoss = false;
+    } else if (type == WalEntry.Type.FEATURE_LEVEL) {
+      raiseFeatureLevel(entries.getLong(entryIndex + WalEntry.VALUE));
     } else {
       LogQueue queue = getQueue(partitionId);
       drainQueue(queue);
@@ -78,6 +82,15 @@ public final class EntryReplay implements AutoCloseable {
   @Override
   public void close() {
     drainAllQueues();
+  }
+
+  private void raiseFeatureLevel(long level) {
+    if (level > FeatureLevels.LATEST) {
+      throw new StartupException(
+          "the WAL has feature level %d, but this release reads levels up to %d: start the newer release that wrote it"
+              .formatted(level, FeatureLevels.LATEST));
+    }
+    state.featureLevel = (int) Math.max(state.featureLevel, level);
   }
 
   private LogQueue getQueue(PartitionId partitionId) {

@@ -225,7 +225,7 @@ public final class LogState {
       }
       case LOST_PRODUCERS -> lostSpillNumber = Math.max(lostSpillNumber, (int) value);
       case DELETED_BATCH -> {}
-      case DELETE, LOSS_ACKNOWLEDGED ->
+      case DELETE, LOSS_ACKNOWLEDGED, FEATURE_LEVEL ->
           throw new InvariantViolationException(
               "entry type=%s applies to the store, not to a log".formatted(type));
     }

@@ -1,6 +1,7 @@
 package io.quorumlog.storage.state;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.wire.StoredLevels;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -13,4 +14,7 @@ public final class StoreState {
 
   /** Whether lost WAL entries may have created logs that are now absent. */
   public boolean hasUnacknowledgedLoss;
+
+  /** The feature level whose formats the store writes. It never decreases. */
+  public int featureLevel = StoredLevels.IMPLICIT_LEVEL;
 }

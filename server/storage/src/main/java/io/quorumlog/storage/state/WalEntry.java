@@ -39,7 +39,12 @@ public final class WalEntry {
     /** The payload is the header of a producer's batch that the log does not hold. */
     DELETED_BATCH(13),
     /** The value is the {@link SpillState#firstFileNumber} of the files that lack producers. */
-    LOST_PRODUCERS(14);
+    LOST_PRODUCERS(14),
+    /**
+     * The value is the feature level of the later entries and files. A release without that level
+     * stops here.
+     */
+    FEATURE_LEVEL(32);
 
     private static final List<Type> ALL = List.of(values());
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.StartupException;
+import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.client.AdminRequests;
@@ -22,15 +23,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Clusters whose nodes support different feature levels: this release and a future one. */
+/** Clusters whose nodes support different feature levels: this release and its predecessor. */
 class FeatureLevelTest {
-  private static final int OLD_LEVEL = FeatureLevels.LATEST;
+  private static final int OLD_LEVEL = FeatureLevels.MIN_SUPPORTED;
   private static final int NEW_LEVEL = OLD_LEVEL + 1;
 
   private final Scenario scenario =
       new Scenario(
           Scenario.createBuilder()
               .nonVoterCount(1)
+              .setting(NodeSettings.SIMULATED_MAX_FEATURE_LEVEL.key(), OLD_LEVEL)
               .setting("metadata.log.max.entries.between.snapshots", 10));
   private final SimulatedCluster cluster = scenario.cluster;
   private final AdminRequests requests = new AdminRequests(scenario.client, 5);

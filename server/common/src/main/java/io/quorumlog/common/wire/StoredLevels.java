@@ -1,0 +1,47 @@
+package io.quorumlog.common.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.FeatureLevels;
+
+/**
+ * The prefix in which a stored value states its feature level: the negated level as a varint. At
+ * {@link #IMPLICIT_LEVEL} there is no prefix, so the value must start with a positive varint, such
+ * as a {@link WireTag}.
+ */
+public final class StoredLevels {
+  /** The level of data that states none. */
+  public static final int IMPLICIT_LEVEL = 5;
+
+  private StoredLevels() {}
+
+  /** Returns the level of the formats that are written in a cluster at {@code clusterLevel}. */
+  public static int getFormatLevel(int clusterLevel) {
+    return Math.clamp(clusterLevel, FeatureLevels.MIN_SUPPORTED, FeatureLevels.LATEST);
+  }
+
+  public static void writeLevel(ByteBuf output, int level) {
+    if (level > IMPLICIT_LEVEL) {
+      Varints.writeLong(output, -level);
+    }
+  }
+
+  /**
+   * Consumes the prefix, if there is one.
+   *
+   * @throws MalformedMessageException if this release has no formats of the stated level
+   */
+  public static int readLevel(ByteBuf input) {
+    int startIndex = input.readerIndex();
+    int level = -Varints.readInt(input);
+    if (level <= 0) {
+      input.readerIndex(startIndex);
+      return IMPLICIT_LEVEL;
+    }
+    if (level <= IMPLICIT_LEVEL || level > FeatureLevels.LATEST) {
+      throw new MalformedMessageException(
+          "the data has feature level=%d, but this release reads levels %d to %d"
+              .formatted(level, IMPLICIT_LEVEL, FeatureLevels.LATEST));
+    }
+    return level;
+  }
+}
