@@ -56,6 +56,7 @@ public abstract class NodeCommand implements Callable<Integer> {
   public static CommandLine createCommandLine(Object rootCommand) {
     return new CommandLine(rootCommand)
         .setExpandAtFiles(false)
+        .setAllowSubcommandsAsOptionParameters(true)
         .setExecutionExceptionHandler(
             (exception, _, _) -> ProcessEnvironment.reportFailure(exception));
   }

@@ -105,6 +105,8 @@ final class BenchRun {
   BenchResult runBenchmark() throws IOException, InterruptedException {
     try (ClusterClient client = new ClusterClient(bootstrapServers);
         TopicAdministrator administrator = new TopicAdministrator(bootstrapServers, workload)) {
+      RecoveryWaiter.waitUntil(
+          "a broker answered", () -> !client.fetchMetadata(List.of()).brokers().isEmpty());
       LOG.info(
           "Creating {} partitions on {} brokers",
           stock.topics.getPartitionCount() + lean.topics.getPartitionCount(),
@@ -298,7 +300,6 @@ final class BenchRun {
               stock,
               lean,
               timeline,
-              topicPrefix,
               ClusterView.fromMetadata(client.fetchMetadata(null)),
               random));
     }

@@ -165,4 +165,30 @@ class BenchCommandTest {
         .content()
         .contains("kill-broker writableMs");
   }
+
+  @Test
+  void parsesKafkaAsClusterKind() throws Exception {
+    Commands.runQuorumlog("bench", "--cluster", "kafka", "--repeat=0")
+        .assertFailsWith("must be at least 1");
+  }
+
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES)
+  void probesTopicsWithRandomNames(@TempDir Path directory) throws Exception {
+    String table =
+        Commands.runQuorumlog(
+                "bench",
+                "--workload=smoke",
+                "--with=controllers=1,randomTopicNames=true",
+                "--rate=200",
+                "--warmup=0",
+                "--duration=1",
+                "--faults=kill-broker",
+                "--repeat=1",
+                "--out",
+                directory)
+            .getSuccessfulOutput();
+
+    assertThat(table).containsPattern("writable .*\\nkill-broker x1 +[1-9]");
+  }
 }

@@ -17,6 +17,7 @@ import io.quorumlog.node.NodeRole;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -36,18 +37,17 @@ public final class FaultRunner {
   private final Traffic stock;
   private final Traffic lean;
   private final Timeline timeline;
-  private final String topicPrefix;
+  private final Set<String> probedTopicNames = new HashSet<>();
   private final Random random;
   private ClusterView view;
 
-  /** The probes write only to topics whose names start with {@code topicPrefix}. */
+  /** The probes write only to the topics of {@code stock} and {@code lean}. */
   public FaultRunner(
       LocalCluster cluster,
       StockDriver stockDriver,
       Traffic stock,
       Traffic lean,
       Timeline timeline,
-      String topicPrefix,
       ClusterView view,
       Random random) {
     this.cluster = cluster;
@@ -55,7 +55,8 @@ public final class FaultRunner {
     this.stock = stock;
     this.lean = lean;
     this.timeline = timeline;
-    this.topicPrefix = topicPrefix;
+    probedTopicNames.addAll(stock.topics.getNames());
+    probedTopicNames.addAll(lean.topics.getNames());
     this.view = view;
     this.random = random;
   }
@@ -127,7 +128,7 @@ public final class FaultRunner {
       boolean losesReplicas = kind.signal != Signal.TERM && !affected.partitions().isEmpty();
       ClusterView probed =
           affected.selectPartitions(
-              (name, _) -> losesReplicas && name.topic().startsWith(topicPrefix));
+              (name, _) -> losesReplicas && probedTopicNames.contains(name.topic()));
       NodeEventLog events = new NodeEventLog(cluster.listLogFiles());
       // The changes would add their own commits to the failover of a broker.
       boolean timesChange =
@@ -154,7 +155,7 @@ public final class FaultRunner {
           measurements.recordMaximum(
               FaultMeasure.METADATA_CHANGE_MS, change.awaitRecovery(signalNanos));
         }
-        if (losesReplicas) {
+        if (!probed.partitions().isEmpty()) {
           measurements.recordMaximum(
               FaultMeasure.WRITABLE_MS, writability.awaitRecovery(signalNanos));
         }

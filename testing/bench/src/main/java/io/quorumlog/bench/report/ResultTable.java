@@ -119,7 +119,7 @@ final class ResultTable {
     appendLine(
         "%s: %d records acknowledged, %s%d violations"
             .formatted(
-                result.countAllViolations() == 0 ? "PASSED" : "FAILED",
+                Verdict.judgeRun(result.countAllViolations(), result.shedCount(), result.steps()),
                 result.acknowledgedCount(),
                 result.shedCount() == 0 ? "" : result.shedCount() + " shed under overload, ",
                 result.countAllViolations()));
@@ -237,7 +237,13 @@ final class ResultTable {
         "busiest machine: %.0f%% with brokers, %.0f%% with generators"
             .formatted(100 * step.machineBusyFraction(), 100 * step.generatorBusyFraction()));
     double recordCount = (double) step.messages().records();
-    if (recordCount > 0 && step.messages().packets() > 0) {
+    if (recordCount == 0 || step.messages().packets() == 0) {
+      return;
+    }
+    // Only Quorumlog's brokers report their requests and syncs.
+    if (step.messages().requests() == 0) {
+      appendLine("per record: %.3f packets".formatted(step.messages().packets() / recordCount));
+    } else {
       appendLine(
           "per record: %.3f requests, %.3f packets, %.4f syncs"
               .formatted(

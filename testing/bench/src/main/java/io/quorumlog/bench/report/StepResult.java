@@ -23,6 +23,11 @@ public record StepResult(
     MessageCounts messages,
     double machineBusyFraction,
     double generatorBusyFraction) {
+  private static final double MIN_CARRIED_FRACTION = 0.9;
+
+  /** Covers the variance of a Poisson schedule with few records. */
+  private static final int SAMPLING_MARGIN_RECORDS = 100;
+
   /**
    * Rates are in records per second.
    *
@@ -36,6 +41,13 @@ public record StepResult(
       Latencies endToEnd,
       long shedCount,
       boolean hasOutstandingRecords) {
+    /** The first second of a step may be missing, because its records can still be in flight. */
+    boolean isOverloaded(double seconds) {
+      return shedCount > 0
+          || achievedRate * seconds
+              < MIN_CARRIED_FRACTION * offeredRate * (seconds - 1) - SAMPLING_MARGIN_RECORDS;
+    }
+
     DriverResult mergeWith(DriverResult other) {
       return new DriverResult(
           offeredRate + other.offeredRate,
@@ -55,6 +67,10 @@ public record StepResult(
   public double getRecordsPerCpuSecond() {
     double cores = brokers.cores() + controllers.cores();
     return cores == 0 ? 0 : (stock.achievedRate + lean.achievedRate) / cores;
+  }
+
+  boolean hasOverloadedDriver() {
+    return stock.isOverloaded(seconds) || lean.isOverloaded(seconds);
   }
 
   public StepResult withMessages(MessageCounts counts) {

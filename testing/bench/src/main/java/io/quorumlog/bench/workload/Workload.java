@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The shape of a cluster and its load, summed over all shards. docs/development/benchmark.md describes the
- * fields.
+ * The shape of a cluster and its load, summed over all shards. docs/development/benchmark.md
+ * describes the fields.
  */
 public record Workload(
     int controllers,
