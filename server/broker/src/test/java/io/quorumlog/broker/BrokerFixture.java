@@ -1,5 +1,6 @@
 package io.quorumlog.broker;
 
+import java.nio.charset.StandardCharsets;
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.security.ClientSecurity;
@@ -139,7 +140,7 @@ final class BrokerFixture {
   }
 
   static UUID getTopicId(String name) {
-    return new UUID(7, name.hashCode());
+    return UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
   }
 
   static Uuid getKafkaTopicId(String name) {

@@ -23,12 +23,15 @@ final class FinalRefusals {
   /** Beyond this, the oldest stream or batch is forgotten, and a refusal needs one more attempt. */
   private static final int MAX_ENTRY_COUNT = 8192;
 
-  /** Has a fixed size, because a request may name any topic. */
+  /** One more than the longest valid topic name, so only invalid names are truncated. */
+  private static final int MAX_KEY_NAME_LENGTH = 250;
+
+  /** Has a bounded size, because a request may name any topic. */
   private record StreamKey(
-      int topicNameHash, int partitionIndex, long producerId, short producerEpoch) {
+      String topicName, int partitionIndex, long producerId, short producerEpoch) {
     StreamKey(PartitionAppend append) {
       this(
-          append.topicName.hashCode(),
+          append.topicName.substring(0, Math.min(append.topicName.length(), MAX_KEY_NAME_LENGTH)),
           append.partitionIndex,
           append.producerId,
           append.producerEpoch);
