@@ -1,4 +1,4 @@
-# Open: closed `acks=0` connections exceed the limit of quota debt
+# Closed `acks=0` connections exceeded the limit of quota debt
 
 **Found by** a model-run test of quotas.
 
@@ -6,6 +6,8 @@
 
 **Probable cause.** Without a response, nothing resets the closed socket, and its FIN is behind unread requests. The connection passes two throttles and counts as established, so [the limit of 11 s](quota-debt-outlasts-load.md) does not apply to its later requests.
 
-**Why it is open.** It was found late, and no fix was attempted. A limit for all connections would let connected clients exceed the quota.
+**Fix.** Beyond 11 s, a throttle is the debt weighted by the request's size relative to the mean. A fixed limit would let many connections exceed the quota, whereas this one still grows with the debt.
 
-**Test.** `QuotaAccountsTest.limitsDebtOfClosedConnectionsWithUnreadRequests` is expected to fail. It replays the charges without sockets, so a fix that detects the close must also report it there.
+**Cost.** A client with requests as large as those that caused the debt waits for all of it.
+
+**Test.** `QuotaAccountsTest.limitsDebtOfClosedConnectionsWithUnreadRequests`, which replays the charges without sockets.

@@ -1,4 +1,4 @@
-# Open: a client that keeps reconnecting exceeds its quota
+# A client that kept reconnecting exceeded its quota
 
 **Found by** a model-run test of the clients.
 
@@ -6,6 +6,12 @@
 
 **Cause.** A throttle suspends only its connection. The first request of a new one is served, with at least one batch, whatever the account's debt.
 
-**Why it is open.** [An earlier fix](quota-debt-outlasts-load.md) limits only the delay of the quota's other clients. Kafka allows the excess to producers, but sends such a consumer an empty response, which is not implemented here.
+**Fix.** No debt is forgiven. Until a connection has been throttled twice, its Produce and Fetch requests wait for admission while they would raise the debt above 11 s.
+Connected clients can keep the debt that high, so waiting requests are also admitted at half of the quota's rate.
 
-**Test.** `QuotaAccountsTest.limitsRateOfConsumerThatKeepsReconnecting` is expected to fail.
+A retriable error in place of the wait was rejected, because it cannot reach `acks=0` and reorders pipelined batches. So was admission for all connections, which would hold a request of each in memory.
+The first version served the waiting Fetch of a closed connection, which left no quota for connected consumers. It is now dropped.
+
+**Cost.** A waiting request counts as client memory, and its client is not told of the delay, so it can time out.
+
+**Test.** `ReconnectingClientQuotaTest`

@@ -114,11 +114,30 @@ final class ClientConnection implements ConnectionHandler {
         && (apiKeyId == ApiKeys.OFFSET_FOR_LEADER_EPOCH.id || apiKeyId == ApiKeys.METADATA.id)) {
       previous.handleLeaderQuery();
     }
-    if (order.deferFrame(frame)) {
-      handleBufferChange();
-    } else {
+    if (order.canStartNow(frame) && admitOrThrottle(frame)) {
       startRequest(frame);
+    } else {
+      order.deferFrame(frame);
+      handleBufferChange();
     }
+  }
+
+  /** Returns whether the client's quota admits {@code frame}. If not, reading is suspended. */
+  private boolean admitOrThrottle(ByteBuf frame) {
+    short apiKeyId = RequestOrder.getApiKeyId(frame);
+    boolean isCharged = apiKeyId == ApiKeys.PRODUCE.id || apiKeyId == ApiKeys.FETCH.id;
+    String clientId = isCharged && session.requiresAdmission() ? decoder.peekClientId(frame) : null;
+    if (clientId == null) {
+      return true;
+    }
+    int delayMillis =
+        apiKeyId == ApiKeys.PRODUCE.id
+            ? session.admitProduce(clientId, frame.readableBytes())
+            : session.admitFetch(clientId);
+    if (delayMillis > 0) {
+      suspendReadingFor(delayMillis);
+    }
+    return delayMillis == 0;
   }
 
   private void startRequest(ByteBuf frame) {
@@ -461,7 +480,18 @@ final class ClientConnection implements ConnectionHandler {
 
   private void startWaitingRequests() {
     while (acceptsRequest() && order.hasStartableFrame()) {
-      startRequest(order.removeFrame());
+      ByteBuf frame = order.peekFrame();
+      if (drainTimer != null
+          && RequestOrder.getApiKeyId(frame) == ApiKeys.FETCH.id
+          && session.requiresAdmission()) {
+        // Nobody would read the response, which would use the quota of connected clients.
+        order.removeFrame();
+        handleBufferChange();
+      } else if (admitOrThrottle(frame)) {
+        startRequest(order.removeFrame());
+      } else {
+        break;
+      }
     }
     startScheduled = false;
     if (transportClosed && order.getWaitingCount() == 0) {

@@ -47,6 +47,21 @@ public interface ClientSession {
     context.closeConnection("a bare SASL token was not expected");
   }
 
+  /** Returns whether a request starts only after {@link #admitProduce} or {@link #admitFetch}. */
+  default boolean requiresAdmission() {
+    return false;
+  }
+
+  /** Returns 0 if the quota admits the request, or the milliseconds until the next attempt. */
+  default int admitProduce(String clientId, int sizeBytes) {
+    return 0;
+  }
+
+  /** Returns 0 if the quota admits the request, or the milliseconds until the next attempt. */
+  default int admitFetch(String clientId) {
+    return 0;
+  }
+
   /** Counts produced bytes against the quota, and returns the throttle time in milliseconds. */
   default int chargeProducedBytes(String clientId, int sizeBytes) {
     return 0;

@@ -1,5 +1,6 @@
 package io.quorumlog.protocol;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -12,6 +13,9 @@ import org.apache.kafka.common.protocol.ApiKeys;
 final class RequestDecoder {
   /** An estimate of the heap that a request in progress takes, without its body. */
   private static final long REQUEST_BASE_BYTES = 256;
+
+  /** The API key, its version and the correlation id precede the client id. */
+  private static final int CLIENT_ID_INDEX = 8;
 
   /** A longer id is cut, because groups store it and build member ids from it. */
   private static final int MAX_CLIENT_ID_BYTES = 1024;
@@ -62,6 +66,18 @@ final class RequestDecoder {
   /** Throws a {@link RuntimeException} of any type if {@code frame} is invalid. */
   Request decodeFrame(ByteBuf frame) {
     return session.isAuthenticated() ? decodeRequest(frame) : decodeUnauthenticatedFrame(frame);
+  }
+
+  /** Returns the client id without consuming {@code frame}, or null if the header is truncated. */
+  @Nullable String peekClientId(ByteBuf frame) {
+    int idIndex = frame.readerIndex() + CLIENT_ID_INDEX;
+    int remainingBytes = frame.writerIndex() - idIndex - Short.BYTES;
+    if (remainingBytes < 0 || remainingBytes < frame.getShort(idIndex)) {
+      return null;
+    }
+    ByteBuf header = frame.duplicate().readerIndex(idIndex);
+    readClientId(header, new ByteBufReader(header, maxFieldCount));
+    return clientId;
   }
 
   /**

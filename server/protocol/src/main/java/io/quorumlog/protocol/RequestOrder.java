@@ -29,18 +29,24 @@ final class RequestOrder {
     return frame.readableBytes() < Short.BYTES ? NO_API_KEY : frame.getShort(frame.readerIndex());
   }
 
-  /** Keeps a copy of {@code frame} and returns true, unless its request may start now. */
-  boolean deferFrame(ByteBuf frame) {
-    if (waitingFrames.isEmpty() && permitsStart(frame)) {
-      return false;
-    }
+  /** Returns whether the request in {@code frame}, which has just arrived, may start now. */
+  boolean canStartNow(ByteBuf frame) {
+    return waitingFrames.isEmpty() && permitsStart(frame);
+  }
+
+  /** Keeps a copy of {@code frame}. */
+  void deferFrame(ByteBuf frame) {
     waitingBytes += frame.readableBytes() + FRAME_OVERHEAD_BYTES;
     waitingFrames.addLast(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(frame)));
-    return true;
   }
 
   boolean hasStartableFrame() {
     return !waitingFrames.isEmpty() && permitsStart(waitingFrames.getFirst());
+  }
+
+  /** Requires {@link #hasStartableFrame}. */
+  ByteBuf peekFrame() {
+    return waitingFrames.getFirst();
   }
 
   /** Requires {@link #hasStartableFrame}. */

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The token buckets of byte-rate quotas. A request is served first and charged afterwards, and its
- * connection is then throttled until the debt is paid (KIP-219).
+ * connection is then throttled until the debt is paid (KIP-219). A throttle does not slow a client that
+ * reconnects, so the requests of a new connection also need admission before they are served.
  */
 final class QuotaAccounts {
   /** A client chooses its id, so a default quota could otherwise create accounts without end. */
@@ -25,8 +26,13 @@ final class QuotaAccounts {
   private static final int MIN_SWEEP_ACCOUNT_COUNT = 1024;
   private static final double NANOS_PER_SECOND = 1e9;
 
-  /** The most debt that new connections can cause, in seconds of quota. It is Kafka's window. */
-  private static final double MAX_NEW_CONNECTION_DEBT_SECONDS = 11;
+  /** The debt that new connections may cause without a delay, in seconds of quota. */
+  private static final double WINDOW_SECONDS = 11;
+
+  /** Beyond the window, new connections get this share of the quota, so that they do not starve. */
+  private static final double NEW_CONNECTION_SHARE = 0.5;
+
+  private static final double MEAN_SIZE_WEIGHT = 1.0 / 16;
 
   /**
    * After this many throttles, a connection has shown that its client waits for them. One is too
@@ -37,6 +43,10 @@ final class QuotaAccounts {
   /** Counts the throttles of one connection, up to {@link #ESTABLISHED_THROTTLE_COUNT}. */
   static final class ThrottleCounter {
     private int count;
+
+    boolean isEstablished() {
+      return count >= ESTABLISHED_THROTTLE_COUNT;
+    }
   }
 
   /** The balance of the clients that share a quota. It holds at most one second's bytes. */
@@ -45,33 +55,70 @@ final class QuotaAccounts {
     private double balanceBytes;
     private long refillNanos = loop.getNanos();
 
+    /** From then on, one request of a new connection is admitted whatever the debt. */
+    private long nextAdmissionNanos = refillNanos;
+
+    /** The exponential moving average of the nonzero charges. */
+    private double meanChargeBytes;
+
     private Account(long bytesPerSecond) {
       this.bytesPerSecond = bytesPerSecond;
       balanceBytes = (double) bytesPerSecond;
     }
 
     /**
+     * Admits a new connection's request of {@code sizeBytes} and returns 0, or returns the delay in
+     * milliseconds until its next attempt.
+     */
+    int admitRequest(int sizeBytes) {
+      refillBalance();
+      double requestSeconds = (double) sizeBytes / (double) bytesPerSecond;
+      double delaySeconds =
+          Math.min(
+              getWeightedDebtSeconds(sizeBytes) - Math.max(0, WINDOW_SECONDS - requestSeconds),
+              (double) (nextAdmissionNanos - refillNanos) / NANOS_PER_SECOND);
+      if (delaySeconds > 0) {
+        runtime.countEvent("security.client_throttled");
+        return (int) Math.ceil(delaySeconds * 1000);
+      }
+      long intervalNanos = (long) (requestSeconds / NEW_CONNECTION_SHARE * NANOS_PER_SECOND);
+      nextAdmissionNanos = Math.max(nextAdmissionNanos, refillNanos + intervalNanos);
+      return 0;
+    }
+
+    /** Calls {@link #admitRequest} for a request whose charge is not known yet. */
+    int admitRequestOfMeanSize() {
+      return admitRequest((int) meanChargeBytes);
+    }
+
+    /**
      * Returns the throttle time in milliseconds, which pays for the debt and {@code sizeBytes}.
-     *
-     * <p>A throttle does not slow a client that reconnects, so its debt would grow without bound.
-     * What a new connection owes beyond {@link #MAX_NEW_CONNECTION_DEBT_SECONDS} therefore
-     * lengthens only its own throttle.
+     * Only the weighted debt lengthens it beyond {@link #WINDOW_SECONDS}.
      */
     int chargeBytes(int sizeBytes, ThrottleCounter throttles) {
       refillBalance();
-      double minBalanceBytes =
-          Math.min(balanceBytes, -MAX_NEW_CONNECTION_DEBT_SECONDS * (double) bytesPerSecond);
       balanceBytes -= sizeBytes;
+      if (sizeBytes > 0) {
+        meanChargeBytes +=
+            (sizeBytes - meanChargeBytes) * (meanChargeBytes == 0 ? 1 : MEAN_SIZE_WEIGHT);
+      }
       if (balanceBytes >= 0) {
         return 0;
       }
       runtime.countEvent("security.client_throttled");
-      int throttleMillis = (int) Math.ceil(-balanceBytes * 1000 / (double) bytesPerSecond);
-      if (throttles.count < ESTABLISHED_THROTTLE_COUNT) {
-        throttles.count++;
-        balanceBytes = Math.max(balanceBytes, minBalanceBytes);
-      }
-      return throttleMillis;
+      throttles.count += throttles.isEstablished() ? 0 : 1;
+      double debtMillis = -balanceBytes * 1000 / (double) bytesPerSecond;
+      double maxMillis = 1000 * Math.max(WINDOW_SECONDS, getWeightedDebtSeconds(sizeBytes));
+      return (int) Math.ceil(Math.min(debtMillis, maxMillis));
+    }
+
+    /**
+     * Returns the debt, reduced in proportion for a request below the mean size. It still grows
+     * with the debt, so the rate of all connections converges to the quota.
+     */
+    private double getWeightedDebtSeconds(int sizeBytes) {
+      double weight = sizeBytes < meanChargeBytes ? sizeBytes / meanChargeBytes : 1;
+      return -balanceBytes * weight / (double) bytesPerSecond;
     }
 
     /**

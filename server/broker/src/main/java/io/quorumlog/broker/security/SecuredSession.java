@@ -114,6 +114,23 @@ final class SecuredSession implements ClientSession {
   }
 
   @Override
+  public boolean requiresAdmission() {
+    return !security.getImage().getQuotas().isEmpty() && !throttles.isEstablished() && isAuthenticated();
+  }
+
+  @Override
+  public int admitProduce(String clientId, int sizeBytes) {
+    refreshAccounts(clientId);
+    return produceAccount == null ? 0 : produceAccount.admitRequest(sizeBytes);
+  }
+
+  @Override
+  public int admitFetch(String clientId) {
+    refreshAccounts(clientId);
+    return fetchAccount == null ? 0 : fetchAccount.admitRequestOfMeanSize();
+  }
+
+  @Override
   public int chargeProducedBytes(String clientId, int sizeBytes) {
     refreshAccounts(clientId);
     return produceAccount == null ? 0 : produceAccount.chargeBytes(sizeBytes, throttles);

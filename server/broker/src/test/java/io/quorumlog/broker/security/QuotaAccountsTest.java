@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QuotaAccountsTest {
   private final Simulator simulator = new Simulator(1);
@@ -65,43 +64,8 @@ class QuotaAccountsTest {
         .isBetween(1000L, 2000L);
   }
 
-  @Test
-  void limitsDebtOfClientThatReconnectsDuringItsThrottles() {
-    setQuota(Match.DEFAULT, Match.ABSENT, 1000);
-    QuotaAccounts.Account account = findAccount("alice", "app");
-    for (int connectionIndex = 0; connectionIndex < 60; connectionIndex++) {
-      var throttles = new ThrottleCounter();
-      account.chargeBytes(10_000, throttles);
-      account.chargeBytes(10_000, throttles);
-      simulator.runFor(Duration.ofSeconds(1));
-    }
-    simulator.runFor(Duration.ofSeconds(11));
-
-    assertThat(account.chargeBytes(100, new ThrottleCounter())).isZero();
-  }
-
-  @Test
-  @ExpectedToFail("a new connection gets one batch regardless of the account's debt")
-  void limitsRateOfConsumerThatKeepsReconnecting() {
-    setQuota(Match.DEFAULT, Match.ABSENT, 1000);
-    QuotaAccounts.Account account = findAccount("alice", "app");
-    int batchBytes = 10_000;
-    int totalBytes = 0;
-    for (int connectionIndex = 0; connectionIndex < 600; connectionIndex++) {
-      // A response with a positive size limit contains at least one batch.
-      if (account.getMaxResponseBytes() > 0) {
-        account.chargeBytes(batchBytes, new ThrottleCounter());
-        totalBytes += batchBytes;
-      }
-      simulator.runFor(Duration.ofSeconds(1));
-    }
-
-    assertThat(totalBytes).as("bytes fetched in 600 s").isLessThan(660_000);
-  }
-
   /** Each acks=0 client exits at once, and leaves five requests in its socket. */
   @Test
-  @ExpectedToFail("a closed connection with unread requests counts as established")
   void limitsDebtOfClosedConnectionsWithUnreadRequests() {
     setQuota(Match.DEFAULT, Match.ABSENT, 100_000);
     int maxThrottleMillis = 0;
