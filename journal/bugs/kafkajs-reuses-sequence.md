@@ -11,7 +11,10 @@ a rejection, takes those numbers, and the broker acknowledged it as a duplicate.
 For other errors, `RetryComparisons` reads the stored batch and compares keys, values and headers. A batch that differs is stored with the same sequence numbers, which leaves
 client and broker at the same next sequence. No stored format changes. The comparison applies to Produce 7 without a software name, which is how KafkaJS 2 appears.
 A model's review found that Sarama can appear so too, and applies its interceptors again at a retry, which would then be stored twice. Until 2025 it set a batch's first timestamp
-but not its maximum, so such batches are not compared. That is tested with constructed batches only.
+but not its maximum, so such batches are not compared. Nor are those of a client id that starts with `sarama`, its default. That is tested with constructed batches only.
+
+Deleted and compacted records first counted as equal, so that a true retry was not stored again. A batch that differed only in those was lost. They now count as different.
+A stored digest of each recent batch would be exact, but would enlarge every producer's state for one client's defect.
 
 KafkaJS 2.2.4 wrote to two partitions, in one run for each figure:
 
@@ -29,10 +32,11 @@ A refusal also rolls back the request's other partitions, so two sends could blo
 **Still open.**
 
 - The client retries the displaced batch with a new number, so it is stored twice. It cannot be told from a new batch with equal records.
-- Deleted and compacted records count as equal, because a true retry must not be stored again. A batch that differs only in those is still lost. That needs a stored digest of each recent batch.
+- A true retry is stored again if records of its first attempt have been removed.
+- So is a changed retry of a recent Sarama with its own client id and no software name. Nothing distinguishes it from a new KafkaJS batch, and a duplicate is better than a loss.
 - A batch with another record count, or with the numbers of a batch before the last, gets a sequence error. Storing it would move the next sequence, although the batch may come from an abandoned connection.
 
 **Cost.** Such a client's retry of a stored batch needs a read and a worker's task, one at a time per broker. It gets a retriable error while that batch is unreadable.
 If such a client changes a record between attempts, as with a new tracing header, both versions are stored. Below the min ISR, later responses on the connection wait, by default up to 30 s.
 
-**Test.** `SequenceReuseTest`, in which the first two open cases are expected to fail, and `ProducerRetryTest.storesKafkaJsBatchesIfOutageIsLongerThanRequestTimeout`.
+**Test.** `SequenceReuseTest`, in which the first open case is expected to fail, and `ProducerRetryTest.storesKafkaJsBatchesIfOutageIsLongerThanRequestTimeout`.

@@ -1,6 +1,5 @@
 package io.quorumlog.broker;
 
-import java.nio.charset.StandardCharsets;
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.security.ClientSecurity;
@@ -33,6 +32,7 @@ import io.quorumlog.simulated.SimulatedEventLoop;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.storage.LogStore;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,6 +1,5 @@
 package io.quorumlog.protocol;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -8,6 +7,7 @@ import io.quorumlog.common.wire.MalformedMessageException;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the frames of one connection into requests, and refuses those that no handler may see. */
 final class RequestDecoder {

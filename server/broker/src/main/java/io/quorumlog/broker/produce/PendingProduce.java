@@ -27,6 +27,9 @@ final class PendingProduce extends Deadlines.Entry {
   /** KafkaJS 2 sends no software name, and no later version. */
   private static final int KAFKAJS_PRODUCE_VERSION = 7;
 
+  /** The default of Sarama, whose requests can otherwise be identical to those of KafkaJS. */
+  private static final String SARAMA_CLIENT_ID = "sarama";
+
   final SequenceGaps sequenceGaps;
   final FinalRefusals finalRefusals;
   final RequestContext context;
@@ -97,7 +100,8 @@ final class PendingProduce extends Deadlines.Entry {
 
   boolean mayBeFromKafkaJs() {
     return context.getApiVersion() == KAFKAJS_PRODUCE_VERSION
-        && context.getClientSoftwareName().isEmpty();
+        && context.getClientSoftwareName().isEmpty()
+        && !context.getClientId().startsWith(SARAMA_CLIENT_ID);
   }
 
   boolean isFinished() {

@@ -10,10 +10,11 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Whether a produced batch has the keys, values and headers of a stored one. Timestamps and codecs
- * do not count, because a retry may be encoded again. Nor do records that compaction has removed.
+ * do not count, because a retry may be encoded again.
  */
 enum RecordComparison {
   EQUAL,
+  /** A record differs, or has been removed from the stored batch. */
   DIFFERENT,
   /** The stored batch cannot be read or decoded. */
   UNREADABLE;
@@ -26,19 +27,14 @@ enum RecordComparison {
     if (slicePayload(batch).equals(slicePayload(stored))) {
       return EQUAL;
     }
-    if (!isDecodable.getAsBoolean()) {
+    if (stored.getInt(BatchHeader.RECORD_COUNT) != batch.getInt(BatchHeader.RECORD_COUNT)
+        || !isDecodable.getAsBoolean()) {
       return DIFFERENT;
     }
     try (var records = new RecordReader(batch);
         var storedRecords = new RecordReader(stored)) {
       while (storedRecords.readNextRecord()) {
-        long recordIndex = storedRecords.getOffset() - stored.getLong(BatchHeader.BASE_OFFSET);
-        while (records.getRecordIndex() < recordIndex) {
-          if (!records.readNextRecord()) {
-            return DIFFERENT;
-          }
-        }
-        if (!haveEqualFields(records, storedRecords)) {
+        if (!records.readNextRecord() || !haveEqualFields(records, storedRecords)) {
           return DIFFERENT;
         }
       }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>After any error, KafkaJS gives the sequence numbers of all batches of the request to the next
  * ones that it sends. As duplicates, those would be acknowledged and lost. They are stored instead:
- * after a refusal, the client would use the same numbers again.
+ * after a refusal, the client would use the same numbers again. A batch is a retry only on proof,
+ * so it is also stored if the records to compare it with have been removed.
  */
 final class RetryComparisons {
   /** Charged for each batch, so that the byte limit also bounds the count. */
@@ -110,8 +111,7 @@ final class RetryComparisons {
     long fromOffset = Math.max(task.storedOffset(), log.getStartOffset());
     long toOffset = task.storedOffset() + append.recordCount;
     if (fromOffset >= toOffset) {
-      // The retry of a deleted batch must not be stored again.
-      finishTask(RecordComparison.EQUAL);
+      finishTask(RecordComparison.DIFFERENT);
       return;
     }
     LogSlice slice = log.readFromMemory(fromOffset, toOffset, 1);
@@ -124,7 +124,7 @@ final class RetryComparisons {
 
   private void compareWithSlice(@Nullable LogSlice slice) {
     if (slice == null || !slice.hasRecords()) {
-      finishTask(slice == null ? RecordComparison.UNREADABLE : RecordComparison.EQUAL);
+      finishTask(slice == null ? RecordComparison.UNREADABLE : RecordComparison.DIFFERENT);
       return;
     }
     ByteBuf stored = Unpooled.buffer(slice.getSizeBytes());

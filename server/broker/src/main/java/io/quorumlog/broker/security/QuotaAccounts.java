@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The token buckets of byte-rate quotas. A request is served first and charged afterwards, and its
- * connection is then throttled until the debt is paid (KIP-219). A throttle does not slow a client that
- * reconnects, so the requests of a new connection also need admission before they are served.
+ * connection is then throttled until the debt is paid (KIP-219). A throttle does not slow a client
+ * that reconnects, so the requests of a new connection also need admission before they are served.
  */
 final class QuotaAccounts {
   /** A client chooses its id, so a default quota could otherwise create accounts without end. */

@@ -115,7 +115,9 @@ final class SecuredSession implements ClientSession {
 
   @Override
   public boolean requiresAdmission() {
-    return !security.getImage().getQuotas().isEmpty() && !throttles.isEstablished() && isAuthenticated();
+    return !security.getImage().getQuotas().isEmpty()
+        && !throttles.isEstablished()
+        && isAuthenticated();
   }
 
   @Override

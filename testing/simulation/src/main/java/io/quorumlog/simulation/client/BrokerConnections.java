@@ -39,6 +39,7 @@ final class BrokerConnections {
   private final Duration requestTimeout;
   private final Map<Integer, Link> links = new HashMap<>();
   private int nextCorrelationId;
+  private String clientId = "simulation";
   private @Nullable ApiVersionsRequestData announcement;
 
   BrokerConnections(
@@ -46,6 +47,10 @@ final class BrokerConnections {
     this.loop = loop;
     this.endpoints = endpoints;
     this.requestTimeout = requestTimeout;
+  }
+
+  void setClientId(String clientId) {
+    this.clientId = clientId;
   }
 
   void announceSoftware(String name, String version) {
@@ -76,8 +81,7 @@ final class BrokerConnections {
             response -> callback.accept(response.map(responseType::cast))));
     link.connection.sendFrame(
         output ->
-            ClientCodec.encodeRequest(
-                output, request, (short) version, correlationId, "simulation"));
+            ClientCodec.encodeRequest(output, request, (short) version, correlationId, clientId));
   }
 
   /** Returns whether the current connection to {@code brokerId} has delivered a response. */

@@ -56,6 +56,10 @@ public final class SimulatedClient {
     this.connections = new BrokerConnections(loop, brokerEndpoints, requestTimeout);
   }
 
+  public void setClientId(String clientId) {
+    connections.setClientId(clientId);
+  }
+
   /** Starts each later connection with an ApiVersions request that names this client library. */
   public void announceSoftware(String name, String version) {
     connections.announceSoftware(name, version);

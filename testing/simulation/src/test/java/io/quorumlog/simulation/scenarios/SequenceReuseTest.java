@@ -116,6 +116,15 @@ class SequenceReuseTest {
   }
 
   @Test
+  void storesChangedRetryOfSaramaOnce() {
+    client.setClientId("sarama");
+    assertThat(produceBatch(0, "a=1")).isZero();
+    assertThat(produceBatch(0, "a=2")).isZero();
+    deleteRecordsBefore(1);
+    assertThat(produceBatch(0, "a=3")).isZero();
+  }
+
+  @Test
   void storesConcurrentCopiesOfReusingBatchOnce() {
     assertThat(produceBatch(0, "a=1")).isZero();
     var responses =
@@ -213,31 +222,29 @@ class SequenceReuseTest {
   }
 
   @Test
-  void comparesTheRecordsThatCompactionHasKept() {
+  void storesBatchThatDiffersOnlyInRecordsThatCompactionHasRemoved() {
     alterTopic(
         Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
     assertThat(produceBatch(0, "a=1", "b=1")).isZero();
-    supersedeRecords(8, "a=3");
+    supersedeRecords(8, "z=1");
     assertThat(produceBatch(0, "a=1", "b=1")).isZero();
-    assertThat(produceBatch(0, "a=1", "b=2")).isEqualTo(3);
+    supersedeRecords(9, "a=3");
+    assertThat(produceBatch(0, "c=1", "b=1")).isEqualTo(4);
+    assertThat(produceBatch(0, "c=1", "b=1")).isEqualTo(4);
 
-    supersedeRecords(9, "a=4", "b=4");
-    assertThat(produceBatch(0, "a=1", "b=2")).isEqualTo(3);
+    supersedeRecords(10, "c=4", "b=4");
+    assertThat(produceBatch(0, "d=1", "e=1")).isEqualTo(8);
   }
 
   @Test
-  void recognizesRetryOfDeletedBatch() {
+  void recognizesRetryOfPartlyDeletedBatch() {
     assertThat(produceBatch(0, "a=1", "b=1")).isZero();
     deleteRecordsBefore(1);
     assertThat(produceBatch(0, "a=1", "b=1")).isZero();
-    assertThat(produceBatch(0, "a=1", "b=2")).isEqualTo(2);
-
-    deleteRecordsBefore(4);
-    assertThat(produceBatch(0, "a=1", "b=2")).isEqualTo(2);
+    assertThat(produceBatch(0, "a=2", "b=1")).isEqualTo(2);
   }
 
   @Test
-  @ExpectedToFail("a deleted batch has no records to compare")
   void storesOtherRecordsWithTheSequenceOfDeletedBatch() {
     assertThat(produceBatch(0, "a=1")).isZero();
     deleteRecordsBefore(1);
