@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 
 /** Runs one node in the foreground until SIGTERM or SIGINT, which start a controlled shutdown. */
 public abstract class NodeCommand implements Callable<Integer> {
-  public static final String VERSION = "Quorumlog 0.1.0-SNAPSHOT";
+  public static final String VERSION = "Quorumlog 0.6.0";
 
   @Option(
       names = "--config",
