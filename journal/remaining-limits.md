@@ -76,7 +76,7 @@ These could be narrowed or removed. They are costs that were not paid.
 |---|---|
 | The original offset of only five batches, one day of producer state, and 1,000 producers of deleted batches | Storage without a bound. The first two are Kafka's limits too. |
 | A request for several topics is not atomic | Entries without a size bound. Kafka's protocol reports each topic separately. |
-| The high watermark of a Fetch response, DescribeGroups and ListGroups can be stale | A round trip for each of them, as ListOffsets has. |
+| The high watermark of a Fetch response can be stale | A round trip for each response, as ListOffsets has. |
 | A decision thread that computes without end is noticed after 3 s | A shorter timeout, at the risk of taking a busy controller for a hung one. |
 | Two controllers are not promised to survive a rollback | Checks of that case. Two controllers exist only during a change, and survive no crash either. |
 | The HTTP endpoints have no authentication, a changed password leaves connections open, and rates of requests and connections are not limited | Those features. [security.md](../docs/security.md) states each. |

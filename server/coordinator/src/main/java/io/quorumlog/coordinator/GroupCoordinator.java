@@ -91,7 +91,7 @@ public final class GroupCoordinator {
             metadataBarrier,
             settings.get(CoordinatorSettings.MAX_OFFSET_METADATA_BYTES));
     var fetches = new OffsetFetchApi(router, batches, metadata, metadataBarrier);
-    var descriptions = new GroupDescriptionApis(router, batches);
+    var descriptions = new GroupDescriptionApis(router, batches, metadataBarrier);
     var deletions = new GroupDeletionApis(router, batches, metadata);
     apiBindings =
         List.of(

@@ -1,5 +1,7 @@
 package io.quorumlog.coordinator.api;
 
+import io.quorumlog.coordinator.partition.CoordinatorShard;
+import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseWorker;
@@ -7,11 +9,13 @@ import io.quorumlog.runtime.SliceScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.Message;
 
 /**
@@ -73,17 +77,35 @@ public record BatchRunner(SliceScheduler slices, ResponseWorker worker) {
                 results -> new ListResponse<>(results.stream(), envelopeBuilder)));
   }
 
-  /** Returns an operation that charges each description, and ends when the connection closes. */
+  /**
+   * Returns an operation that charges each description, and ends when the connection closes. A
+   * description is reported once the followers have confirmed that its coordinator still leads.
+   *
+   * @param errorFactory creates the result for a group id if that confirmation fails
+   */
   static <R> Operation<String, R> createDescriptionOperation(
-      RequestContext context, Function<String, R> describer, ToIntFunction<R> unitCounter) {
+      RequestContext context,
+      GroupRouter router,
+      Function<String, R> describer,
+      ToIntFunction<R> unitCounter,
+      BiFunction<String, Errors, R> errorFactory) {
     return (groupId, callback) -> {
       if (!context.isConnected()) {
         return 0;
       }
       R description = describer.apply(groupId);
       int unitCount = unitCounter.applyAsInt(description);
-      if (context.chargeMemory(UNIT_HEAP_BYTES * unitCount)) {
+      if (!context.chargeMemory(UNIT_HEAP_BYTES * unitCount)) {
+        return unitCount;
+      }
+      CoordinatorShard shard = router.findShard(groupId);
+      if (shard == null) {
         callback.accept(description);
+      } else {
+        shard.confirmLeadership(
+            error ->
+                callback.accept(
+                    error == Errors.NONE ? description : errorFactory.apply(groupId, error)));
       }
       return unitCount;
     };

@@ -174,8 +174,11 @@ public final class ConsumerGroupApis {
         request.groupIds(),
         BatchRunner.createDescriptionOperation(
             context,
+            router,
             groupId -> describeGroupIfAllowed(groupId, request, context.getAccess()),
-            group -> group.members().stream().mapToInt(ConsumerGroupApis::countEntries).sum()),
+            group -> group.members().stream().mapToInt(ConsumerGroupApis::countEntries).sum(),
+            (groupId, error) ->
+                new DescribedGroup().setGroupId(groupId).setErrorCode(error.code())),
         groups -> new ConsumerGroupDescribeResponseData().setGroups(groups));
   }
 

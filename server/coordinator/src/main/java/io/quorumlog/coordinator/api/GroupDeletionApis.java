@@ -113,7 +113,7 @@ public final class GroupDeletionApis {
     Group group = shard.getGroup(groupId);
     Set<String> subscribedTopics = group == null ? Set.of() : group.findSubscribedTopics();
     if (subscribedTopics == null) {
-      sendError.accept(Errors.NON_EMPTY_GROUP);
+      reportConfirmedRefusal(shard, Errors.NON_EMPTY_GROUP, sendError);
       return;
     }
     Access access = context.getAccess();
@@ -203,7 +203,7 @@ public final class GroupDeletionApis {
     }
     Group group = shard.getGroup(groupId);
     if (group != null && group.hasMembers()) {
-      callback.accept(Errors.NON_EMPTY_GROUP);
+      reportConfirmedRefusal(shard, Errors.NON_EMPTY_GROUP, callback);
     } else {
       shard.writeRecord(new GroupRecord.DeleteGroup(groupId), callback);
     }
@@ -218,11 +218,15 @@ public final class GroupDeletionApis {
       return null;
     }
     if (shard.summarizeGroup(groupId) == null) {
-      // A deposed leader would not know a group that its successor created.
-      shard.confirmLeadership(
-          error -> errorCallback.accept(error == Errors.NONE ? Errors.GROUP_ID_NOT_FOUND : error));
+      reportConfirmedRefusal(shard, Errors.GROUP_ID_NOT_FOUND, errorCallback);
       return null;
     }
     return shard;
+  }
+
+  /** A deposed leader would not know that its successor has created or emptied a group. */
+  private static void reportConfirmedRefusal(
+      CoordinatorShard shard, Errors refusal, Consumer<Errors> callback) {
+    shard.confirmLeadership(error -> callback.accept(error == Errors.NONE ? refusal : error));
   }
 }

@@ -27,7 +27,7 @@ import org.apache.kafka.common.resource.ResourceType;
 
 /**
  * DescribeGroups and ListGroups. They report the leader's current view, rebalances in progress
- * included.
+ * included, once the followers have confirmed that it still leads.
  */
 public final class GroupDescriptionApis {
   /** Earlier versions describe a missing group as dead, without an error (KIP-1043). */
@@ -41,8 +41,11 @@ public final class GroupDescriptionApis {
 
   private final GroupRouter router;
   private final BatchRunner batches;
+  private final MetadataBarrier metadataBarrier;
 
-  public GroupDescriptionApis(GroupRouter router, BatchRunner batches) {
+  public GroupDescriptionApis(
+      GroupRouter router, BatchRunner batches, MetadataBarrier metadataBarrier) {
+    this.metadataBarrier = metadataBarrier;
     this.router = router;
     this.batches = batches;
   }
@@ -53,12 +56,21 @@ public final class GroupDescriptionApis {
         request.groups(),
         BatchRunner.createDescriptionOperation(
             context,
+            router,
             groupId -> describeGroupIfAllowed(groupId, request, context),
-            group -> group.members().stream().mapToInt(GroupDescriptionApis::countEntries).sum()),
+            group -> group.members().stream().mapToInt(GroupDescriptionApis::countEntries).sum(),
+            (groupId, error) ->
+                new DescribedGroup().setGroupId(groupId).setErrorCode(error.code())),
         groups -> new DescribeGroupsResponseData().setGroups(groups));
   }
 
   public void listGroups(ListGroupsRequestData request, RequestContext context) {
+    // With stale metadata, a new coordinator would omit the groups that it has taken over.
+    metadataBarrier.runWithCurrentMetadata(
+        () -> context.runContained(() -> collectGroups(request, context)));
+  }
+
+  private void collectGroups(ListGroupsRequestData request, RequestContext context) {
     List<CoordinatorShard> shards = router.listShards();
     if (shards == null) {
       context.sendResponse(createLoadingResponse());
@@ -66,7 +78,6 @@ public final class GroupDescriptionApis {
     }
     List<GroupSummary> groups = new ArrayList<>();
     Iterator<CoordinatorShard> remainingShards = shards.iterator();
-    Access access = context.getAccess();
     BooleanSupplier slice =
         () -> {
           int endCount = groups.size() + SliceScheduler.UNITS_PER_SLICE;
@@ -86,15 +97,35 @@ public final class GroupDescriptionApis {
             context.suspendReading();
             return false;
           }
-          batches
-              .worker()
-              .sendSizedList(
-                  context,
-                  groups.size() + request.statesFilter().size() + request.typesFilter().size(),
-                  () -> createListResponse(request, groups, access));
+          sendConfirmedList(request, context, shards, groups);
           return true;
         };
     batches.runContainedSlices(context, slice);
+  }
+
+  private void sendConfirmedList(
+      ListGroupsRequestData request,
+      RequestContext context,
+      List<CoordinatorShard> shards,
+      List<GroupSummary> groups) {
+    Access access = context.getAccess();
+    CoordinatorShard.confirmLeaderships(
+        shards,
+        context.containFailures(
+            confirmed -> {
+              if (confirmed) {
+                batches
+                    .worker()
+                    .sendSizedList(
+                        context,
+                        groups.size()
+                            + request.statesFilter().size()
+                            + request.typesFilter().size(),
+                        () -> createListResponse(request, groups, access));
+              } else {
+                context.sendResponse(createLoadingResponse());
+              }
+            }));
   }
 
   private static ListGroupsResponseData createLoadingResponse() {

@@ -22,6 +22,7 @@ import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.SliceScheduler;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -266,6 +267,23 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups {
   public void confirmLeadership(Consumer<Errors> callback) {
     replica.confirmLeadership(
         confirmed -> callback.accept(confirmed && !closed ? Errors.NONE : Errors.NOT_COORDINATOR));
+  }
+
+  /** Reports whether {@link #confirmLeadership} has succeeded for all {@code shards}. */
+  public static void confirmLeaderships(List<CoordinatorShard> shards, Consumer<Boolean> callback) {
+    if (shards.isEmpty()) {
+      callback.accept(true);
+    }
+    List<Errors> results = new ArrayList<>();
+    for (CoordinatorShard shard : shards) {
+      shard.confirmLeadership(
+          error -> {
+            results.add(error);
+            if (results.size() == shards.size()) {
+              callback.accept(results.stream().allMatch(Errors.NONE::equals));
+            }
+          });
+    }
   }
 
   @Override
