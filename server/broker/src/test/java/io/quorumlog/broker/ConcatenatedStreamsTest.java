@@ -61,11 +61,13 @@ class ConcatenatedStreamsTest extends ProduceFixture {
     assertThat(readOffsets(batch)).containsExactly(0L, 1L);
   }
 
-  @Test
-  void acceptsAndReadsEmptySnappyBlocks() throws IOException {
-    var batch = createSplitBatch("snappy", HexFormat.of().parseHex("0000000100"), 150_000);
+  /** The single-byte read of snappy-java, which older Java consumers use, recurses for each. */
+  @ParameterizedTest
+  @CsvSource({"100,NONE", "101,INVALID_RECORD", "150000,INVALID_RECORD"})
+  void limitsButReadsEmptySnappyBlocks(int blockCount, Errors expected) throws IOException {
+    var batch = createSplitBatch("snappy", HexFormat.of().parseHex("0000000100"), blockCount);
 
-    assertThat(produceBatch(TOPIC, batch)).isEqualTo(Errors.NONE);
+    assertThat(produceBatch(TOPIC, batch)).isEqualTo(expected);
     assertThat(readOffsets(batch)).containsExactly(0L, 1L);
   }
 

@@ -5,7 +5,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * One thread and the timers, connections and workers that call back on it. Only {@link #execute},
- * {@link #getNanos}, {@link #getCpuNanos} and {@link #getWallClockMillis} may be called from other
+ * {@link #getNanos}, {@link #getCpuNanos}, {@link #isRunnable} and {@link #getWallClockMillis} may be called from other
  * threads, except during start-up, before the loop has been given any work.
  */
 public interface EventLoop extends Executor {
@@ -44,6 +44,11 @@ public interface EventLoop extends Executor {
   /** Returns the CPU time that this loop's thread has used, or 0 if it is not measured. */
   default long getCpuNanos() {
     return 0;
+  }
+
+  /** Returns whether this loop's thread is known to be running or waiting for a core. */
+  default boolean isRunnable() {
+    return false;
   }
 
   RandomGenerator getRandom();

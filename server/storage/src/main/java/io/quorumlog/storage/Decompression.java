@@ -85,7 +85,7 @@ public enum Decompression {
     }
   }
 
-  /** Turns the superclass's tail call of {@code hasNextChunk} at each header into a loop. */
+  /** Turns the superclass's tail call of {@code hasNextChunk} at each header into a loop, which also counts empty chunks. */
   private final class SnappyStream extends SnappyInputStream {
     private boolean isReading;
     private boolean isAfterHeader;
@@ -105,7 +105,7 @@ public enum Decompression {
         for (int emptyStreamCount = 0; ; emptyStreamCount++) {
           isAfterHeader = false;
           boolean hasChunk = super.hasNextChunk();
-          if (!isAfterHeader) {
+          if (hasChunk ? available() > 0 : !isAfterHeader) {
             return hasChunk;
           }
           checkEmptyStreamCount(emptyStreamCount);

@@ -83,8 +83,8 @@ record SimulatedDirectory(
   }
 
   @Override
-  public long getUsableBytes() {
-    return disk.getUsableBytes();
+  public long getUsableBytes() throws IOException {
+    return disk.measureUsableBytes();
   }
 
   @Override

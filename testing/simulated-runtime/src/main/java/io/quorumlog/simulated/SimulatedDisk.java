@@ -50,6 +50,8 @@ public final class SimulatedDisk {
   private @Nullable FileContents readOutageTrigger;
   private boolean hasReadOutage;
   private long busyNanos;
+  private boolean isCopyOnWrite;
+  private boolean isSpaceMeasurable = true;
   private long syncCount;
   private long readCount;
   private long totalReadBytes;
@@ -298,6 +300,26 @@ public final class SimulatedDisk {
 
   void addBusyMillis(long durationMillis) {
     busyNanos += TimeUnit.MILLISECONDS.toNanos(durationMillis);
+  }
+
+  /** From now on, an overwrite needs as much free space as an append. */
+  public void enableCopyOnWrite() {
+    isCopyOnWrite = true;
+  }
+
+  public void setSpaceMeasurable(boolean isMeasurable) {
+    isSpaceMeasurable = isMeasurable;
+  }
+
+  long measureUsableBytes() throws IOException {
+    if (!isSpaceMeasurable) {
+      throw new IOException("cannot measure the file system (injected on %s)".formatted(host));
+    }
+    return getUsableBytes();
+  }
+
+  void requireWriteSpace(long growthBytes, long writtenBytes) throws IOException {
+    requireSpace(isCopyOnWrite ? Math.max(growthBytes, writtenBytes) : growthBytes);
   }
 
   void requireSpace(long growthBytes) throws IOException {

@@ -35,6 +35,7 @@ public final class SimulatedEventLoop implements EventLoop, Network {
 
   private long busyUntilNanos;
   private long blockedUntilNanos;
+  private long starvedUntilNanos;
 
   SimulatedEventLoop(SimulatedProcess process, RandomGenerator random) {
     this.process = process;
@@ -133,6 +134,16 @@ public final class SimulatedEventLoop implements EventLoop, Network {
   void blockThread(long durationNanos) {
     stallFor(durationNanos);
     blockedUntilNanos = busyUntilNanos;
+  }
+
+  void starveThread(long durationNanos) {
+    blockThread(durationNanos);
+    starvedUntilNanos = blockedUntilNanos;
+  }
+
+  @Override
+  public boolean isRunnable() {
+    return queue.getNanos() < starvedUntilNanos;
   }
 
   /** CPU time is not simulated, except that it is a positive constant in a blocked thread. */

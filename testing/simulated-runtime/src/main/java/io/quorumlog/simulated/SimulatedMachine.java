@@ -217,6 +217,11 @@ public final class SimulatedMachine {
     getEventLoop(loopName).blockThread(duration.toNanos());
   }
 
+  /** Stalls a loop whose thread is runnable, but gets no CPU time. */
+  public void starveEventLoop(String loopName, Duration duration) {
+    getEventLoop(loopName).starveThread(duration.toNanos());
+  }
+
   private SimulatedEventLoop getEventLoop(String loopName) {
     return Objects.requireNonNull(
         Objects.requireNonNull(process).eventLoops.get(loopName), loopName);

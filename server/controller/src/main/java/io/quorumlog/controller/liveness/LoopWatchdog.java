@@ -9,7 +9,7 @@ import io.quorumlog.runtime.PauseAwareClock;
  */
 final class LoopWatchdog {
   /**
-   * A thread that uses no CPU time is not merely busy, so its timeout is this many times shorter.
+   * A thread that neither uses nor awaits a core is not merely busy, so its timeout is this many times shorter.
    */
   private static final int BLOCKED_TIMEOUT_DIVISOR = 6;
 
@@ -67,7 +67,7 @@ final class LoopWatchdog {
       timeoutStartNanos = clock.getNanos();
     }
     long cpuNanos = watchedLoop.getCpuNanos();
-    if (cpuNanos == 0 || cpuNanos != lastCpuNanos) {
+    if (cpuNanos == 0 || cpuNanos != lastCpuNanos || watchedLoop.isRunnable()) {
       lastCpuNanos = cpuNanos;
       lastRunningNanos = clock.getNanos();
     }

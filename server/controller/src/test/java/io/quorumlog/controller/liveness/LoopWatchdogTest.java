@@ -47,8 +47,20 @@ class LoopWatchdogTest {
     assertThat(countStallReports(15, 50)).isOne();
   }
 
+  @Test
+  void appliesWholeTimeoutToThreadThatWaitsForCore() {
+    machine.starveEventLoop("watched", Duration.ofHours(1));
+
+    assertThat(countStallReports(9)).isZero();
+    assertThat(countStallReports(3)).isOne();
+  }
+
   private int countStallReports(int stalledTickCount, int tickCount) {
     machine.stallEventLoop("watched", TICK.multipliedBy(stalledTickCount));
+    return countStallReports(tickCount);
+  }
+
+  private int countStallReports(int tickCount) {
     int reportCount = 0;
     for (int index = 0; index < tickCount; index++) {
       reportCount += watchdog.detectStall() ? 1 : 0;

@@ -1,5 +1,6 @@
 package io.quorumlog.runtime.system;
 
+import java.util.Arrays;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -16,10 +17,10 @@ final class KeyStoreCheck {
   private KeyStoreCheck() {}
 
   /**
-   * Returns the certificate that {@code serverContext} presents. The client trusts any authority,
+   * Returns the certificate chain that {@code serverContext} presents. The client trusts any authority,
    * but still verifies that the server has the certificate's private key.
    */
-  static X509Certificate runHandshake(SslContext serverContext, List<String> protocols)
+  static List<X509Certificate> runHandshake(SslContext serverContext, List<String> protocols)
       throws SSLException {
     SslHandler serverHandler = serverContext.newHandler(UnpooledByteBufAllocator.DEFAULT);
     serverHandler.engine().setNeedClientAuth(false);
@@ -37,7 +38,7 @@ final class KeyStoreCheck {
       while (transferOutput(client, server)) {
         transferOutput(server, client);
       }
-      return (X509Certificate) clientHandler.engine().getSession().getPeerCertificates()[0];
+      return Arrays.stream(clientHandler.engine().getSession().getPeerCertificates()).map(X509Certificate.class::cast).toList();
     } catch (DecoderException e) {
       throw new SSLException(
           "a test handshake failed, so check that the key store holds the private key of its certificate: "

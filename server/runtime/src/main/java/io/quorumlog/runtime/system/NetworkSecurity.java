@@ -83,7 +83,7 @@ public final class NetworkSecurity {
   /**
    * Reads the secrets and certificates again, for the connections that are opened from now on.
    *
-   * @throws StartupException as {@link #load} does, or if an expired certificate would replace a
+   * @throws StartupException as {@link #load} does, or if a chain outside its validity period would replace a
    *     valid one, in which case nothing has changed
    */
   public void reloadFiles(Settings settings) {
@@ -91,11 +91,9 @@ public final class NetworkSecurity {
     Instant now = Instant.now();
     reloaded.tlsByListenerName.forEach(
         (name, tls) -> {
-          if (tls.getOwnNotAfter().isBefore(now)
-              && getListenerTls(name).get().getOwnNotAfter().isAfter(now)) {
-            throw new StartupException(
-                "the new certificate of listener %s expired at %s"
-                    .formatted(name, tls.getOwnNotAfter()));
+          String defect = tls.findValidityDefect(now);
+          if (defect != null && getListenerTls(name).get().findValidityDefect(now) == null) {
+            throw new StartupException("in the new certificate chain of listener %s, %s".formatted(name, defect));
           }
         });
     credentials = reloaded;

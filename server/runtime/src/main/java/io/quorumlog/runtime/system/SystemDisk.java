@@ -199,13 +199,19 @@ final class SystemDisk implements Disk {
 
   @Override
   public long getTotalBytes() throws IOException {
-    return directory.toFile().getTotalSpace();
+    long totalBytes = directory.toFile().getTotalSpace();
+    if (totalBytes == 0) {
+      throw new IOException("cannot measure the file system of " + directory);
+    }
+    return totalBytes;
   }
 
   @Override
   public long getUsableBytes() throws IOException {
     // A FileStore needs the mount point, which a chroot may hide.
-    return directory.toFile().getUsableSpace();
+    long usableBytes = directory.toFile().getUsableSpace();
+    // File also returns 0 on any error, in which case getTotalBytes throws.
+    return usableBytes > 0 ? usableBytes : Math.min(getTotalBytes(), directory.toFile().getUsableSpace());
   }
 
   @Override

@@ -54,6 +54,7 @@ final class SystemEventLoop implements EventLoop {
   final AtomicInteger queuedReadCount = new AtomicInteger();
 
   private final Thread thread;
+  private final KernelThreadState threadState = new KernelThreadState();
   private final ManualIoEventLoop nettyLoop;
   private final RandomGenerator random;
   private final Network network;
@@ -131,6 +132,11 @@ final class SystemEventLoop implements EventLoop {
   @Override
   public long getCpuNanos() {
     return Math.max(0, ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()));
+  }
+
+  @Override
+  public boolean isRunnable() {
+    return threadState.isRunnable();
   }
 
   @Override
@@ -275,6 +281,7 @@ final class SystemEventLoop implements EventLoop {
   }
 
   private void runLoop() {
+    threadState.attachToCurrentThread();
     try {
       while (!runtime.isStopped()) {
         runIteration();

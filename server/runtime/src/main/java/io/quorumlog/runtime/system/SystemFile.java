@@ -27,12 +27,13 @@ record SystemFile(
     try {
       while (target.position() < limit) {
         int byteCount = channel.read(limitTransfer(target, limit), position);
-        if (byteCount < 0) {
+        position += Math.max(0, byteCount);
+        // Direct I/O cannot continue at the unaligned end of a file to get the result -1.
+        if (byteCount < 0 || (target.hasRemaining() && position >= channel.size())) {
           throw new EOFException(
               "%s ends at position %d, with %d bytes still to read"
                   .formatted(path, position, limit - target.position()));
         }
-        position += byteCount;
       }
     } finally {
       target.limit(limit);

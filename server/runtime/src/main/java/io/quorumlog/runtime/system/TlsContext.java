@@ -63,7 +63,7 @@ final class TlsContext {
 
   private final SslContext serverContext;
   private final @Nullable SslContext connectorContext;
-  private final Instant ownNotAfter;
+  private final List<X509Certificate> presentedChain;
 
   private final List<CertificateExpiry> expiries = new ArrayList<>();
 
@@ -97,10 +97,8 @@ final class TlsContext {
               : null;
       recordExpiry(listenerName, "key", readOwnCertificates(settings));
       recordExpiry(listenerName, "trust", readTrustedCertificates(settings));
-      ownNotAfter =
-          KeyStoreCheck.runHandshake(serverContext, settings.get(TlsSettings.ENABLED_PROTOCOLS))
-              .getNotAfter()
-              .toInstant();
+      presentedChain =
+          KeyStoreCheck.runHandshake(serverContext, settings.get(TlsSettings.ENABLED_PROTOCOLS));
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       throw new StartupException(
           "cannot load the ssl.* configuration of listener %s: %s"
@@ -113,9 +111,19 @@ final class TlsContext {
     return expiries;
   }
 
-  /** Returns the end of validity of the certificate that this listener presents. */
-  Instant getOwnNotAfter() {
-    return ownNotAfter;
+  /** Returns null if every certificate that this listener presents is valid at {@code time}. */
+  @Nullable String findValidityDefect(Instant time) {
+    for (X509Certificate certificate : presentedChain) {
+      Instant notBefore = certificate.getNotBefore().toInstant();
+      Instant notAfter = certificate.getNotAfter().toInstant();
+      if (time.isBefore(notBefore)) {
+        return "%s is not valid before %s".formatted(certificate.getSubjectX500Principal(), notBefore);
+      }
+      if (time.isAfter(notAfter)) {
+        return "%s expired at %s".formatted(certificate.getSubjectX500Principal(), notAfter);
+      }
+    }
+    return null;
   }
 
   void secureAcceptedChannel(Channel channel, Executor handshakeExecutor) {

@@ -1,5 +1,6 @@
 package io.quorumlog.runtime.system;
 
+import java.util.Map;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
@@ -20,7 +21,8 @@ enum Transport {
   EPOLL,
   NIO;
 
-  private static final int KEEPALIVE_IDLE_SECONDS = 10;
+  private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
+  private static final int KEEPALIVE_PROBE_COUNT = 12;
   private static final long MAX_UNSENT_KERNEL_BYTES = 256 << 10;
 
   /**
@@ -39,12 +41,10 @@ enum Transport {
    */
   static void enableKeepalive(Channel channel) {
     if (channel instanceof EpollSocketChannel socket) {
-      socket.config().setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS);
+      socket.config().setTcpKeepIdle(KEEPALIVE_INTERVAL_SECONDS).setTcpKeepIntvl(KEEPALIVE_INTERVAL_SECONDS).setTcpKeepCnt(KEEPALIVE_PROBE_COUNT);
     } else {
-      channel
-          .config()
-          .setOption(
-              NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_IDLE_SECONDS);
+      Map.of(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_INTERVAL_SECONDS, ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_INTERVAL_SECONDS, ExtendedSocketOptions.TCP_KEEPCOUNT, KEEPALIVE_PROBE_COUNT)
+          .forEach((option, value) -> channel.config().setOption(NioChannelOption.of(option), value));
     }
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
   }

@@ -1,5 +1,9 @@
 package io.quorumlog.runtime.system;
 
+import jdk.net.ExtendedSocketOptions;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -237,6 +241,19 @@ class SystemRuntimeTest {
     }
   }
 
+  @Test
+  void repeatsKeepaliveEveryTenSeconds() {
+    var nioSocket = new NioSocketChannel();
+    Transport.enableKeepalive(nioSocket);
+    assertThat(nioSocket.config().getOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL))).isEqualTo(10);
+    nioSocket.unsafe().closeForcibly();
+    assumeTrue(Transport.selectFastest() == Transport.EPOLL);
+    var epollSocket = new EpollSocketChannel();
+    Transport.enableKeepalive(epollSocket);
+    assertThat(epollSocket.config().getTcpKeepIntvl()).isEqualTo(10);
+    epollSocket.unsafe().closeForcibly();
+  }
+
   /** Returns the remaining time of each keep-alive timer, which proc(5) lists as timer type 2. */
   private static List<Duration> readKeepaliveDelays(int localPort) throws IOException {
     List<Duration> delays = new ArrayList<>();
@@ -301,8 +318,11 @@ class SystemRuntimeTest {
       } while (thread.get().getState() != Thread.State.WAITING
           || loop.getCpuNanos() != blockedCpuNanos);
 
+      while (loop.isRunnable()) {
+        Thread.sleep(20);
+      }
       release.complete(true);
-      CompletableFuture.runAsync(() -> {}, loop).join();
+      assertThat(CompletableFuture.supplyAsync(loop::isRunnable, loop).join()).isTrue();
 
       assertThat(blockedCpuNanos).isPositive().isLessThanOrEqualTo(loop.getCpuNanos());
     }

@@ -106,15 +106,20 @@ final class DiskSpaceMonitor {
           recordUsableBytes(usableBytes);
           onPolled.run();
         },
-        runtime::halt);
+        this::handleFailedPoll);
   }
 
-  private void recordUsableBytes(long usableBytes) {
-    boolean wasNearlyFull = isNearlyFull;
-    // The next checkpoint copies the WAL before it frees it.
-    freeBytes = Math.max(0, usableBytes - checkpointBacklogBytes.getAsLong());
-    isNearlyFull = freeBytes < minFreeBytes;
-    isFull = StorageSettings.isDiskFull(freeBytes, minFreeBytes);
+  /** The last measurement stays in force. A failed disk also fails its writes. */
+  private void handleFailedPoll(Throwable error) {
+    if (!(error instanceof IOException)) {
+      runtime.halt(error);
+      return;
+    }
+    LOG.warn("Keeping freeBytes={}: {}", freeBytes, error.getMessage());
+    scheduleNextPoll();
+  }
+
+  private void scheduleNextPoll() {
     isPolling = false;
     lastPollNanos = loop.getNanos();
     if (!isTimerPending) {
@@ -126,6 +131,15 @@ final class DiskSpaceMonitor {
             pollUsableBytes();
           });
     }
+  }
+
+  private void recordUsableBytes(long usableBytes) {
+    boolean wasNearlyFull = isNearlyFull;
+    // The next checkpoint copies the WAL before it frees it.
+    freeBytes = Math.max(0, usableBytes - checkpointBacklogBytes.getAsLong());
+    isNearlyFull = freeBytes < minFreeBytes;
+    isFull = StorageSettings.isDiskFull(freeBytes, minFreeBytes);
+    scheduleNextPoll();
     if (isNearlyFull && !wasNearlyFull) {
       runtime.countEvent("storage.disk_nearly_full");
       LOG.warn(

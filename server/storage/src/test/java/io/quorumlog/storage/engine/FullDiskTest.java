@@ -44,6 +44,39 @@ class FullDiskTest {
     assertRecovery();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {100, 40_000})
+  void overwriteOnCopyOnWriteDiskWaitsForSpace(int previousBatchBytes) {
+    harness.disk.enableCopyOnWrite();
+    retainedBatches.addAll(harness.appendCheckpointed(0, 3, 40_000));
+    retainedBatches.addAll(harness.appendSynced(0, 1, previousBatchBytes));
+    harness.disk.setCapacityBytes(harness.sumFileBytes("") + 1);
+    retainedBatches.add(TestBatch.createPlain(4, 0, 100));
+    harness.openLog(0).appendBatches(retainedBatches.getLast().encode());
+    harness.store.requestSync();
+
+    harness.simulator.runFor(Duration.ofSeconds(40));
+    assertThat(harness.simulator.getEventCount("storage.wal_awaits_disk_space")).isPositive();
+    harness.disk.setFull(false);
+    harness.syncStore();
+
+    assertRecovery();
+  }
+
+  @Test
+  void keepsLastMeasurementWhileFreeSpaceIsUnknown() {
+    retainedBatches.addAll(harness.appendCheckpointed(0, 3, 100));
+    harness.disk.setSpaceMeasurable(false);
+    harness.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(harness.store.isDiskNearlyFull()).isFalse();
+    retainedBatches.addAll(harness.appendSynced(0, 1, 100));
+
+    harness.disk.setSpaceMeasurable(true);
+    harness.disk.setFull(true);
+    harness.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(harness.store.isDiskNearlyFull()).isTrue();
+  }
+
   @Test
   void renameOfSpareWalFileWaitsForSpaceAndFreesThatFile() {
     retainedBatches.addAll(harness.appendCheckpointed(0, 3, 40_000));

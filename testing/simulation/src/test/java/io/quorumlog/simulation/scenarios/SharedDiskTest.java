@@ -44,6 +44,18 @@ class SharedDiskTest {
     scenario.cluster.waitUntil("the deletion commits", this::isProbeTopicDeleted);
   }
 
+  @Test
+  void delaysDeletionWithBareMajorityWhileCopyOnWriteDisksAreFull() {
+    startDeletionWithBareMajority(
+        brokerId -> {
+          scenario.getDisk(brokerId).enableCopyOnWrite();
+          scenario.getDisk(brokerId).setFull(true);
+        });
+    assertThat(isProbeTopicDeleted()).isFalse();
+    IntStream.rangeClosed(1, 5).forEach(brokerId -> scenario.getDisk(brokerId).setFull(false));
+    scenario.cluster.waitUntil("the deletion commits", this::isProbeTopicDeleted);
+  }
+
   private void startDeletionWithBareMajority(IntConsumer brokerDiskFault) {
     ClusterNode active = scenario.waitForActiveController();
     List<ClusterNode> controllers = scenario.cluster.getControllers();

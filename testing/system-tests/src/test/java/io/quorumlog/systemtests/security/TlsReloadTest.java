@@ -51,6 +51,13 @@ class TlsReloadTest {
     assertThatThrownBy(() -> security.reloadFiles(createSettings(expired.createKeySettings())))
         .isInstanceOf(StartupException.class)
         .hasMessageContaining("expired at");
+    Identity future = Identity.generate(directory, "future", "+1d");
+    assertThatThrownBy(() -> security.reloadFiles(createSettings(future.createKeySettings())))
+        .hasMessageContaining("not valid before");
+    Identity expiredIssuer = Identity.generate(Files.createDirectory(directory.resolve("issuer")), "renewed", "-100d");
+    var chain = new Identity(renewed.keyStoreFile(), renewed.keyPem(), renewed.certificatePem() + "\n" + expiredIssuer.certificatePem());
+    assertThatThrownBy(() -> security.reloadFiles(createSettings(chain.createKeySettings())))
+        .hasMessageContaining("expired at");
     assertThat(security.listCertificateExpiries()).isEqualTo(expiries);
 
     security.reloadFiles(createSettings(renewed.createKeySettings()));
