@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator;
 
+import io.quorumlog.protocol.ClientBehavior;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -20,7 +21,7 @@ final class Call<R extends ApiMessage> implements RequestContext {
   private final short version;
   private final R response;
   private final long connectionOpenNanos;
-  private String clientSoftwareName = "";
+  private ClientBehavior clientBehavior = ClientBehavior.UNNAMED;
   String clientId = "client";
   private boolean completed;
   private boolean connectionClosed;
@@ -71,14 +72,14 @@ final class Call<R extends ApiMessage> implements RequestContext {
   }
 
   @Override
-  public String getClientSoftwareName() {
-    return clientSoftwareName;
-  }
+  public ClientBehavior getClientBehavior() {
+ return clientBehavior;
+}
 
   @Override
-  public void setClientSoftwareName(String name) {
-    clientSoftwareName = name;
-  }
+  public void setClientBehavior(ClientBehavior behavior) {
+ clientBehavior = behavior;
+}
 
   @Override
   public String getClientHost() {

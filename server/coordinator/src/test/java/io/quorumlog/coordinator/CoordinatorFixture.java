@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator;
 
+import io.quorumlog.protocol.ClientBehavior;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.Endpoint;
@@ -212,7 +213,7 @@ final class CoordinatorFixture {
             version,
             emptyResponse,
             connectionOpenNanos == null ? openConnection() : connectionOpenNanos);
-    call.setClientSoftwareName(clientSoftwareName);
+    call.setClientBehavior(ClientBehavior.identifySoftware(clientSoftwareName, ""));
     call.clientId = clientId;
     ApiBinding<?> binding = getBinding(apiKey);
     assertThat((int) call.getApiVersion()).isBetween(binding.minVersion(), binding.maxVersion());

@@ -82,7 +82,7 @@ final class ClientConnection implements ConnectionHandler {
     this.limits = limits;
     profile =
         new ClientProfile(
-            new ProducerProfile(sizeBytes -> server.tryChargeWrittenTopic(this, sizeBytes)));
+            new WrittenTopics(sizeBytes -> server.tryChargeWrittenTopic(this, sizeBytes)));
     openNanos = server.allocateOpenNanos();
     memoryAccount = memory.openAccount(this);
     session =
@@ -450,7 +450,7 @@ final class ClientConnection implements ConnectionHandler {
             decoded.header(),
             decoded.heapBytes(),
             profile.wasLastRequestEpochQuery());
-    profile.recordRequest(apiKey);
+    profile.recordRequest(decoded.header());
     inFlightRequestBytes += request.heapBytes;
     inFlightRequests.addLast(request);
     order.recordStart(apiKey.id);

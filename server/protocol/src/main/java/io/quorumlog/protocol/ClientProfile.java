@@ -5,22 +5,25 @@ import org.jspecify.annotations.Nullable;
 
 /** What the requests on one connection have revealed about its client. */
 final class ClientProfile {
-  private static final int MAX_SOFTWARE_NAME_LENGTH = 64;
 
   /** The identity in the last request that asked for it. */
   @Nullable ClientIdentity identity;
 
-  private final ProducerProfile producerProfile;
-  private String clientSoftwareName = "";
+  private final WrittenTopics writtenTopics;
+  private ClientBehavior behavior = ClientBehavior.UNNAMED;
   private boolean lastRequestWasEpochQuery;
 
   private long requestCount;
 
-  ClientProfile(ProducerProfile producerProfile) {
-    this.producerProfile = producerProfile;
+  ClientProfile(WrittenTopics writtenTopics) {
+    this.writtenTopics = writtenTopics;
   }
 
-  void recordRequest(ApiKeys apiKey) {
+  void recordRequest(RequestHeader header) {
+    ApiKeys apiKey = header.apiKey();
+    if (apiKey == ApiKeys.PRODUCE) {
+      behavior = behavior.identifyProducer(header);
+    }
     lastRequestWasEpochQuery = apiKey == ApiKeys.OFFSET_FOR_LEADER_EPOCH;
 
     if (apiKey != ApiKeys.API_VERSIONS
@@ -34,13 +37,12 @@ final class ClientProfile {
     return lastRequestWasEpochQuery;
   }
 
-  String getClientSoftwareName() {
-    return clientSoftwareName;
+  ClientBehavior getBehavior() {
+    return behavior;
   }
 
-  void setClientSoftwareName(String name) {
-    clientSoftwareName = name.substring(0, Math.min(name.length(), MAX_SOFTWARE_NAME_LENGTH));
-    producerProfile.setClientSoftwareName(name);
+  void setBehavior(ClientBehavior behavior) {
+    this.behavior = behavior;
   }
 
   /** Returns the number of requests, without those of the handshake. */
@@ -48,7 +50,7 @@ final class ClientProfile {
     return requestCount;
   }
 
-  ProducerProfile getProducerProfile() {
-    return producerProfile;
+  WrittenTopics getWrittenTopics() {
+    return writtenTopics;
   }
 }

@@ -101,18 +101,18 @@ final class ClientRequest implements RequestContext {
   }
 
   @Override
-  public String getClientSoftwareName() {
-    return connection.getProfile().getClientSoftwareName();
-  }
+  public ClientBehavior getClientBehavior() {
+ return connection.getProfile().getBehavior();
+}
 
   @Override
-  public void setClientSoftwareName(String name) {
-    connection.getProfile().setClientSoftwareName(name);
-  }
+  public void setClientBehavior(ClientBehavior behavior) {
+ connection.getProfile().setBehavior(behavior);
+}
 
   @Override
-  public ProducerProfile getProducerProfile() {
-    return connection.getProfile().getProducerProfile();
+  public WrittenTopics getWrittenTopics() {
+    return connection.getProfile().getWrittenTopics();
   }
 
   @Override

@@ -59,7 +59,7 @@ public final class KafkaServer {
   private final Map<ClientConnection, Long> stateBytesByConnection = new HashMap<>();
   private long totalStateBytes;
 
-  /** The part of {@link #totalStateBytes} that instances of {@link ProducerProfile} hold. */
+  /** The part of {@link #totalStateBytes} that instances of {@link WrittenTopics} hold. */
   private long writtenTopicBytes;
 
   private boolean sweepScheduled;
@@ -186,7 +186,7 @@ public final class KafkaServer {
     connectionCountsByHost.computeIfPresent(
         connection.getRemoteHost(), (_, count) -> count == 1 ? null : count - 1);
     if (connections.remove(connection)) {
-      long topicBytes = connection.getProfile().getProducerProfile().getChargedBytes();
+      long topicBytes = connection.getProfile().getWrittenTopics().getChargedBytes();
       writtenTopicBytes -= topicBytes;
       totalStateBytes -= topicBytes;
     }

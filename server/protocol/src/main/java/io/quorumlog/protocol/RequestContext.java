@@ -45,16 +45,16 @@ public interface RequestContext {
 
   ClientSession getSession();
 
-  /** Returns the library that the connection's ApiVersions request named, or an empty string. */
-  default String getClientSoftwareName() {
-    return "";
+  default ClientBehavior getClientBehavior() {
+    return ClientBehavior.UNNAMED;
   }
 
-  default void setClientSoftwareName(String name) {}
+  /** Applies to all requests of the connection. */
+  default void setClientBehavior(ClientBehavior behavior) {}
 
   /** Returns the same object for all requests of a connection. */
-  default ProducerProfile getProducerProfile() {
-    return new ProducerProfile(_ -> true);
+  default WrittenTopics getWrittenTopics() {
+    return new WrittenTopics(_ -> true);
   }
 
   default Access getAccess() {

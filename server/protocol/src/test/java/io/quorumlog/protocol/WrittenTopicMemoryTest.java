@@ -24,7 +24,7 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The topic ids in all instances of {@link ProducerProfile} stay within the memory budget. */
+/** The topic ids in all instances of {@link WrittenTopics} stay within the memory budget. */
 class WrittenTopicMemoryTest {
   private static final Endpoint ENDPOINT = new Endpoint("broker", 9092);
   private static final MemoryBudget BUDGET = new MemoryBudget(16 << 20, 16 << 20);
@@ -37,7 +37,7 @@ class WrittenTopicMemoryTest {
   private final SimulatedEventLoop clientLoop =
       simulator.addMachine("client").startProcess().createEventLoop("client");
   private final List<Connection> connections = new ArrayList<>();
-  private final List<ProducerProfile> profiles = new ArrayList<>();
+  private final List<WrittenTopics> profiles = new ArrayList<>();
 
   @BeforeEach
   void startServer() {
@@ -50,8 +50,7 @@ class WrittenTopicMemoryTest {
             3,
             10,
             (_, context) -> {
-              context.setClientSoftwareName("apache-kafka-java");
-              profiles.add(context.getProducerProfile());
+              profiles.add(context.getWrittenTopics());
               context.completeWithoutResponse();
             });
     new KafkaServer(
@@ -75,14 +74,14 @@ class WrittenTopicMemoryTest {
     assertThat(connections).allMatch(Connection::isOpen);
     assertThat(profiles.getFirst().allowsHints()).isTrue();
     assertThat(profiles.getLast().allowsHints()).isFalse();
-    assertThat(profiles).hasSize(CONNECTION_COUNT).allMatch(ProducerProfile::isJavaClient);
+    assertThat(profiles).hasSize(CONNECTION_COUNT);
   }
 
   @Test
   void tracksSmallProducerWhileMemoryIsExhausted() {
     exhaustTopicMemory();
 
-    ProducerProfile profile = connectProducer(4);
+    WrittenTopics profile = connectProducer(4);
     assertThat(countTopics(profile)).isEqualTo(4);
     assertThat(profile.allowsHints()).isTrue();
   }
@@ -96,7 +95,7 @@ class WrittenTopicMemoryTest {
     assertThat(countTopics(connectProducer(TOPIC_IDS.size()))).isEqualTo(TOPIC_IDS.size());
   }
 
-  private static long countTopics(ProducerProfile profile) {
+  private static long countTopics(WrittenTopics profile) {
     return TOPIC_IDS.stream().filter(profile::hasWrittenTopic).count();
   }
 
@@ -106,7 +105,7 @@ class WrittenTopicMemoryTest {
     }
   }
 
-  private ProducerProfile connectProducer(int topicCount) {
+  private WrittenTopics connectProducer(int topicCount) {
     Connection connection = clientLoop.connectAsClient(ENDPOINT, new NoOpHandler());
     connections.add(connection);
     clientLoop.execute(
@@ -116,7 +115,7 @@ class WrittenTopicMemoryTest {
                     ClientCodec.encodeRequest(
                         output, new ProduceRequestData(), (short) 9, 0, "client")));
     simulator.waitUntil("the request is handled", () -> profiles.size() == connections.size());
-    ProducerProfile profile = profiles.getLast();
+    WrittenTopics profile = profiles.getLast();
     TOPIC_IDS.subList(0, topicCount).forEach(topicId -> profile.recordWrittenTopic(topicId, 1));
     return profile;
   }

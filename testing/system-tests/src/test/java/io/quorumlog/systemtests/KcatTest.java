@@ -31,11 +31,12 @@ class KcatTest extends SharedClusterTest {
 
   @ParameterizedTest
   @CsvSource({
-    "librdkafka,KAFKA_STORAGE_ERROR",
-    "confluent-kafka-python,KAFKA_STORAGE_ERROR",
-    "apache-kafka-java,NOT_COORDINATOR"
+    "karafka,v2.4.0-rdkafka-ruby-v0.17.0-librdkafka-v2.5.0,KAFKA_STORAGE_ERROR",
+    "librdkafka,1,KAFKA_STORAGE_ERROR",
+    "confluent-kafka-python,1,KAFKA_STORAGE_ERROR",
+    "apache-kafka-java,1,NOT_COORDINATOR"
   })
-  void refusesOffsetFetchWithErrorThatClientRetries(String softwareName, Errors expected)
+  void refusesOffsetFetchWithErrorThatClientRetries(String softwareName, String softwareVersion, Errors expected)
       throws Exception {
     Set<Errors> errors = new HashSet<>();
     for (var broker : cluster.getDirectory().readManifest().listNodes(NodeRole.BROKER)) {
@@ -43,7 +44,7 @@ class KcatTest extends SharedClusterTest {
         connection.sendRequest(
             new ApiVersionsRequestData()
                 .setClientSoftwareName(softwareName)
-                .setClientSoftwareVersion("1"),
+                .setClientSoftwareVersion(softwareVersion),
             3,
             ApiVersionsResponseData.class);
         errors.add(

@@ -117,7 +117,7 @@ final class MetadataHandler {
     return request.topics().stream()
         .map(requested -> findTopic(view.getImage(), requested))
         .anyMatch(
-            topic -> topic != null && context.getProducerProfile().hasWrittenTopic(topic.getId()));
+            topic -> topic != null && context.getWrittenTopics().hasWrittenTopic(topic.getId()));
   }
 
   private void answerRequest(MetadataRequestData request, RequestContext context, boolean current) {

@@ -22,7 +22,7 @@ final class BatchQueueLimit {
     if (queuedBytes < maxBytes) {
       return true;
     }
-    if (exemptRequest == null && request.mayBeFromKafkaJs()) {
+    if (exemptRequest == null && request.context.getClientBehavior().repeatsWholeRequest()) {
       exemptRequest = request;
     }
     return request.equals(exemptRequest);

@@ -23,21 +23,6 @@ final class FinalRefusals {
   /** Beyond this, the oldest stream or batch is forgotten, and a refusal needs one more attempt. */
   private static final int MAX_ENTRY_COUNT = 8192;
 
-  /** One more than the longest valid topic name, so only invalid names are truncated. */
-  private static final int MAX_KEY_NAME_LENGTH = 250;
-
-  /** Has a bounded size, because a request may name any topic. */
-  private record StreamKey(
-      String topicName, int partitionIndex, long producerId, short producerEpoch) {
-    StreamKey(PartitionAppend append) {
-      this(
-          append.topicName.substring(0, Math.min(append.topicName.length(), MAX_KEY_NAME_LENGTH)),
-          append.partitionIndex,
-          append.producerId,
-          append.producerEpoch);
-    }
-  }
-
   private record BatchKey(StreamKey stream, int baseSequence) {}
 
   /** The batches of one epoch, while all of them arrive in sequence on one connection. */
@@ -130,7 +115,7 @@ final class FinalRefusals {
   }
 
   private static boolean isFromIdempotentJavaProducer(PartitionAppend append) {
-    return append.producerId >= 0 && append.request.context.getProducerProfile().isJavaClient();
+    return append.producerId >= 0 && append.request.context.getClientBehavior().renumbersBatchesInFlight();
   }
 
   private static boolean hasFinalError(PartitionAppend append) {

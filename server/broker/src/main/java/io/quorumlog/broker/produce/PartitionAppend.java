@@ -136,7 +136,7 @@ final class PartitionAppend implements Replica.AppendCallback {
    */
   @Override
   public boolean waitsBelowMinIsr() {
-    return producerId >= 0 && !request.context.getProducerProfile().isJavaClient();
+    return producerId >= 0 && !request.context.getClientBehavior().retriesBatchUnchanged();
   }
 
   @Override

@@ -24,12 +24,6 @@ final class PendingProduce extends Deadlines.Entry {
   private static final int FIRST_LEADER_HINT_VERSION = 10;
   private static final int CURRENT_LEADER_TAG = 0;
 
-  /** KafkaJS 2 sends no software name, and no later version. */
-  private static final int KAFKAJS_PRODUCE_VERSION = 7;
-
-  /** The default of Sarama, whose requests can otherwise be identical to those of KafkaJS. */
-  private static final String SARAMA_CLIENT_ID = "sarama";
-
   final SequenceGaps sequenceGaps;
   final FinalRefusals finalRefusals;
   final RequestContext context;
@@ -96,12 +90,6 @@ final class PendingProduce extends Deadlines.Entry {
     if (!finished) {
       deadlines.startTimeout(this, timeoutMillis);
     }
-  }
-
-  boolean mayBeFromKafkaJs() {
-    return context.getApiVersion() == KAFKAJS_PRODUCE_VERSION
-        && context.getClientSoftwareName().isEmpty()
-        && !context.getClientId().startsWith(SARAMA_CLIENT_ID);
   }
 
   boolean isFinished() {
@@ -216,7 +204,7 @@ final class PendingProduce extends Deadlines.Entry {
   private boolean attachLeaderHint(PartitionAppend append) {
     if (append.error != Errors.NOT_LEADER_OR_FOLLOWER
         || context.getApiVersion() < FIRST_LEADER_HINT_VERSION
-        || !context.getProducerProfile().allowsHints()) {
+        || !context.getWrittenTopics().allowsHints()) {
       return true;
     }
     LeaderHint hint =

@@ -174,7 +174,7 @@ public final class ProduceHandler {
     RequestContext context = pending.context;
     TopicImage topic = leaders.getImage().getTopic(topicName);
     if (topic != null) {
-      context.getProducerProfile().recordWrittenTopic(topic.getId(), topic.getPartitionCount());
+      context.getWrittenTopics().recordWrittenTopic(topic.getId(), topic.getPartitionCount());
     }
     Invalid refusal = checkRequest(request, topicName, context.getAccess());
     int recordBytes = 0;

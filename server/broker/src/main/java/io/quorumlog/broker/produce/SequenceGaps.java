@@ -22,13 +22,6 @@ final class SequenceGaps {
   /** Beyond this, the oldest gap is forgotten. */
   private static final int MAX_ENTRY_COUNT = 65_536;
 
-  private record StreamKey(
-      String topicName, int partitionIndex, long producerId, short producerEpoch) {
-    StreamKey(PartitionAppend append) {
-      this(append.topicName, append.partitionIndex, append.producerId, append.producerEpoch);
-    }
-  }
-
   /**
    * The refusals of one stream.
    *

@@ -196,7 +196,7 @@ public final class OffsetCommitApi {
     environment.runtime().countEvent("coordinator.overtaken_commit");
     if (!commit.request().memberId().isEmpty()
         || (conflict == Conflict.POSSIBLY_SAME_COMMITTER
-            && !ClientLibraries.isLibrdkafka(context))) {
+            && context.getClientBehavior().retriesAdminCommit())) {
       // No error code makes every client reconnect, and a live one would be refused again.
       context.closeConnection(
           "an offset commit of group %s may have been overtaken by one on a newer connection"

@@ -4,14 +4,12 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What one connection reveals about the metadata that a Java producer holds. It is empty for other
  * clients.
  */
-public final class ProducerProfile {
-  private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
+public final class WrittenTopics {
 
   /** A rebuild then takes about 3 ms. */
   private static final int MAX_HINTED_PARTITION_COUNT = 1_000;
@@ -25,8 +23,8 @@ public final class ProducerProfile {
   /** Charges a number of bytes to the memory budget, or returns false if they do not fit. */
   private final IntPredicate memoryCharger;
 
-  /** Null unless the client is the Java one. The partition limit bounds its size. */
-  private @Nullable Set<UUID> writtenTopicIds;
+  /** The partition limit bounds its size. */
+  private final Set<UUID> writtenTopicIds = new HashSet<>();
 
   private long partitionCount;
   private long chargedBytes;
@@ -34,7 +32,7 @@ public final class ProducerProfile {
   /** If set, {@link #partitionCount} is only a lower bound, and no further topic is recorded. */
   private boolean chargeRefused;
 
-  ProducerProfile(IntPredicate memoryCharger) {
+  WrittenTopics(IntPredicate memoryCharger) {
     this.memoryCharger = memoryCharger;
   }
 
@@ -42,19 +40,9 @@ public final class ProducerProfile {
     return chargedBytes;
   }
 
-  void setClientSoftwareName(String name) {
-    if (writtenTopicIds == null && name.equals(JAVA_CLIENT_NAME)) {
-      writtenTopicIds = new HashSet<>();
-    }
-  }
-
-  public boolean isJavaClient() {
-    return writtenTopicIds != null;
-  }
-
   /** Notes that the client writes to a topic, and so holds the metadata of all its partitions. */
   public void recordWrittenTopic(UUID topicId, int topicPartitionCount) {
-    if (writtenTopicIds == null || !allowsHints() || writtenTopicIds.contains(topicId)) {
+    if (!allowsHints() || writtenTopicIds.contains(topicId)) {
       return;
     }
     if (writtenTopicIds.size() >= UNCHARGED_TOPIC_COUNT) {
@@ -70,7 +58,7 @@ public final class ProducerProfile {
 
   /** Returns whether the topic is among the first that the client wrote to on this connection. */
   public boolean hasWrittenTopic(UUID topicId) {
-    return writtenTopicIds != null && writtenTopicIds.contains(topicId);
+    return writtenTopicIds.contains(topicId);
   }
 
   /**

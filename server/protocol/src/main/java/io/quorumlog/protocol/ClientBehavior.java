@@ -1,0 +1,73 @@
+package io.quorumlog.protocol;
+
+/** The library of a connection's client, and every way in which the broker adapts to it. */
+public enum ClientBehavior {
+  JAVA,
+  LIBRDKAFKA,
+  /** KafkaJS 2, or a client whose Produce requests cannot be distinguished from its. */
+  KAFKAJS,
+  /** Any other client without a software name. */
+  UNNAMED,
+  OTHER;
+
+  private static final int KAFKAJS_PRODUCE_VERSION = 7;
+  private static final String SARAMA_DEFAULT_CLIENT_ID = "sarama";
+
+  /**
+   * Identifies a client by its ApiVersions request. A binding of librdkafka may replace {@code
+   * name}, and then usually names the library in {@code version}.
+   */
+  public static ClientBehavior identifySoftware(String name, String version) {
+    if (name.contains("rdkafka") || name.startsWith("confluent-kafka-") || version.contains("rdkafka")) {
+      return LIBRDKAFKA;
+    }
+    return switch (name) {
+      case "apache-kafka-java" -> JAVA;
+      case "" -> UNNAMED;
+      default -> OTHER;
+    };
+  }
+
+  /** Identifies a client without a software name by the header of a Produce request. */
+  ClientBehavior identifyProducer(RequestHeader header) {
+    if (this != UNNAMED && this != KAFKAJS) {
+      return this;
+    }
+    return header.version() == KAFKAJS_PRODUCE_VERSION && !header.clientId().startsWith(SARAMA_DEFAULT_CLIENT_ID) ? KAFKAJS : UNNAMED;
+  }
+
+  /** Whether the sequence numbers of a failed request go to the producer's next batches. */
+  public boolean reusesSequences() {
+    return this == KAFKAJS;
+  }
+
+  /** Whether the producer repeats all batches of a request if one is refused. */
+  public boolean repeatsWholeRequest() {
+    return this == KAFKAJS;
+  }
+
+  /** Whether a batch is known to keep its sequence numbers after a retriable error. */
+  public boolean retriesBatchUnchanged() {
+    return this == JAVA;
+  }
+
+  /** Whether a final error renumbers pending batches without waiting for their results. */
+  public boolean renumbersBatchesInFlight() {
+    return this == JAVA;
+  }
+
+  /** Whether each leader hint makes the producer rebuild the metadata of all its partitions. */
+  public boolean rebuildsMetadataPerHint() {
+    return this == JAVA;
+  }
+
+  /** Whether OffsetFetch is repeated after a coordinator error. */
+  public boolean retriesOffsetFetch() {
+    return this != LIBRDKAFKA;
+  }
+
+  /** Whether an administrator's OffsetCommit is repeated after its connection has closed. */
+  public boolean retriesAdminCommit() {
+    return this != LIBRDKAFKA;
+  }
+}
