@@ -190,8 +190,7 @@ These were seen in a model's review of the code, and have not been reproduced:
 - A Sarama release that sets the maximum timestamp and sends Produce 7 without a software name, and whose `ClientID` does not start with `sarama`, has its retries compared, so one that an interceptor has changed is stored twice.
 - A compaction that reads a segment with a persistent error other than damage aborts the cleaner's running jobs.
 - After a restore of several skipped ranges, a log's size may be too small for `retention.bytes`.
-- A batch with thousands of empty Snappy chunks passes validation, and may overflow the stack of a Java 2.8.2 consumer.
-- A reload may accept a certificate that is not yet valid or has an expired intermediate. One invalid file blocks the reload of the other listeners and of the secret.
+- One invalid TLS file blocks the reload of the other listeners and of the secret.
 - `rolling-restart` takes a broker that lacks the command's listener for an unregistered one.
 
 Model-run tests saw these, and did not repeat or diagnose them:

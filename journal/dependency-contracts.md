@@ -103,3 +103,20 @@ With an injected `EIO` from `fdatasync` or `fsync`, or `ENOSPC` from a write, ea
 
 One window remains. After a failed sync, recovery validates the last write from the page cache, and reads it again to rewrite it. If the
 kernel evicts the page in between, old bytes are synced. Checksums then report damage, which peers repair.
+
+## Ten mismatches from a model's design review
+
+| Wrong assumption | Decision | Test |
+|---|---|---|
+| `TCP_KEEPIDLE` is the period of keep-alives. Later probes came every 75 s | The interval is set too. A connection ends after 12 unanswered probes | `SystemRuntimeTest` |
+| `File.getUsableSpace` throws on an error. It returns 0, so a broker refused appends | A total size of 0 marks the error, and the last measurement stays in force. `FileStore` would throw, but fails in a chroot | `SystemDiskTest`, `FullDiskTest` |
+| A read at the end of a file returns -1. With direct I/O, an unaligned position throws, which looked like a bad sector | A short read checks the size | `SystemDiskTest` |
+| The software name identifies librdkafka. Karafka replaces it | The version, in which Karafka names the library, counts too. A binding that replaces both is still missed | `KcatTest` |
+| Every Java consumer reads any number of empty Snappy chunks | They count towards the limit of 100 empty streams | `ConcatenatedStreamsTest` |
+| An overwrite needs no space | No code changed: on a simulated copy-on-write disk, the WAL and the witness wait for space and lose nothing. `ENOSPC` from a sync still halts the node, because the kernel may have dropped the pages. No real btrfs or ZFS was tried | `FullDiskTest`, `SharedDiskTest` |
+| Only the leaf's end of validity can break a reload | Both ends count, for the whole presented chain | `TlsReloadTest` |
+| A thread without CPU time is blocked. It may be waiting for a core | The watchdog reads the state in procfs. `Thread.getState` reports a blocked system call as runnable | `LoopWatchdogTest`, `SystemRuntimeTest` |
+| `String.hashCode` identifies a topic | [The name does](bugs/final-refusals-share-name-hash.md) | `FinalRefusalTest` |
+| Produce ends at version 12 | Version 13 is served. A request with an unknown topic id waits as a whole for current metadata, because its rights and queues need the name | `ProduceByTopicIdTest` |
+
+`DUPLICATE_SEQUENCE_NUMBER` stays, although Kafka no longer sends it: a sequence error in its place [can stall a Java producer](producer-retries.md#sends-that-never-completed).

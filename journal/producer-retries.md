@@ -58,3 +58,8 @@ are not ordered by time across brokers.
 Six librdkafka 2.14 producers wrote for 150 s while one of four brokers was paused for 1 s, 59 times, and one topic was recreated as
 often. At 5e072ef there was one epoch bump, and both producers of the recreated topic died. With the change there was no bump and none
 died. One bump in one run is weak evidence for the race, so the two scenarios in `ClientRecoveryTest` stage it exactly.
+
+## One detector of client libraries
+
+`ClientBehavior` replaces three detectors, and names each adaptation. `SequenceGaps` and `FinalRefusals` share their key, but were not merged. Both ask whether a batch is its producer's oldest, but
+the first counts the refusals of any client across connections, and the second follows every batch of a Java producer on one connection. One class would have kept both sets of state.

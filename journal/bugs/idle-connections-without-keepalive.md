@@ -6,7 +6,7 @@
 
 **Cause.** Not confirmed. The request connections to the standbys carry nothing, and the kernel's first keep-alive came after two hours.
 
-**Fix.** Every connection sends a TCP keep-alive after 10 idle seconds. The firewall run was not repeated.
+**Fix.** Every connection sends a TCP keep-alive after 10 idle seconds, and every 10 s from then on. The firewall run was not repeated.
 
 **Cost.** Two small packets per idle connection every 10 s.
 

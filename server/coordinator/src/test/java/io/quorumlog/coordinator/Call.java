@@ -1,11 +1,11 @@
 package io.quorumlog.coordinator;
 
-import io.quorumlog.protocol.ClientBehavior;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.protocol.ByteBufReader;
+import io.quorumlog.protocol.ClientBehavior;
 import io.quorumlog.protocol.ClientSession;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.simulated.Simulator;
@@ -73,13 +73,13 @@ final class Call<R extends ApiMessage> implements RequestContext {
 
   @Override
   public ClientBehavior getClientBehavior() {
- return clientBehavior;
-}
+    return clientBehavior;
+  }
 
   @Override
   public void setClientBehavior(ClientBehavior behavior) {
- clientBehavior = behavior;
-}
+    clientBehavior = behavior;
+  }
 
   @Override
   public String getClientHost() {

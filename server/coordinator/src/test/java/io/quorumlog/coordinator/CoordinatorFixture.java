@@ -1,6 +1,5 @@
 package io.quorumlog.coordinator;
 
-import io.quorumlog.protocol.ClientBehavior;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.Endpoint;
@@ -18,6 +17,7 @@ import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.Authorizer;
+import io.quorumlog.protocol.ClientBehavior;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;

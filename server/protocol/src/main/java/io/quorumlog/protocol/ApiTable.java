@@ -73,7 +73,9 @@ final class ApiTable {
   }
 
   private void handleApiVersions(ApiVersionsRequestData request, RequestContext context) {
-    context.setClientBehavior(ClientBehavior.identifySoftware(request.clientSoftwareName(), request.clientSoftwareVersion()));
+    context.setClientBehavior(
+        ClientBehavior.identifySoftware(
+            request.clientSoftwareName(), request.clientSoftwareVersion()));
     ApiVersionsResponseData response = new ApiVersionsResponseData();
     if (isAddressedToAnotherNode(request)) {
       response.setErrorCode(Errors.REBOOTSTRAP_REQUIRED.code());

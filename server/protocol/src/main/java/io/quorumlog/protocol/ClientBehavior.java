@@ -18,7 +18,9 @@ public enum ClientBehavior {
    * name}, and then usually names the library in {@code version}.
    */
   public static ClientBehavior identifySoftware(String name, String version) {
-    if (name.contains("rdkafka") || name.startsWith("confluent-kafka-") || version.contains("rdkafka")) {
+    if (name.contains("rdkafka")
+        || name.startsWith("confluent-kafka-")
+        || version.contains("rdkafka")) {
       return LIBRDKAFKA;
     }
     return switch (name) {
@@ -33,7 +35,10 @@ public enum ClientBehavior {
     if (this != UNNAMED && this != KAFKAJS) {
       return this;
     }
-    return header.version() == KAFKAJS_PRODUCE_VERSION && !header.clientId().startsWith(SARAMA_DEFAULT_CLIENT_ID) ? KAFKAJS : UNNAMED;
+    return header.version() == KAFKAJS_PRODUCE_VERSION
+            && !header.clientId().startsWith(SARAMA_DEFAULT_CLIENT_ID)
+        ? KAFKAJS
+        : UNNAMED;
   }
 
   /** Whether the sequence numbers of a failed request go to the producer's next batches. */

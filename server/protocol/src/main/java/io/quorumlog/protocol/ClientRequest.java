@@ -102,13 +102,13 @@ final class ClientRequest implements RequestContext {
 
   @Override
   public ClientBehavior getClientBehavior() {
- return connection.getProfile().getBehavior();
-}
+    return connection.getProfile().getBehavior();
+  }
 
   @Override
   public void setClientBehavior(ClientBehavior behavior) {
- connection.getProfile().setBehavior(behavior);
-}
+    connection.getProfile().setBehavior(behavior);
+  }
 
   @Override
   public WrittenTopics getWrittenTopics() {

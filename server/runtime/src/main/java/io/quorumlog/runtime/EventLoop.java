@@ -5,8 +5,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * One thread and the timers, connections and workers that call back on it. Only {@link #execute},
- * {@link #getNanos}, {@link #getCpuNanos}, {@link #isRunnable} and {@link #getWallClockMillis} may be called from other
- * threads, except during start-up, before the loop has been given any work.
+ * {@link #getNanos}, {@link #getCpuNanos}, {@link #isRunnable} and {@link #getWallClockMillis} may
+ * be called from other threads, except during start-up, before the loop has been given any work.
  */
 public interface EventLoop extends Executor {
   /**

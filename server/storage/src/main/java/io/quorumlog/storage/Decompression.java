@@ -85,7 +85,10 @@ public enum Decompression {
     }
   }
 
-  /** Turns the superclass's tail call of {@code hasNextChunk} at each header into a loop, which also counts empty chunks. */
+  /**
+   * Turns the superclass's tail call of {@code hasNextChunk} at each header into a loop, which also
+   * counts empty chunks.
+   */
   private final class SnappyStream extends SnappyInputStream {
     private boolean isReading;
     private boolean isAfterHeader;

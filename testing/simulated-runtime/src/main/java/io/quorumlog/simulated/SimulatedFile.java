@@ -56,7 +56,8 @@ final class SimulatedFile implements DiskFile {
   public void write(long position, ByteBuffer source) throws IOException {
     requireOpen();
     disk.beginOperation(Operation.WRITE, ownerAlive);
-    disk.requireWriteSpace(position + source.remaining() - contents.getSizeBytes(), source.remaining());
+    disk.requireWriteSpace(
+        position + source.remaining() - contents.getSizeBytes(), source.remaining());
     disk.countTransfer(0, source.remaining());
     contents.write(position, source);
   }

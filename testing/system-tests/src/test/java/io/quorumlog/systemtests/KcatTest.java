@@ -36,8 +36,8 @@ class KcatTest extends SharedClusterTest {
     "confluent-kafka-python,1,KAFKA_STORAGE_ERROR",
     "apache-kafka-java,1,NOT_COORDINATOR"
   })
-  void refusesOffsetFetchWithErrorThatClientRetries(String softwareName, String softwareVersion, Errors expected)
-      throws Exception {
+  void refusesOffsetFetchWithErrorThatClientRetries(
+      String softwareName, String softwareVersion, Errors expected) throws Exception {
     Set<Errors> errors = new HashSet<>();
     for (var broker : cluster.getDirectory().readManifest().listNodes(NodeRole.BROKER)) {
       try (var connection = new BrokerConnection(broker.getEndpoint(), Duration.ofMinutes(1))) {

@@ -115,7 +115,8 @@ final class FinalRefusals {
   }
 
   private static boolean isFromIdempotentJavaProducer(PartitionAppend append) {
-    return append.producerId >= 0 && append.request.context.getClientBehavior().renumbersBatchesInFlight();
+    return append.producerId >= 0
+        && append.request.context.getClientBehavior().renumbersBatchesInFlight();
   }
 
   private static boolean hasFinalError(PartitionAppend append) {

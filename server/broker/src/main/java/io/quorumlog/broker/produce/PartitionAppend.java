@@ -16,7 +16,13 @@ import org.jspecify.annotations.Nullable;
 /** One batch of a Produce request, and its outcome. */
 final class PartitionAppend implements Replica.AppendCallback {
   final PendingProduce request;
+
+  /** Empty if {@link #requestedTopicId} is unknown. */
   final String topicName;
+
+  /** Null if the request identifies its topics by name. */
+  final @Nullable UUID requestedTopicId;
+
   final int partitionIndex;
 
   // The response fields. They describe a timeout until the append completes.
@@ -56,10 +62,21 @@ final class PartitionAppend implements Replica.AppendCallback {
 
   private record Refusal(Validation.Invalid cause, List<RecordRules.RecordError> recordErrors) {}
 
-  PartitionAppend(PendingProduce request, String topicName, int partitionIndex) {
+  PartitionAppend(
+      PendingProduce request,
+      String topicName,
+      @Nullable UUID requestedTopicId,
+      int partitionIndex) {
     this.request = request;
     this.topicName = topicName;
+    this.requestedTopicId = requestedTopicId;
     this.partitionIndex = partitionIndex;
+  }
+
+  boolean hasSameTopic(PartitionAppend other) {
+    return requestedTopicId == null
+        ? topicName.equals(other.topicName)
+        : requestedTopicId.equals(other.requestedTopicId);
   }
 
   void readProducerFields(ByteBuffer batch) {

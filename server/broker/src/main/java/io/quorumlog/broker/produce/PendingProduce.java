@@ -10,6 +10,7 @@ import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.runtime.SliceScheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
@@ -22,6 +23,7 @@ final class PendingProduce extends Deadlines.Entry {
   private static final int FIRST_ERROR_MESSAGE_VERSION = 8;
   private static final int FIRST_FLEXIBLE_VERSION = 9;
   private static final int FIRST_LEADER_HINT_VERSION = 10;
+  static final int FIRST_TOPIC_ID_VERSION = 13;
   private static final int CURRENT_LEADER_TAG = 0;
 
   final SequenceGaps sequenceGaps;
@@ -33,6 +35,9 @@ final class PendingProduce extends Deadlines.Entry {
 
   /** How many batches arrived for partitions that this broker did not lead. */
   int parkedCount;
+
+  /** Whether the image caught up with the controllers before the batches were submitted. */
+  boolean isMetadataCurrent;
 
   /** The error of the batch that failed last. */
   Errors lastError = Errors.NONE;
@@ -72,8 +77,9 @@ final class PendingProduce extends Deadlines.Entry {
     this.expectsResponse = expectsResponse;
   }
 
-  PartitionAppend addPartition(String topicName, int partitionIndex) {
-    PartitionAppend append = new PartitionAppend(this, topicName, partitionIndex);
+  PartitionAppend addPartition(
+      String topicName, @Nullable UUID requestedTopicId, int partitionIndex) {
+    PartitionAppend append = new PartitionAppend(this, topicName, requestedTopicId, partitionIndex);
     appends.add(append);
     incompleteCount++;
     return append;
@@ -238,7 +244,14 @@ final class PendingProduce extends Deadlines.Entry {
     PartitionAppend append = appends.get(index);
     if (index == encodedTopicEndIndex) {
       encodedTopicEndIndex = findTopicEnd(index);
-      writer.writeString(append.topicName);
+      UUID topicId = append.requestedTopicId;
+      if (topicId == null) {
+        writer.writeString(append.topicName);
+      } else {
+        output
+            .writeLong(topicId.getMostSignificantBits())
+            .writeLong(topicId.getLeastSignificantBits());
+      }
       writer.writeLength(encodedTopicEndIndex - index);
     }
     encodePartition(output, writer, context.getApiVersion(), append);
@@ -253,9 +266,9 @@ final class PendingProduce extends Deadlines.Entry {
   }
 
   private int findTopicEnd(int startIndex) {
-    String topicName = appends.get(startIndex).topicName;
+    PartitionAppend first = appends.get(startIndex);
     int endIndex = startIndex + 1;
-    while (endIndex < appends.size() && appends.get(endIndex).topicName.equals(topicName)) {
+    while (endIndex < appends.size() && appends.get(endIndex).hasSameTopic(first)) {
       endIndex++;
     }
     return endIndex;

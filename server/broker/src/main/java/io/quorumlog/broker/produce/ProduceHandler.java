@@ -13,6 +13,7 @@ import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.protocol.KafkaUuids;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.Replicas;
@@ -24,6 +25,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
 import org.apache.kafka.common.acl.AclOperation;
@@ -111,10 +113,53 @@ public final class ProduceHandler {
   }
 
   public ApiBinding<ProduceRequestData> getApiBinding() {
-    return ApiBinding.of(ProduceRequestData.class, 3, 12, this::handleProduce);
+    return ApiBinding.of(ProduceRequestData.class, 3, 13, this::handleProduce);
   }
 
   private void handleProduce(ProduceRequestData request, RequestContext context) {
+    if (!hasUnknownTopicId(request, context)) {
+      submitRequest(request, context, false);
+    } else if (context.ownsRecords() || context.chargeMemory(copyRecords(request))) {
+      // Rights and queues need the topic's name. The connection's later requests wait too.
+      leaders.waitForCurrentMetadata(
+          context.containFailures(isCurrent -> submitRequest(request, context, isCurrent)));
+    }
+  }
+
+  private boolean hasUnknownTopicId(ProduceRequestData request, RequestContext context) {
+    for (TopicProduceData topicData : request.topicData()) {
+      UUID topicId = getRequestedTopicId(topicData, context);
+      if (topicId != null && leaders.getImage().getTopic(topicId) == null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static @Nullable UUID getRequestedTopicId(
+      TopicProduceData topicData, RequestContext context) {
+    return context.getApiVersion() >= PendingProduce.FIRST_TOPIC_ID_VERSION
+        ? KafkaUuids.convertFromKafka(topicData.topicId())
+        : null;
+  }
+
+  /** Makes the records of {@code request} outlive its frame, and returns their size. */
+  private static long copyRecords(ProduceRequestData request) {
+    long sizeBytes = 0;
+    for (TopicProduceData topicData : request.topicData()) {
+      for (PartitionProduceData partitionData : topicData.partitionData()) {
+        if (partitionData.records() instanceof MemoryRecords records) {
+          ByteBuffer copy = ByteBuffer.allocate(records.sizeInBytes()).put(records.buffer()).flip();
+          partitionData.setRecords(MemoryRecords.readableRecords(copy));
+          sizeBytes += copy.limit();
+        }
+      }
+    }
+    return sizeBytes;
+  }
+
+  private void submitRequest(
+      ProduceRequestData request, RequestContext context, boolean isMetadataCurrent) {
     PendingProduce pending =
         new PendingProduce(
             context,
@@ -125,6 +170,7 @@ public final class ProduceHandler {
             slices,
             brokerId,
             request.acks() != 0);
+    pending.isMetadataCurrent = isMetadataCurrent;
     // A partition's batches are appended in the order of their submission.
     context.allowPipelining();
     remainingInlineBytes = inlineDecompressionBytes;
@@ -134,8 +180,7 @@ public final class ProduceHandler {
     }
     int recordBytes = 0;
     for (TopicProduceData topicData : request.topicData()) {
-      recordBytes +=
-          submitPartitions(request, topicData.name(), topicData.partitionData(), pending);
+      recordBytes += submitPartitions(request, topicData, topicData.partitionData(), pending);
     }
     finishSubmission(request, pending, recordBytes);
   }
@@ -144,7 +189,7 @@ public final class ProduceHandler {
   private void submitInSlices(ProduceRequestData request, PendingProduce pending) {
     pending.suspendReading();
     AtomicInteger recordBytes = new AtomicInteger();
-    Iterable<Map.Entry<String, List<PartitionProduceData>>> chunks =
+    Iterable<Map.Entry<TopicProduceData, List<PartitionProduceData>>> chunks =
         () ->
             request.topicData().stream()
                 .flatMap(
@@ -152,9 +197,9 @@ public final class ProduceHandler {
                         topic.partitionData().stream()
                             .gather(
                                 Gatherers.windowFixed(SliceScheduler.UNITS_PER_SLICE / BATCH_UNITS))
-                            .map(partitions -> Map.entry(topic.name(), partitions)))
+                            .map(partitions -> Map.entry(topic, partitions)))
                 .iterator();
-    slices.<Map.Entry<String, List<PartitionProduceData>>>processItemsUntilFailure(
+    slices.<Map.Entry<TopicProduceData, List<PartitionProduceData>>>processItemsUntilFailure(
         pending.context::runContained,
         chunks,
         chunk -> {
@@ -168,19 +213,28 @@ public final class ProduceHandler {
   /** Returns the size of the partitions' records. */
   private int submitPartitions(
       ProduceRequestData request,
-      String topicName,
+      TopicProduceData topicData,
       List<PartitionProduceData> partitions,
       PendingProduce pending) {
     RequestContext context = pending.context;
-    TopicImage topic = leaders.getImage().getTopic(topicName);
-    if (topic != null) {
+    UUID topicId = getRequestedTopicId(topicData, context);
+    TopicImage topic =
+        topicId == null
+            ? leaders.getImage().getTopic(topicData.name())
+            : leaders.getImage().getTopic(topicId);
+    String topicName = topic == null ? topicData.name() : topic.getName();
+    if (topic != null && context.getClientBehavior().rebuildsMetadataPerHint()) {
       context.getWrittenTopics().recordWrittenTopic(topic.getId(), topic.getPartitionCount());
     }
     Invalid refusal = checkRequest(request, topicName, context.getAccess());
     int recordBytes = 0;
     for (PartitionProduceData partitionData : partitions) {
-      PartitionAppend append = pending.addPartition(topicName, partitionData.index());
-      if (refusal != null) {
+      PartitionAppend append = pending.addPartition(topicName, topicId, partitionData.index());
+      if (topicId != null && topic == null) {
+        append.refuseBatch(
+            pending.isMetadataCurrent ? Errors.UNKNOWN_TOPIC_ID : Errors.NOT_LEADER_OR_FOLLOWER,
+            null);
+      } else if (refusal != null) {
         append.refuseBatch(refusal.error(), refusal.message());
       } else if (partitionData.records() instanceof MemoryRecords records) {
         recordBytes += records.sizeInBytes();
@@ -291,7 +345,10 @@ public final class ProduceHandler {
     }
     TopicImage topic = leaders.getImage().getTopic(append.topicName);
     Replica leader = leaders.findLeader(topic, append.partitionIndex, LeaderLookup.NO_EPOCH);
-    if (topic == null || leader == null) {
+    if (append.requestedTopicId != null
+        && (topic == null || !topic.getId().equals(append.requestedTopicId))) {
+      append.refuseBatch(Errors.UNKNOWN_TOPIC_ID, null);
+    } else if (topic == null || leader == null) {
       append.refuseBatch(
           LeaderLookup.explainMissingLeader(
               topic, append.partitionIndex, LeaderLookup.NO_EPOCH, metadataCurrent),

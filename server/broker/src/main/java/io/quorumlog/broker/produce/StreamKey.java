@@ -6,6 +6,10 @@ record StreamKey(String topicName, int partitionIndex, long producerId, short pr
   private static final int MAX_NAME_LENGTH = 250;
 
   StreamKey(PartitionAppend append) {
-    this(append.topicName.substring(0, Math.min(append.topicName.length(), MAX_NAME_LENGTH)), append.partitionIndex, append.producerId, append.producerEpoch);
+    this(
+        append.topicName.substring(0, Math.min(append.topicName.length(), MAX_NAME_LENGTH)),
+        append.partitionIndex,
+        append.producerId,
+        append.producerEpoch);
   }
 }

@@ -9,7 +9,8 @@ import io.quorumlog.runtime.PauseAwareClock;
  */
 final class LoopWatchdog {
   /**
-   * A thread that neither uses nor awaits a core is not merely busy, so its timeout is this many times shorter.
+   * A thread that neither uses nor awaits a core is not merely busy, so its timeout is this many
+   * times shorter.
    */
   private static final int BLOCKED_TIMEOUT_DIVISOR = 6;
 

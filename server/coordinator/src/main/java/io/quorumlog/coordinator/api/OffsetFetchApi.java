@@ -95,7 +95,9 @@ public final class OffsetFetchApi {
     if (error != Errors.NOT_COORDINATOR && error != Errors.COORDINATOR_NOT_AVAILABLE) {
       return error;
     }
-    return context.getClientBehavior().retriesOffsetFetch() ? Errors.NOT_COORDINATOR : Errors.KAFKA_STORAGE_ERROR;
+    return context.getClientBehavior().retriesOffsetFetch()
+        ? Errors.NOT_COORDINATOR
+        : Errors.KAFKA_STORAGE_ERROR;
   }
 
   /** All {@code entries} have the same group id. Returns the expected size of its response. */

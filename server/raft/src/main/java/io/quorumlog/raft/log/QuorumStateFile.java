@@ -17,7 +17,10 @@ import java.util.zip.CRC32C;
 final class QuorumStateFile {
   private QuorumStateFile() {}
 
-  /** Replaces the file durably. With {@code allowsOverwrite}, that needs free space only on a copy-on-write file system. */
+  /**
+   * Replaces the file durably. With {@code allowsOverwrite}, that needs free space only on a
+   * copy-on-write file system.
+   */
   static void writeState(Disk disk, QuorumState state, boolean allowsOverwrite) throws IOException {
     ByteBuf contents = encodeContents(state);
     try {

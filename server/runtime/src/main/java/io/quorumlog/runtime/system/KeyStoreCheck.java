@@ -1,6 +1,5 @@
 package io.quorumlog.runtime.system;
 
-import java.util.Arrays;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -9,6 +8,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import java.util.List;
 import javax.net.ssl.SSLException;
 
@@ -17,8 +17,8 @@ final class KeyStoreCheck {
   private KeyStoreCheck() {}
 
   /**
-   * Returns the certificate chain that {@code serverContext} presents. The client trusts any authority,
-   * but still verifies that the server has the certificate's private key.
+   * Returns the certificate chain that {@code serverContext} presents. The client trusts any
+   * authority, but still verifies that the server has the certificate's private key.
    */
   static List<X509Certificate> runHandshake(SslContext serverContext, List<String> protocols)
       throws SSLException {
@@ -38,7 +38,9 @@ final class KeyStoreCheck {
       while (transferOutput(client, server)) {
         transferOutput(server, client);
       }
-      return Arrays.stream(clientHandler.engine().getSession().getPeerCertificates()).map(X509Certificate.class::cast).toList();
+      return Arrays.stream(clientHandler.engine().getSession().getPeerCertificates())
+          .map(X509Certificate.class::cast)
+          .toList();
     } catch (DecoderException e) {
       throw new SSLException(
           "a test handshake failed, so check that the key store holds the private key of its certificate: "

@@ -83,8 +83,8 @@ public final class NetworkSecurity {
   /**
    * Reads the secrets and certificates again, for the connections that are opened from now on.
    *
-   * @throws StartupException as {@link #load} does, or if a chain outside its validity period would replace a
-   *     valid one, in which case nothing has changed
+   * @throws StartupException as {@link #load} does, or if a chain outside its validity period would
+   *     replace a valid one, in which case nothing has changed
    */
   public void reloadFiles(Settings settings) {
     Credentials reloaded = readCredentials(settings, credentials.tlsByListenerName.keySet());
@@ -93,7 +93,8 @@ public final class NetworkSecurity {
         (name, tls) -> {
           String defect = tls.findValidityDefect(now);
           if (defect != null && getListenerTls(name).get().findValidityDefect(now) == null) {
-            throw new StartupException("in the new certificate chain of listener %s, %s".formatted(name, defect));
+            throw new StartupException(
+                "in the new certificate chain of listener %s, %s".formatted(name, defect));
           }
         });
     credentials = reloaded;

@@ -211,7 +211,9 @@ final class SystemDisk implements Disk {
     // A FileStore needs the mount point, which a chroot may hide.
     long usableBytes = directory.toFile().getUsableSpace();
     // File also returns 0 on any error, in which case getTotalBytes throws.
-    return usableBytes > 0 ? usableBytes : Math.min(getTotalBytes(), directory.toFile().getUsableSpace());
+    return usableBytes > 0
+        ? usableBytes
+        : Math.min(getTotalBytes(), directory.toFile().getUsableSpace());
   }
 
   @Override

@@ -117,7 +117,8 @@ final class TlsContext {
       Instant notBefore = certificate.getNotBefore().toInstant();
       Instant notAfter = certificate.getNotAfter().toInstant();
       if (time.isBefore(notBefore)) {
-        return "%s is not valid before %s".formatted(certificate.getSubjectX500Principal(), notBefore);
+        return "%s is not valid before %s"
+            .formatted(certificate.getSubjectX500Principal(), notBefore);
       }
       if (time.isAfter(notAfter)) {
         return "%s expired at %s".formatted(certificate.getSubjectX500Principal(), notAfter);

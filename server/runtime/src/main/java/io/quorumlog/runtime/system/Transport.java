@@ -1,6 +1,5 @@
 package io.quorumlog.runtime.system;
 
-import java.util.Map;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
@@ -14,6 +13,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.util.Map;
 import jdk.net.ExtendedSocketOptions;
 
 /** The Netty transports. */
@@ -41,10 +41,21 @@ enum Transport {
    */
   static void enableKeepalive(Channel channel) {
     if (channel instanceof EpollSocketChannel socket) {
-      socket.config().setTcpKeepIdle(KEEPALIVE_INTERVAL_SECONDS).setTcpKeepIntvl(KEEPALIVE_INTERVAL_SECONDS).setTcpKeepCnt(KEEPALIVE_PROBE_COUNT);
+      socket
+          .config()
+          .setTcpKeepIdle(KEEPALIVE_INTERVAL_SECONDS)
+          .setTcpKeepIntvl(KEEPALIVE_INTERVAL_SECONDS)
+          .setTcpKeepCnt(KEEPALIVE_PROBE_COUNT);
     } else {
-      Map.of(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_INTERVAL_SECONDS, ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_INTERVAL_SECONDS, ExtendedSocketOptions.TCP_KEEPCOUNT, KEEPALIVE_PROBE_COUNT)
-          .forEach((option, value) -> channel.config().setOption(NioChannelOption.of(option), value));
+      Map.of(
+              ExtendedSocketOptions.TCP_KEEPIDLE,
+              KEEPALIVE_INTERVAL_SECONDS,
+              ExtendedSocketOptions.TCP_KEEPINTERVAL,
+              KEEPALIVE_INTERVAL_SECONDS,
+              ExtendedSocketOptions.TCP_KEEPCOUNT,
+              KEEPALIVE_PROBE_COUNT)
+          .forEach(
+              (option, value) -> channel.config().setOption(NioChannelOption.of(option), value));
     }
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
   }

@@ -2,8 +2,8 @@ package io.quorumlog.runtime.system;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.common.DurationHistogram;
+import io.quorumlog.runtime.DiskFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,7 +26,8 @@ class SystemDiskTest {
     Files.write(directory.resolve("segment"), new byte[5000]);
     ByteBuffer pages = ByteBuffer.allocateDirect(3 * 4096).alignedSlice(4096);
 
-    try (DiskFile file = new SystemDisk(directory, new DurationHistogram()).openUncachedFile("segment")) {
+    try (DiskFile file =
+        new SystemDisk(directory, new DurationHistogram()).openUncachedFile("segment")) {
       assertThatThrownBy(() -> file.read(0, pages)).isInstanceOf(EOFException.class);
     }
   }

@@ -1,14 +1,13 @@
 package io.quorumlog.runtime.system;
 
-import jdk.net.ExtendedSocketOptions;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.socket.nio.NioChannelOption;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.runtime.Connection;
@@ -33,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import jdk.net.ExtendedSocketOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -245,7 +245,11 @@ class SystemRuntimeTest {
   void repeatsKeepaliveEveryTenSeconds() {
     var nioSocket = new NioSocketChannel();
     Transport.enableKeepalive(nioSocket);
-    assertThat(nioSocket.config().getOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL))).isEqualTo(10);
+    assertThat(
+            nioSocket
+                .config()
+                .getOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL)))
+        .isEqualTo(10);
     nioSocket.unsafe().closeForcibly();
     assumeTrue(Transport.selectFastest() == Transport.EPOLL);
     var epollSocket = new EpollSocketChannel();

@@ -251,6 +251,7 @@ record SampleRequests(String name, Uuid topicId) {
         .topicData()
         .add(
             new ProduceRequestData.TopicProduceData()
+                .setTopicId(topicId)
                 .setName(name)
                 .setTopicId(topicId)
                 .setPartitionData(

@@ -54,8 +54,13 @@ class TlsReloadTest {
     Identity future = Identity.generate(directory, "future", "+1d");
     assertThatThrownBy(() -> security.reloadFiles(createSettings(future.createKeySettings())))
         .hasMessageContaining("not valid before");
-    Identity expiredIssuer = Identity.generate(Files.createDirectory(directory.resolve("issuer")), "renewed", "-100d");
-    var chain = new Identity(renewed.keyStoreFile(), renewed.keyPem(), renewed.certificatePem() + "\n" + expiredIssuer.certificatePem());
+    Identity expiredIssuer =
+        Identity.generate(Files.createDirectory(directory.resolve("issuer")), "renewed", "-100d");
+    var chain =
+        new Identity(
+            renewed.keyStoreFile(),
+            renewed.keyPem(),
+            renewed.certificatePem() + "\n" + expiredIssuer.certificatePem());
     assertThatThrownBy(() -> security.reloadFiles(createSettings(chain.createKeySettings())))
         .hasMessageContaining("expired at");
     assertThat(security.listCertificateExpiries()).isEqualTo(expiries);
