@@ -31,6 +31,10 @@ class GroupMemoryTest {
     int groupCount = fillMemory();
     assertThat(groupCount).isBetween(20, 30);
 
+    // Stored groups can add offsets until their margin is used too.
+    assertThat(IntStream.range(2, groupCount)
+        .mapToObj(index -> new GroupClient(fixture, "group-" + index).startCommit(1, 1, "m".repeat(4096)))
+        .map(GroupClient::waitForCommit).filter(Errors.NONE::equals)).hasSizeBetween(3, 4);
     assertThat(GroupClient.waitForCommit(first.startCommit(1, 1, "m".repeat(4096))))
         .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     assertThat(first.commitOffset(0, 2)).isEqualTo(Errors.NONE);
@@ -39,6 +43,23 @@ class GroupMemoryTest {
     assertThat(new GroupClient(fixture, "group-1").deleteGroup()).isEqualTo(Errors.NONE);
     assertThat(GroupClient.waitForCommit(first.startCommit(1, 1, "m".repeat(4096))))
         .isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void admitsMembersOfStoredGroupsWhileNewGroupsAreRefused() {
+    first.commitOffset(0, 1);
+    new GroupClient(fixture, "group").commitOffset(0, 1);
+    int unusedCount = 0;
+    while (new GroupClient(fixture, "unused-" + unusedCount).commitOffset(0, 1) == Errors.NONE) {
+      assertThat(++unusedCount).isLessThan(200);
+    }
+
+    GroupClient.rebalanceGroup(first);
+    assertThat(first.commitOffset(1, 1)).isEqualTo(Errors.NONE);
+    ConsumerClient consumer = new ConsumerClient(fixture, "member");
+    ConsumerClient.convergeGroup(List.of(consumer));
+    assertThat(consumer.countPartitions()).isEqualTo(CoordinatorFixture.PARTITION_COUNT);
+    assertThat(new GroupClient(fixture, "new").joinGroup()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
   }
 
   @Test

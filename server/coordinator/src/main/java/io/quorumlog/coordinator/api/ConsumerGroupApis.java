@@ -161,7 +161,7 @@ public final class ConsumerGroupApis {
     if (router.exceedsGroupLimit(shard, groupId)) {
       throw Errors.POLICY_VIOLATION.exception("the coordinator has reached max.groups.per.broker");
     }
-    if (!router.admitMember(groupId, request.memberId(), request.instanceId())) {
+    if (!router.admitMember(shard, groupId, request.memberId(), request.instanceId())) {
       throw GroupMemory.EXHAUSTED.exception("the coordinator has no memory for further members");
     }
     shard.removeRebalancingPredecessor(groupId, request.instanceId());

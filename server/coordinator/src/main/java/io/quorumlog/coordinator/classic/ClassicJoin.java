@@ -64,8 +64,7 @@ record ClassicJoin(
         HeapSizes.estimateClassicProfile(profile)
             - (member == null ? 0 : HeapSizes.estimateClassicProfile(member.profile));
     return error != Errors.NONE
-            || host.getMemory()
-                .admitGrowth(rebalance.getGroupId(), growthBytes, member == null ? 0 : 1)
+            || host.admitGrowth(rebalance.getGroupId(), growthBytes, member == null ? 0 : 1)
         ? error
         : GroupMemory.EXHAUSTED;
   }

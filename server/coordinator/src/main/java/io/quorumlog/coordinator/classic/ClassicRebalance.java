@@ -279,8 +279,7 @@ final class ClassicRebalance {
         request.assignments().stream()
             .mapToLong(entry -> HeapSizes.estimateClassicAssignment(entry.assignment()))
             .sum();
-    return host.getMemory()
-        .admitGrowth(groupId, sizeBytes - assignmentHeapBytes, roster.getMembers().size());
+    return host.admitGrowth(groupId, sizeBytes - assignmentHeapBytes, roster.getMembers().size());
   }
 
   private long estimateAssignmentBytes() {

@@ -85,7 +85,7 @@ final class TargetAssignment {
   /** Returns whether a member's profile may grow, and if so adds that to the next reservation. */
   boolean admitMemberGrowth(long growthBytes, boolean isExistingMember) {
     boolean isAdmitted =
-        service.getMemory().admitGrowth(group.getGroupId(), growthBytes, isExistingMember ? 1 : 0);
+        host.admitGrowth(group.getGroupId(), growthBytes, isExistingMember ? 1 : 0);
     uncommittedBytes += isAdmitted ? Math.max(0, growthBytes) : 0;
     return isAdmitted;
   }
@@ -184,9 +184,8 @@ final class TargetAssignment {
       assignedFingerprint = null;
       return;
     }
-    GroupMemory memory = service.getMemory();
     long growthBytes = result.growthBytes();
-    if (!memory.admitGrowth(group.getGroupId(), growthBytes - releasedBytes)) {
+    if (!host.admitGrowth(group.getGroupId(), growthBytes - releasedBytes, 0)) {
       assignedFingerprint = null;
       checkedTopicsVersion = UNCHECKED;
       return;

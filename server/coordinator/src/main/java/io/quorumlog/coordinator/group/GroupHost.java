@@ -21,6 +21,11 @@ public interface GroupHost {
 
   GroupMemory getMemory();
 
+  /** Returns the result of {@link GroupMemory#admitGrowth} for a group of this host. */
+  default boolean admitGrowth(String groupId, long growthBytes, int existingMemberCount) {
+    return getMemory().admitGrowth(groupId, growthBytes, getStoredBytes(groupId) > 0, existingMemberCount);
+  }
+
   /**
    * Returns how much of {@link #getMemory} a group's committed state uses, apart from its offsets.
    */

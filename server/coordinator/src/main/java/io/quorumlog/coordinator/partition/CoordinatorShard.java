@@ -241,7 +241,7 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups {
       CommitOrder.Source source,
       Consumer<Errors> callback) {
     long growthBytes = store.estimateGrowthBytes(commit);
-    if (!environment.memory().admitGrowth(commit.groupId(), growthBytes)) {
+    if (!admitGrowth(commit.groupId(), growthBytes, 0)) {
       environment.loop().execute(() -> callback.accept(GroupMemory.EXHAUSTED));
       return;
     }

@@ -156,10 +156,10 @@ public final class GroupRouter {
   }
 
   /** Returns whether a joining member replaces one, or the broker has the memory for another. */
-  public boolean admitMember(String groupId, String memberId, @Nullable String instanceId) {
-    Group group = findGroup(groupId);
+  public boolean admitMember(CoordinatorShard shard, String groupId, String memberId, @Nullable String instanceId) {
+    Group group = shard.getGroup(groupId);
     return (group != null && group.hasMember(memberId, instanceId))
-        || environment.memory().admitGrowth(groupId, HeapSizes.MEMBER_BYTES);
+        || shard.admitGrowth(groupId, HeapSizes.MEMBER_BYTES, 0);
   }
 
   /**
