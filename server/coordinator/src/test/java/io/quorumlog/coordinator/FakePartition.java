@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.coordinator.state.ConsumerMembership.Subscription;
@@ -124,7 +125,9 @@ final class FakePartition {
     batches.add(
         Utils.toArray(
             MemoryRecords.withRecords(
-                    batches.size(), Compression.NONE, new SimpleRecord(CODEC.encodeToBytes(record)))
+                    batches.size(),
+                    Compression.NONE,
+                    new SimpleRecord(CODEC.encodeStored(record, FeatureLevels.MIN_SUPPORTED)))
                 .buffer()));
     commitRecords(getUncommittedCount());
   }
@@ -138,7 +141,7 @@ final class FakePartition {
   }
 
   private static OffsetsLogRecord decodeRecord(ByteBuf batch) {
-    return CODEC.decodeFully(
+    return CODEC.decodeStored(
         Unpooled.wrappedBuffer(
             MemoryRecords.readableRecords(batch.nioBuffer()).records().iterator().next().value()));
   }

@@ -32,9 +32,15 @@ class GroupMemoryTest {
     assertThat(groupCount).isBetween(20, 30);
 
     // Stored groups can add offsets until their margin is used too.
-    assertThat(IntStream.range(2, groupCount)
-        .mapToObj(index -> new GroupClient(fixture, "group-" + index).startCommit(1, 1, "m".repeat(4096)))
-        .map(GroupClient::waitForCommit).filter(Errors.NONE::equals)).hasSizeBetween(3, 4);
+    assertThat(
+            IntStream.range(2, groupCount)
+                .mapToObj(
+                    index ->
+                        new GroupClient(fixture, "group-" + index)
+                            .startCommit(1, 1, "m".repeat(4096)))
+                .map(GroupClient::waitForCommit)
+                .filter(Errors.NONE::equals))
+        .hasSizeBetween(3, 4);
     assertThat(GroupClient.waitForCommit(first.startCommit(1, 1, "m".repeat(4096))))
         .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     assertThat(first.commitOffset(0, 2)).isEqualTo(Errors.NONE);
@@ -59,7 +65,8 @@ class GroupMemoryTest {
     ConsumerClient consumer = new ConsumerClient(fixture, "member");
     ConsumerClient.convergeGroup(List.of(consumer));
     assertThat(consumer.countPartitions()).isEqualTo(CoordinatorFixture.PARTITION_COUNT);
-    assertThat(new GroupClient(fixture, "new").joinGroup()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(new GroupClient(fixture, "new").joinGroup())
+        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
   }
 
   @Test

@@ -204,7 +204,8 @@ public final class ClassicGroupApis {
       return Errors.POLICY_VIOLATION;
     }
     retryPendingLeaves(request);
-    if (!router.admitMember(shard, request.groupId(), request.memberId(), request.groupInstanceId())) {
+    if (!router.admitMember(
+        shard, request.groupId(), request.memberId(), request.groupInstanceId())) {
       return GroupMemory.EXHAUSTED;
     }
     ClassicProtocolHandler group = getHandler(shard.openGroupForClassicMember(request.groupId()));

@@ -187,8 +187,8 @@ public final class ConsumerGroup extends Group {
       return null;
     }
     Set<String> topicNames = new HashSet<>();
+    roster.streamTopicNames().forEach(topicNames::add);
     for (Member member : roster.getMembers()) {
-      topicNames.addAll(member.profile().subscription().topicNames());
       if (member.profile().subscription().regexOwner() != null) {
         member.target().indexesByTopic().keySet().stream()
             .map(host.getImage()::getTopic)

@@ -1,6 +1,7 @@
 package io.quorumlog.coordinator.consumer;
 
 import io.netty.buffer.ByteBufUtil;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.coordinator.group.GroupLimits;
 import io.quorumlog.coordinator.group.Roster;
@@ -11,6 +12,7 @@ import io.quorumlog.coordinator.state.ConsumerMembership.Progress;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.MixedMembership;
 import io.quorumlog.coordinator.state.PartitionSet;
+import io.quorumlog.coordinator.state.TopicLists;
 import io.quorumlog.coordinator.state.TopicOffsets;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +39,22 @@ final class ConsumerRoster implements Roster {
   /** Covers a member's epochs, timeouts and length prefixes in a record. */
   private static final long MEMBER_OVERHEAD_BYTES = 128;
 
+  /** Bounds the work of a record or a description, which visit each member's topic names. */
+  static final int MAX_SUBSCRIPTION_SIZE = 2_000_000;
+
   private final Map<String, Member> membersById = new TreeMap<>();
   private final Map<String, String> memberIdsByInstanceId = new HashMap<>();
   private final Map<String, ClassicMembership.Profile> classicProfiles;
   private final Map<UUID, Int2ObjectMap<Owner>> ownersByTopic = new HashMap<>();
   private final Set<String> changedMemberIds = new TreeSet<>();
+  private final TopicLists topicLists = new TopicLists(ConsumerRoster::computeEncodedBytes);
+
+  /** The encoded size of the members without their topic names. */
   private long metadataBytes;
+
+  /** The encoded size of the topic names if each member has its own copy. */
+  private long unsharedTopicBytes;
+
   private int subscriptionSize;
   private int regexSubscriberCount;
 
@@ -131,19 +144,56 @@ final class ConsumerRoster implements Roster {
    * Returns whether the group stays within its limits if {@code candidate} is added, or takes the
    * position of {@code replaced}.
    */
-  boolean hasCapacity(Member candidate, @Nullable Member replaced, GroupLimits limits) {
+  boolean hasCapacity(
+      Member candidate, @Nullable Member replaced, GroupLimits limits, int clusterLevel) {
+    List<String> replacedNames = replaced == null ? List.of() : replaced.getTopicNames();
+    long topicBytes =
+        clusterLevel >= FeatureLevels.SHARES_TOPIC_LISTS
+            ? topicLists.getSizeBytes()
+                + computeTopicListGrowth(candidate, replaced, ConsumerRoster::computeEncodedBytes)
+            : unsharedTopicBytes
+                + computeEncodedBytes(candidate.getTopicNames())
+                - computeEncodedBytes(replacedNames);
     long sizeBytes =
         metadataBytes
+            + topicBytes
             + computeSizeBytes(candidate)
             - (replaced == null ? 0 : computeSizeBytes(replaced));
     return (replaced != null || membersById.size() < limits.maxMemberCount())
+        && subscriptionSize + candidate.getTopicNames().size() - replacedNames.size()
+            <= MAX_SUBSCRIPTION_SIZE + membersById.size()
         && sizeBytes <= limits.maxMetadataBytes();
   }
 
+  /**
+   * Returns by how much the distinct topic lists grow if {@code candidate} is added or replaces
+   * {@code replaced}.
+   */
+  long computeTopicListGrowth(
+      Member candidate, @Nullable Member replaced, ToLongFunction<List<String>> sizeEstimator) {
+    List<String> addedNames = candidate.getTopicNames();
+    long growthBytes =
+        topicLists.countMembers(addedNames) == 0 ? sizeEstimator.applyAsLong(addedNames) : 0;
+    if (replaced != null
+        && !replaced.getTopicNames().equals(addedNames)
+        && topicLists.countMembers(replaced.getTopicNames()) == 1) {
+      growthBytes -= sizeEstimator.applyAsLong(replaced.getTopicNames());
+    }
+    return growthBytes;
+  }
+
+  Stream<String> streamTopicNames() {
+    return topicLists.streamTopicNames();
+  }
+
   void putMember(Member member) {
-    Member previous = membersById.put(member.memberId(), member);
+    Member previous = membersById.get(member.memberId());
     if (member.equals(previous)) {
       return;
+    }
+    membersById.put(member.memberId(), topicLists.addMember(member));
+    if (previous != null) {
+      topicLists.removeMember(previous);
     }
     changedMemberIds.add(member.memberId());
     if (member.profile().instanceId() != null) {
@@ -171,6 +221,7 @@ final class ConsumerRoster implements Roster {
     changedMemberIds.add(member.memberId());
     memberIdsByInstanceId.remove(member.profile().instanceId());
     countProfile(member, -1);
+    topicLists.removeMember(member);
     removeOwners(member.progress().collectHeldPartitions());
   }
 
@@ -200,6 +251,7 @@ final class ConsumerRoster implements Roster {
   private void countProfile(Member member, int increment) {
     var subscription = member.profile().subscription();
     metadataBytes += increment * computeSizeBytes(member);
+    unsharedTopicBytes += increment * computeEncodedBytes(subscription.topicNames());
     subscriptionSize += increment * (1 + subscription.topicNames().size());
     regexSubscriberCount += subscription.regexOwner() == null ? 0 : increment;
   }
@@ -255,16 +307,17 @@ final class ConsumerRoster implements Roster {
 
   private static long computeSizeBytes(Member member) {
     Profile profile = member.profile();
-    Stream<String> strings =
-        Stream.of(
+    List<String> strings =
+        List.of(
             member.memberId(),
             Objects.requireNonNullElse(profile.instanceId(), ""),
             Objects.requireNonNullElse(profile.rackId(), ""),
             profile.clientId(),
             profile.subscription().topicRegex());
-    return MEMBER_OVERHEAD_BYTES
-        + Stream.concat(strings, profile.subscription().topicNames().stream())
-            .mapToLong(text -> 3L + ByteBufUtil.utf8Bytes(text))
-            .sum();
+    return MEMBER_OVERHEAD_BYTES + computeEncodedBytes(strings);
+  }
+
+  private static long computeEncodedBytes(List<String> strings) {
+    return strings.stream().mapToLong(text -> 3L + ByteBufUtil.utf8Bytes(text)).sum();
   }
 }

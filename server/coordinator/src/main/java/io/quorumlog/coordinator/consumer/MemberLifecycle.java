@@ -349,11 +349,13 @@ final class MemberLifecycle {
    * beyond the broker's.
    */
   private Errors admitProfile(Member candidate, @Nullable Member replaced) {
-    if (!roster.hasCapacity(candidate, replaced, host.getLimits())) {
+    if (!roster.hasCapacity(
+        candidate, replaced, host.getLimits(), host.getImage().getFeatures().level())) {
       return Errors.GROUP_MAX_SIZE_REACHED;
     }
     long growthBytes =
         HeapSizes.estimateConsumerProfile(candidate.memberId(), candidate.profile())
+            + roster.computeTopicListGrowth(candidate, replaced, HeapSizes::estimateTopicList)
             - (replaced == null
                 ? 0
                 : HeapSizes.estimateConsumerProfile(replaced.memberId(), replaced.profile()));
@@ -368,7 +370,10 @@ final class MemberLifecycle {
     }
     return createError(
         Errors.GROUP_MAX_SIZE_REACHED,
-        "the group is limited to %d members and %d bytes of subscriptions"
-            .formatted(host.getLimits().maxMemberCount(), host.getLimits().maxMetadataBytes()));
+        "the group is limited to %d members, %d bytes of subscriptions, and %d topic names over all members"
+            .formatted(
+                host.getLimits().maxMemberCount(),
+                host.getLimits().maxMetadataBytes(),
+                ConsumerRoster.MAX_SUBSCRIPTION_SIZE));
   }
 }

@@ -3,7 +3,6 @@ package io.quorumlog.coordinator.consumer;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.group.GroupLimits;
-import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.state.ConsumerMembership.Member;
 import io.quorumlog.coordinator.state.HeapSizes;
 import java.util.Objects;

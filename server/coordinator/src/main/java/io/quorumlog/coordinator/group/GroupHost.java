@@ -23,7 +23,8 @@ public interface GroupHost {
 
   /** Returns the result of {@link GroupMemory#admitGrowth} for a group of this host. */
   default boolean admitGrowth(String groupId, long growthBytes, int existingMemberCount) {
-    return getMemory().admitGrowth(groupId, growthBytes, getStoredBytes(groupId) > 0, existingMemberCount);
+    return getMemory()
+        .admitGrowth(groupId, growthBytes, getStoredBytes(groupId) > 0, existingMemberCount);
   }
 
   /**

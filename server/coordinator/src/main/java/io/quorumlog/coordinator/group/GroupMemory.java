@@ -11,8 +11,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the groups of all of a broker's offsets partitions within their share of the heap. At the
- * limit, existing members and offsets are served as before. Growth is refused with a retriable error:
- * first new groups, then additions to stored groups, and last the changes of existing members.
+ * limit, existing members and offsets are served as before. Growth is refused with a retriable
+ * error: first new groups, then additions to stored groups, and last the changes of existing
+ * members.
  */
 public final class GroupMemory {
   /** Clients retry this error after a backoff, in every request that can add to a group. */
@@ -38,10 +39,13 @@ public final class GroupMemory {
   /**
    * Returns whether {@code groupId} may grow by {@code growthBytes}, and reports a refusal.
    *
-   * @param isStored whether the group has committed state. It may then exceed the limit by an eighth, so that new groups cannot keep its members out.
-   * @param existingMemberCount how many members grow. A little of their growth may exceed the limit by a quarter, because an ordinary rebalance changes their size.
+   * @param isStored whether the group has committed state. It may then exceed the limit by an
+   *     eighth, so that new groups cannot keep its members out.
+   * @param existingMemberCount how many members grow. A little of their growth may exceed the limit
+   *     by a quarter, because an ordinary rebalance changes their size.
    */
-  public boolean admitGrowth(String groupId, long growthBytes, boolean isStored, int existingMemberCount) {
+  public boolean admitGrowth(
+      String groupId, long growthBytes, boolean isStored, int existingMemberCount) {
     long limitBytes = runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.GROUPS);
     long marginBytes = isStored ? limitBytes / 8 : 0;
     if (growthBytes <= HeapSizes.MEMBER_BYTES * existingMemberCount) {

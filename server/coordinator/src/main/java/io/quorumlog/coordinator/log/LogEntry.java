@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.coordinator.state.OffsetsLogRecord;
+import io.quorumlog.coordinator.state.PackedSubscriptions;
 import io.quorumlog.storage.BatchHeader;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,8 @@ record LogEntry(long offset, int sizeBytes, OffsetsLogRecord record) {
       WireCodec.forType(OffsetsLogRecord.class);
 
   static ByteBuf encodeBatch(OffsetsLogRecord record, int clusterLevel, long timestampMillis) {
-    byte[] value = CODEC.encodeStored(record, clusterLevel);
+    byte[] value =
+        CODEC.encodeStored(PackedSubscriptions.packRecord(record, clusterLevel), clusterLevel);
     return Unpooled.wrappedBuffer(
         MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestampMillis, null, value))
             .buffer());
@@ -44,7 +46,8 @@ record LogEntry(long offset, int sizeBytes, OffsetsLogRecord record) {
           new LogEntry(
               stored.offset(),
               BatchHeader.SIZE_BYTES + stored.sizeInBytes(),
-              CODEC.decodeStored(Unpooled.wrappedBuffer(stored.value()))));
+              PackedSubscriptions.unpackRecord(
+                  CODEC.decodeStored(Unpooled.wrappedBuffer(stored.value())))));
     }
     return entries;
   }

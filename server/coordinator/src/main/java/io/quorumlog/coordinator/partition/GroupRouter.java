@@ -156,7 +156,8 @@ public final class GroupRouter {
   }
 
   /** Returns whether a joining member replaces one, or the broker has the memory for another. */
-  public boolean admitMember(CoordinatorShard shard, String groupId, String memberId, @Nullable String instanceId) {
+  public boolean admitMember(
+      CoordinatorShard shard, String groupId, String memberId, @Nullable String instanceId) {
     Group group = shard.getGroup(groupId);
     return (group != null && group.hasMember(memberId, instanceId))
         || shard.admitGrowth(groupId, HeapSizes.MEMBER_BYTES, 0);

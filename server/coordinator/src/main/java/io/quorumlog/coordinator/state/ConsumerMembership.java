@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.state;
 
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireTag;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -27,12 +28,22 @@ public record ConsumerMembership(int generation, List<Member> members) implement
    * @param topicRegex empty if there is none
    * @param regexOwner null if there is no regular expression
    * @param assignorName null if the member has no preference
+   * @param topicListReference 0, except in the result of {@link PackedSubscriptions}
    */
   public record Subscription(
       List<String> topicNames,
       String topicRegex,
       @Nullable RegexOwner regexOwner,
-      @Nullable String assignorName) {}
+      @Nullable String assignorName,
+      @Since(6) int topicListReference) {
+    public Subscription(
+        List<String> topicNames,
+        String topicRegex,
+        @Nullable RegexOwner regexOwner,
+        @Nullable String assignorName) {
+      this(topicNames, topicRegex, regexOwner, assignorName, 0);
+    }
+  }
 
   /**
    * The client that sent a regular expression, which matches only the topics that this client may
@@ -78,23 +89,51 @@ public record ConsumerMembership(int generation, List<Member> members) implement
       return new Member(memberId, profile, newProgress, target);
     }
 
+    public List<String> getTopicNames() {
+      return profile.subscription().topicNames();
+    }
+
+    Member withTopicNames(List<String> topicNames, int topicListReference) {
+      Subscription previous = profile.subscription();
+      var subscription =
+          new Subscription(
+              topicNames,
+              previous.topicRegex(),
+              previous.regexOwner(),
+              previous.assignorName(),
+              topicListReference);
+      var newProfile =
+          new Profile(
+              profile.instanceId(),
+              profile.rackId(),
+              profile.clientId(),
+              profile.clientHost(),
+              profile.rebalanceTimeoutMillis(),
+              subscription);
+      return new Member(memberId, newProfile, progress, target);
+    }
+
     public Member withTarget(PartitionSet newTarget) {
       return new Member(memberId, profile, progress, newTarget);
     }
   }
 
-  ConsumerMembership applyChange(GroupRecord.ChangeConsumerMembers change) {
+  /** Also updates {@code topicLists}, which must hold the current members. */
+  ConsumerMembership applyChange(GroupRecord.ChangeConsumerMembers change, TopicLists topicLists) {
     List<Member> changedMembers = new ArrayList<>(members);
     if (!change.removedMemberIds().isEmpty()) {
       Set<String> removedIds = new HashSet<>(change.removedMemberIds());
+      members.stream()
+          .filter(member -> removedIds.contains(member.memberId()))
+          .forEach(topicLists::removeMember);
       changedMembers.removeIf(member -> removedIds.contains(member.memberId()));
     }
     for (Member member : change.changedMembers()) {
       int index = findIndex(changedMembers, member.memberId());
       if (index >= 0) {
-        changedMembers.set(index, member);
+        topicLists.removeMember(changedMembers.set(index, topicLists.addMember(member)));
       } else {
-        changedMembers.add(-index - 1, member);
+        changedMembers.add(-index - 1, topicLists.addMember(member));
       }
     }
     return new ConsumerMembership(

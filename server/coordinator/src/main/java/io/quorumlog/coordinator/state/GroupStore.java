@@ -56,7 +56,7 @@ public final class GroupStore {
   public Supplier<byte[]> captureCheckpoint(int clusterLevel) {
     var checkpoint =
         new Checkpoint.Version3(
-            groupsById.values().stream().map(StoredGroup::createSnapshot).toList());
+            groupsById.values().stream().map(group -> group.createSnapshot(clusterLevel)).toList());
     return () -> CHECKPOINT_CODEC.encodeStored(checkpoint, clusterLevel);
   }
 

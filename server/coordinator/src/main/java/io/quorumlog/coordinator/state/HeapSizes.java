@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.state;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HeapSizes {
   public static final long MEMBER_BYTES = 1536;
-  public static final long GROUP_BYTES = 512;
+  public static final long GROUP_BYTES = 576;
   static final long OFFSET_TOPIC_BYTES = 480;
   static final long OFFSET_BYTES = 28;
   private static final long STRING_BYTES = 48;
@@ -68,7 +69,12 @@ public final class HeapSizes {
             estimateAssignment(member.target()), estimateAssignment(member.progress().assigned()));
   }
 
-  /** Returns the size of a member without partitions. */
+  /** Returns the size of a list that members share through {@link TopicLists}. */
+  public static long estimateTopicList(List<String> topicNames) {
+    return 2 * topicNames.stream().mapToLong(HeapSizes::estimateString).sum();
+  }
+
+  /** Returns the size of a member without partitions and topic names. */
   public static long estimateConsumerProfile(String memberId, ConsumerMembership.Profile profile) {
     ConsumerMembership.Subscription subscription = profile.subscription();
     long stringBytes =
@@ -76,8 +82,7 @@ public final class HeapSizes {
             + getLength(profile.instanceId())
             + getLength(profile.rackId())
             + profile.clientId().length()
-            + subscription.topicRegex().length()
-            + subscription.topicNames().stream().mapToLong(HeapSizes::estimateString).sum();
+            + subscription.topicRegex().length();
     return MEMBER_BYTES + 2 * stringBytes;
   }
 

@@ -35,6 +35,7 @@ public final class StoredGroup {
    */
   private @Nullable Map<String, ClassicMembership.Member> remainingMembers;
 
+  private TopicLists topicLists = new TopicLists(HeapSizes::estimateTopicList);
   private long membershipBytes;
   private long offsetBytes;
 
@@ -80,7 +81,7 @@ public final class StoredGroup {
 
   StoredGroup(SnapshotV2 snapshot) {
     this(snapshot.groupId());
-    setMembership(snapshot.membership());
+    setMembership(PackedSubscriptions.unpackMembership(snapshot.membership()));
     silencesMillis.putAll(snapshot.silencesMillis());
     putOffsets(snapshot.topics(), 0);
     agesMillis.putAll(snapshot.agesMillis());
@@ -105,7 +106,7 @@ public final class StoredGroup {
 
   /** Returns the size of the group without its offsets, as {@link HeapSizes} estimates it. */
   public long estimateBytesWithoutOffsets() {
-    return HeapSizes.GROUP_BYTES + groupId.length() + membershipBytes;
+    return HeapSizes.GROUP_BYTES + groupId.length() + membershipBytes + topicLists.getSizeBytes();
   }
 
   /** Returns the age of each unused topic, as {@link GroupRecord.AgeOffsets} defines it. */
@@ -194,7 +195,11 @@ public final class StoredGroup {
   }
 
   void setMembership(Membership newMembership) {
-    setMembership(newMembership, HeapSizes.estimateMembership(newMembership));
+    topicLists = new TopicLists(HeapSizes::estimateTopicList);
+    setMembership(
+        PackedSubscriptions.mapMembership(
+            newMembership, members -> members.stream().map(topicLists::addMember).toList()),
+        HeapSizes.estimateMembership(newMembership));
   }
 
   /** Returns false if the group is not a classic one. */
@@ -223,7 +228,7 @@ public final class StoredGroup {
       GroupRecord.ChangeConsumerMembers change,
       Map<String, ClassicMembership.Profile> changedProfiles) {
     if (membership instanceof ConsumerMembership previous && changedProfiles.isEmpty()) {
-      ConsumerMembership next = previous.applyChange(change);
+      ConsumerMembership next = previous.applyChange(change, topicLists);
       long growthBytes =
           streamChangedIds(change)
               .mapToLong(
@@ -243,7 +248,7 @@ public final class StoredGroup {
     Map<String, ClassicMembership.Profile> profiles = new TreeMap<>(previous.classicProfiles());
     streamChangedIds(change).forEach(profiles::remove);
     profiles.putAll(changedProfiles);
-    ConsumerMembership next = previous.consumers().applyChange(change);
+    ConsumerMembership next = previous.consumers().applyChange(change, topicLists);
     setMembership(profiles.isEmpty() ? next : new MixedMembership(next, profiles));
   }
 
@@ -318,11 +323,11 @@ public final class StoredGroup {
     retentionsMillis.remove(topicId);
   }
 
-  SnapshotV3 createSnapshot() {
+  SnapshotV3 createSnapshot(int clusterLevel) {
     return new SnapshotV3(
         new SnapshotV2(
             groupId,
-            getMembership(),
+            PackedSubscriptions.packMembership(getMembership(), clusterLevel),
             new TreeMap<>(silencesMillis),
             takeSnapshots(),
             new TreeMap<>(agesMillis)),
