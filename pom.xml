@@ -32,6 +32,7 @@
     <module>tools/launcher</module>
     <module>tools/operations</module>
     <module>tools/dump</module>
+    <module>tools/recovery</module>
     <module>tools/cli</module>
     <module>testing/simulated-runtime</module>
     <module>testing/harness</module>
@@ -131,6 +132,11 @@
       <dependency>
         <groupId>io.quorumlog</groupId>
         <artifactId>quorumlog-dump</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.quorumlog</groupId>
+        <artifactId>quorumlog-recovery</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

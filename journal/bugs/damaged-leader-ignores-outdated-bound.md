@@ -11,3 +11,5 @@
 **Cost.** Verified members are treated like unverified ones until the bound is dropped.
 
 **Test.** `LostMetadataTest.damagedLeaderWithOutdatedBoundResignsOnlyIfAllReplicasCanAnswer`.
+
+**Superseded.** [The offline recovery](../metadata-recovery.md) has replaced this inference, and no case above remains open.

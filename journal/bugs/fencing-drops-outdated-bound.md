@@ -14,3 +14,5 @@ once every member has synced, and the controller then drops the bound. Entries b
 
 **Test.** `LostMetadataTest`: `keepsOutdatedBoundAcrossFencingOfStaleIsrMember`, `keepsOutdatedBoundAcrossReassignmentOfStaleIsr`, `keepsOutdatedBoundWhenMinIsrOfStaleIsrIsLowered`
 and `dropsOutdatedBoundOfServingPartition`.
+
+**Superseded.** [The offline recovery](../metadata-recovery.md) has replaced this inference, and no case above remains open.

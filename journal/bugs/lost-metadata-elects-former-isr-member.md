@@ -14,3 +14,5 @@ in which it must lead. The procedure therefore stops all brokers and deletes the
 **Cost.** After that procedure, a partition needs all its candidates or `recover`.
 
 **Test.** `LostMetadataTest.electsNoReplicaThatLeftTheIsrInTheLostMetadata`.
+
+**Superseded.** [The offline recovery](../metadata-recovery.md) has replaced this inference, and no case above remains open.

@@ -11,3 +11,5 @@
 **Cost.** Such a partition waits for every replica even after a clean shutdown.
 
 **Test.** `LostMetadataTest.electsNoVerifiedReplicaThatWasDownDuringTheProcedure`.
+
+**Superseded.** [The offline recovery](../metadata-recovery.md) has replaced this inference, and no case above remains open.

@@ -13,3 +13,5 @@ but proves no log complete and sets no high watermark, and the election waits fo
 **Cost.** After that procedure, a partition needs all its replicas or `recover`.
 
 **Test.** `LostMetadataTest.electsNoReplicaByCommitBoundThatTheLostMetadataHadDropped` and `waitsForReplicasThatJoinedTheIsrInTheLostMetadata`.
+
+**Superseded.** [The offline recovery](../metadata-recovery.md) has replaced this inference, and no case above remains open.

@@ -26,3 +26,5 @@ An obsolete log from before that start can stay on disk until its topic is delet
 
 **Test.** `LostMetadataTest.keepsMovedPartitionLeaderlessUntilItsMoveIsRepeated` and `electsNoFormerReplicaThatWasDownDuringLostMove`.
 The open case, `electsNoFormerReplicaIfAllWereDownWhenLostMoveCompleted`, is expected to fail.
+
+**Superseded.** [The offline recovery](../metadata-recovery.md) takes the list of brokers from the operator and reads all their logs, which closes that case. Its test passes.

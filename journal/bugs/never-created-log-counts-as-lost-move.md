@@ -10,3 +10,5 @@
 and an election would drop acknowledged records. Telling the two apart needs a durable record of each deleted log outside `metadata/`, which was not built.
 
 **Test.** `LostMetadataTest.electsCompleteReplicaIfBrokerWithoutMetadataNeverCreatedItsLog` is expected to fail.
+
+**Superseded.** [The offline recovery](../metadata-recovery.md) has replaced this inference, and no case above remains open.

@@ -18,3 +18,5 @@ The partition then needs all its replicas or `recover`. Storing the evidence wou
 
 **Test.** `LostMetadataTest.electsEligibleReplicaWithoutFormerMemberIfOneBrokerLosesMetadata` and `electsReplicaByCommitBoundIfOneBrokerLosesMetadata`.
 `waitsForAllReplicasIfOnlyOneHasFollowedTheActiveController` checks a real loss.
+
+**Superseded.** [The offline recovery](../metadata-recovery.md) has replaced this inference, and no case above remains open.

@@ -24,6 +24,10 @@
     </dependency>
     <dependency>
       <groupId>io.quorumlog</groupId>
+      <artifactId>quorumlog-recovery</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.quorumlog</groupId>
       <artifactId>quorumlog-simulated-runtime</artifactId>
     </dependency>
     <dependency>

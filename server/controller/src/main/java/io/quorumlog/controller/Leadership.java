@@ -3,7 +3,6 @@ package io.quorumlog.controller;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.controller.leadership.BrokerTransitions;
-import io.quorumlog.controller.leadership.ConsistentObservers;
 import io.quorumlog.controller.leadership.EpochSkips;
 import io.quorumlog.controller.leadership.PartitionTracker;
 import io.quorumlog.controller.leadership.Registrations;
@@ -50,7 +49,6 @@ final class Leadership {
   private final OriginFilter originFilter;
   private final RelocationCheck relocations;
   private final WitnessMaintenance witnesses;
-  private final ConsistentObservers observers;
   private final LossSpreadMeter spreadMeter = new LossSpreadMeter();
   private int openRequestCount;
 
@@ -59,7 +57,6 @@ final class Leadership {
     this.pipeline =
         new DecisionPipeline(
             context.voter(), leaderEpoch, context.committed(), context.liveness()::recordProgress);
-    this.observers = new ConsistentObservers(pipeline.getImage());
     this.isrProposals = new IsrProposalQueue(pipeline, context.tracker());
     this.originFilter = new OriginFilter(leaderEpoch);
     this.queries = new QuorumQueries(context, pipeline);
@@ -84,7 +81,7 @@ final class Leadership {
     relocations.startChecks();
     new LeaderlessReport(context, pipeline, recovery).scheduleReport();
     this.witnesses = new WitnessMaintenance(context, pipeline);
-    new MaintenanceTasks(context, pipeline, witnesses, spreadMeter, observers).scheduleRound();
+    new MaintenanceTasks(context, pipeline, witnesses, spreadMeter).scheduleRound();
     new SlowBrokerMaintenance(context, pipeline, witnesses).scheduleRound();
   }
 
@@ -107,7 +104,6 @@ final class Leadership {
   void handleDelta(MetadataDelta delta) {
     recovery.handleDelta(delta);
     commitBounds.handleDelta(delta);
-    observers.handleDelta(delta);
     relocations.handleDelta(delta);
     witnesses.handleDelta(delta);
     spreadMeter.handleDelta(delta, context.loop().getNanos());
@@ -152,7 +148,6 @@ final class Leadership {
                   image,
                   Objects.requireNonNull(context.committed().getClusterId()),
                   tracker::getLeaderCount,
-                  observers::containsBroker,
                   register),
               responder);
       case ControllerRequest.ChangeIsrs changeIsrs ->

@@ -3,7 +3,6 @@ package io.quorumlog.controller;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.Timing;
-import io.quorumlog.controller.leadership.ConsistentObservers;
 import io.quorumlog.controller.leadership.Failback;
 import io.quorumlog.controller.leadership.PeerLinks;
 import io.quorumlog.controller.leadership.PositionCheckpoint;
@@ -32,7 +31,6 @@ final class MaintenanceTasks {
   private final DecisionPipeline pipeline;
   private final WitnessMaintenance witnesses;
   private final LossSpreadMeter spreadMeter;
-  private final ConsistentObservers observers;
   private final Failback failback;
   private final DisconnectedLeaderReplacement disconnectedLeaders;
   private final long checkpointIntervalNanos;
@@ -43,9 +41,7 @@ final class MaintenanceTasks {
       ControllerContext context,
       DecisionPipeline pipeline,
       WitnessMaintenance witnesses,
-      LossSpreadMeter spreadMeter,
-      ConsistentObservers observers) {
-    this.observers = observers;
+      LossSpreadMeter spreadMeter) {
     this.spreadMeter = spreadMeter;
     this.witnesses = witnesses;
     this.context = context;
@@ -95,7 +91,6 @@ final class MaintenanceTasks {
         });
     long nowNanos = loop.getNanos();
     spreadMeter.completeMeasurement(contacts, nowNanos);
-    observers.recordHeartbeats(pipeline.getImage(), healthyHeartbeats.values());
     completeReassignments(healthyHeartbeats);
     if (isFailbackDue()) {
       returnLeaderships(healthyHeartbeats, nowNanos);

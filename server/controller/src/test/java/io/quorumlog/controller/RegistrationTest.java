@@ -98,7 +98,6 @@ class RegistrationTest {
             cluster.getImage(),
             clusterId,
             _ -> 0,
-            /* isConsistentObserver= */ _ -> false,
             new ControllerRequest.Register(
                 clusterId,
                 1,

@@ -1,6 +1,9 @@
 package io.quorumlog.metadata;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.raft.log.LogEntry;
+import io.quorumlog.raft.log.Snapshot;
+import io.quorumlog.raft.log.StoredMetadataLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,6 +27,29 @@ public final class ClusterImages {
    */
   public static ClusterImage createEmptyForBroker(int brokerId) {
     return ColumnarImage.createEmpty(BrokerPartitionIndex.createForBroker(brokerId));
+  }
+
+  /** Returns the image that {@code snapshot} holds. */
+  public static ClusterImage decodeSnapshot(Snapshot snapshot) {
+    return snapshot.getEndOffset() == 0
+        ? createEmpty()
+        : MetadataSnapshots.decode(snapshot.getEndOffset(), snapshot.bytes(), createEmpty());
+  }
+
+  /** Returns the image at {@code endOffset}, or an empty one if the snapshot is unreadable. */
+  public static ClusterImage replayLog(StoredMetadataLog log, long endOffset) {
+    Snapshot snapshot = log.snapshot();
+    if (snapshot == null) {
+      return createEmpty();
+    }
+    ClusterImage image = decodeSnapshot(snapshot);
+    for (LogEntry entry : log.entries().readEntries(snapshot.getEndOffset(), endOffset)) {
+      image =
+          image
+              .applyRecords(image.getEndOffset() + 1, MetadataBatches.decode(entry.payload()))
+              .image();
+    }
+    return image;
   }
 
   /** Finds the difference between any two images. Topics that they share are skipped. */

@@ -7,6 +7,7 @@ import io.quorumlog.common.wire.WireCodec;
 import java.io.IOException;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds a data directory to one node.
@@ -50,5 +51,10 @@ public record NodeIdentity(Role role, int nodeId, UUID directoryId) {
               .formatted(disk.getPath(), identity.role, identity.nodeId, role, nodeId));
     }
     return identity;
+  }
+
+  /** Returns the identity of {@code disk}, or null if it has none. Blocks. */
+  public static @Nullable NodeIdentity readFrom(Disk disk) throws IOException {
+    return FILE.read(disk);
   }
 }

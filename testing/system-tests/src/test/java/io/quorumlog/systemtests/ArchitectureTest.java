@@ -48,6 +48,7 @@ class ArchitectureTest {
               "io.quorumlog.bench..",
               "io.quorumlog.harness.load..",
               "io.quorumlog.dump..",
+              "io.quorumlog.recovery..",
               "io.quorumlog.runtime.system..")
           .should()
           .dependOnClassesThat()

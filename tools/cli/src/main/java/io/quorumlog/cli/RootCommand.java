@@ -10,6 +10,7 @@ import io.quorumlog.operations.RebalanceCommand;
 import io.quorumlog.operations.RecoverCommand;
 import io.quorumlog.operations.RollingRestartCommand;
 import io.quorumlog.operations.SafeToStopCommand;
+import io.quorumlog.recovery.RecoverMetadataCommand;
 import io.quorumlog.verify.VerifyCommand;
 import io.quorumlog.verify.soak.SoakCommand;
 import picocli.CommandLine;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Command;
       SafeToStopCommand.class,
       RollingRestartCommand.class,
       RecoverCommand.class,
+      RecoverMetadataCommand.class,
       DumpCommand.class,
       VerifyCommand.class,
       SoakCommand.class,

@@ -3,10 +3,6 @@ package io.quorumlog.dump;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.ClusterImages;
-import io.quorumlog.metadata.MetadataBatches;
-import io.quorumlog.metadata.MetadataSnapshots;
-import io.quorumlog.raft.log.LogEntry;
-import io.quorumlog.raft.log.Snapshot;
 import io.quorumlog.raft.log.StoredMetadataLog;
 import io.quorumlog.replication.DivergedFile;
 import io.quorumlog.runtime.Disk;
@@ -43,26 +39,7 @@ record DataDirectory(Path path, Consumer<String> onDamage) {
   /** Returns the image after all readable entries. */
   ClusterImage readLatestImage() throws IOException {
     StoredMetadataLog log = readMetadataLog();
-    return buildImage(log, log.entries().getEndOffset());
-  }
-
-  /** Returns the image at {@code endOffset}, or an empty one if the snapshot is unreadable. */
-  static ClusterImage buildImage(StoredMetadataLog log, long endOffset) {
-    ClusterImage image = ClusterImages.createEmpty();
-    Snapshot snapshot = log.snapshot();
-    if (snapshot == null) {
-      return image;
-    }
-    if (snapshot.getEndOffset() > 0) {
-      image = MetadataSnapshots.decode(snapshot.getEndOffset(), snapshot.bytes(), image);
-    }
-    for (LogEntry entry : log.entries().readEntries(snapshot.getEndOffset(), endOffset)) {
-      image =
-          image
-              .applyRecords(image.getEndOffset() + 1, MetadataBatches.decode(entry.payload()))
-              .image();
-    }
-    return image;
+    return ClusterImages.replayLog(log, log.entries().getEndOffset());
   }
 
   private ReadOnlyDisk openDisk(String subdirectory, String owner) {

@@ -1,6 +1,7 @@
 package io.quorumlog.dump;
 
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.ClusterImages;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.raft.log.StoredMetadataLog;
@@ -23,7 +24,7 @@ final class SnapshotCommand extends DirectoryCommand {
   void printRows(DataDirectory directory, RowPrinter printer) throws IOException {
     StoredMetadataLog log = directory.readMetadataLog();
     ClusterImage image =
-        DataDirectory.buildImage(
+        ClusterImages.replayLog(
             log, replaysEntries ? log.commitOffset() : log.entries().getStartOffset());
     printer.printRow(
         Row.ofType("Snapshot")

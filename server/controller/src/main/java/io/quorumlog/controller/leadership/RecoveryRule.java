@@ -118,12 +118,13 @@ public final class RecoveryRule {
           missesActiveBroker |= broker.state() == BrokerRegistration.State.ACTIVE;
           missesInactiveBroker |= broker.state() != BrokerRegistration.State.ACTIVE;
         }
-      } else {
+      } else if (!isSuperseded(state, recovery, brokerId, position)) {
         positions.add(position);
         if (isInElr && !position.damaged()) {
           if (hasProof(state, recovery, brokerId, position)) {
             return new Outcome.Electable(
-                createElection(partitionId, state, brokerId, answers, /* mayLackRecords= */ false));
+                createElection(
+                    partitionId, state, recovery, brokerId, answers, /* mayLackRecords= */ false));
           }
           intactElrCount++;
         }
@@ -148,7 +149,12 @@ public final class RecoveryRule {
         COMPLETENESS.compare(Collections.max(positions, COMPLETENESS), best) > 0;
     Election election =
         createElection(
-            partitionId, state, bestId, answers, skipsLongerLog || missesUnregisteredBroker);
+            partitionId,
+            state,
+            recovery,
+            bestId,
+            answers,
+            skipsLongerLog || missesUnregisteredBroker);
     return missesInactiveBroker
         ? new Outcome.AwaitsBrokers(election, intactElrCount)
         : new Outcome.Electable(election);
@@ -206,6 +212,16 @@ public final class RecoveryRule {
         && (absentLogMask & state.computeMask(state.getTargetReplicas())) != 0;
   }
 
+  /**
+   * Returns whether the log is no candidate, and belongs to a history that an unclean election or a
+   * metadata recovery has ended. Its epoch then says nothing about its completeness.
+   */
+  private static boolean isSuperseded(
+      PartitionState state, RecoveryState recovery, int brokerId, ReplicaPosition position) {
+    return (recovery.getCandidateMask(state) & state.getReplicaBit(brokerId)) == 0
+        && position.getLatestEpoch() < recovery.uncleanLeaderEpoch();
+  }
+
   /** Returns an offset that every complete log reaches. */
   private static long findCommittedOffset(RecoveryState recovery, List<ReplicaPosition> positions) {
     CommitBound bound = recovery.commitBound();
@@ -225,6 +241,7 @@ public final class RecoveryRule {
   private static Election createElection(
       PartitionId partitionId,
       PartitionState state,
+      RecoveryState recovery,
       int leaderId,
       ReplicaAnswers answers,
       boolean mayLackRecords) {
@@ -232,7 +249,10 @@ public final class RecoveryRule {
     int isrMask = state.getReplicaBit(leaderId);
     for (int brokerId : state.replicas()) {
       ReplicaPosition position = answers.findPosition(partitionId, brokerId);
-      if (position != null && !position.damaged() && RANK.compare(position, leader) >= 0) {
+      if (position != null
+          && !position.damaged()
+          && !isSuperseded(state, recovery, brokerId, position)
+          && RANK.compare(position, leader) >= 0) {
         isrMask |= state.getReplicaBit(brokerId);
       }
     }

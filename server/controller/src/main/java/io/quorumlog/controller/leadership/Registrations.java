@@ -2,20 +2,15 @@ package io.quorumlog.controller.leadership;
 
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.controller.Decision;
-import io.quorumlog.controllerclient.EndedIncarnation;
 import io.quorumlog.controllerclient.message.ControllerRequest.Register;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
-import io.quorumlog.metadata.PartitionState;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
-import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,15 +25,10 @@ public final class Registrations {
   /**
    * A new incarnation starts fenced and outside every ISR. Its {@link DiskCheck} decides whether it
    * remains a candidate, and whether it becomes unverified.
-   *
-   * @param isConsistentObserver see {@link ConsistentObservers}
    */
   public static Decision<ControllerResponse> decideRegistration(
-      ClusterImage image,
-      UUID clusterId,
-      IntUnaryOperator leaderCounts,
-      IntPredicate isConsistentObserver,
-      Register request) {
+      ClusterImage image, UUID clusterId, IntUnaryOperator leaderCounts, Register request) {
+
     BrokerRegistration previous = image.getBroker(request.brokerId());
     ControllerResponse response = findResponseWithoutChange(clusterId, previous, request);
     if (response != null) {
@@ -64,10 +54,8 @@ public final class Registrations {
             State.FENCED,
             request.walPosition(),
             diskCheck instanceof DiskCheck.RolledBack
-                || (previous != null
-                    // The flag would keep an absent log from revealing a lost move.
-                    && !hasDiscardedHistory(previous, request)
-                    && BrokerTransitions.staysRolledBack(image, previous)));
+                || (previous != null && BrokerTransitions.staysRolledBack(image, previous)));
+
     LOG.info(
         "Registering broker {} at {} with brokerEpoch={}, isDiskVerified={}",
         request.brokerId(),
@@ -93,49 +81,11 @@ public final class Registrations {
     List<MetadataRecord> records =
         new ArrayList<>(EpochSkips.planRegistrationSkip(image, request.lastLeaderEpoch()));
     records.addAll(transitions.buildRecords());
-    if (previous != null
-        && diskCheck instanceof DiskCheck.Unverified
-        && hasDiscardedHistory(previous, request)) {
-      records.add(markBoundsOutdated(image, request.brokerId(), isConsistentObserver));
-    }
     if (!request.supportedLevels().equals(image.getFeatures().getBrokerRange(request.brokerId()))) {
       records.add(
           new MetadataRecord.SetBrokerFeatureRange(request.brokerId(), request.supportedLevels()));
     }
     return new Decision<>(records, new ControllerResponse.Completed());
-  }
-
-  /**
-   * A broker discards its history with its metadata log, after the controllers have lost entries.
-   */
-  private static boolean hasDiscardedHistory(BrokerRegistration previous, Register request) {
-    return request.predecessors().contains(EndedIncarnation.DISCARDED)
-        && request.predecessors().stream()
-            .noneMatch(ended -> ended.incarnationId().equals(previous.incarnationId()));
-  }
-
-  /**
-   * A partition commits under a later ISR only after one of its candidates has applied that ISR.
-   */
-  private static boolean mayHaveLostChanges(
-      PartitionState state, int brokerId, IntPredicate isConsistentObserver) {
-    int observerMask =
-        state.isrMask() | state.elrMask() | state.unverifiedMask() | state.getReplicaBit(brokerId);
-    return !Arrays.stream(state.selectReplicas(observerMask)).allMatch(isConsistentObserver);
-  }
-
-  private static MetadataRecord markBoundsOutdated(
-      ClusterImage image, int brokerId, IntPredicate isConsistentObserver) {
-    return new MetadataRecord.SetRecoveryStates(
-        image.listPartitionsOfBroker(brokerId).stream()
-            .filter(
-                partitionId ->
-                    mayHaveLostChanges(
-                        Objects.requireNonNull(image.getPartition(partitionId)),
-                        brokerId,
-                        isConsistentObserver))
-            .map(partitionId -> image.getRecoveryStates().getState(partitionId).withOutdatedBound())
-            .toList());
   }
 
   private static @Nullable ControllerResponse findResponseWithoutChange(

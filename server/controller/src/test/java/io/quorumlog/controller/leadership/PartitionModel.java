@@ -173,7 +173,6 @@ final class PartitionModel {
                   image,
                   TOPIC_ID,
                   tracker::getLeaderCount,
-                  /* isConsistentObserver= */ _ -> false,
                   new ControllerRequest.Register(
                       TOPIC_ID,
                       broker.id,

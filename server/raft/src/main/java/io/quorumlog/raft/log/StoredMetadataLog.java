@@ -28,6 +28,23 @@ public record StoredMetadataLog(
     return voters == null && snapshot != null ? snapshot.voters() : voters;
   }
 
+  /** Returns the highest epoch that the node has voted in or holds an entry of. */
+  public int getLastEpoch() {
+    return Math.max(state == null ? 0 : state.epoch(), entries.getEndPosition().epoch());
+  }
+
+  /** Wraps {@code stateBytes}, the state at {@code endOffset}, unless the log is unreadable. */
+  public Snapshot createSnapshot(long endOffset, byte[] stateBytes) {
+    if (snapshot == null) {
+      return Snapshot.EMPTY;
+    }
+    EpochHistory history = snapshot.history();
+    for (long offset = snapshot.getEndOffset() + 1; offset <= endOffset; offset++) {
+      history = history.extendTo(entries.getPosition(offset));
+    }
+    return new Snapshot(entries.getPosition(endOffset), history, findVoters(endOffset), stateBytes);
+  }
+
   /** Reads the log in {@code dataDirectory}, and writes nothing. Blocks. */
   public static StoredMetadataLog readLog(Disk dataDirectory) throws IOException {
     Disk disk = dataDirectory.openDirectory(RecoveredLog.DIRECTORY_NAME);

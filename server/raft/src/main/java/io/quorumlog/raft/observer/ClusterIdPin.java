@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The cluster of a broker's partition data. It is stored outside the metadata directory, because a
  * broker that lost that directory and joined another cluster would delete all its logs.
  */
-record ClusterIdPin(UUID clusterId) {
+public record ClusterIdPin(UUID clusterId) {
   private static final VersionedFile<ClusterIdPin> FILE =
       new VersionedFile<>("cluster-id", 1, WireCodec.forType(ClusterIdPin.class));
 
@@ -47,6 +47,12 @@ record ClusterIdPin(UUID clusterId) {
   static UUID writeClusterId(Disk disk, UUID clusterId) throws IOException {
     FILE.write(disk, new ClusterIdPin(clusterId));
     return clusterId;
+  }
+
+  /** Returns the stored cluster id, or null if it is missing or damaged. Blocks. */
+  public static @Nullable UUID readClusterId(Disk disk) throws IOException {
+    ClusterIdPin pin = readPin(disk);
+    return pin == null ? null : pin.clusterId;
   }
 
   private static @Nullable ClusterIdPin readPin(Disk disk) throws IOException {

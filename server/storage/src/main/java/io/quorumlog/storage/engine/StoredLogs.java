@@ -7,6 +7,7 @@ import io.quorumlog.common.StartupException;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.file.OpenFiles;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The logs of a store as recovery would find them, for offline tools. It writes nothing, and reads
@@ -47,6 +49,7 @@ public final class StoredLogs implements Closeable {
       long endOffset,
       long highWatermark,
       int lastLeaderEpoch,
+      int caughtUpEpoch,
       long sizeBytes,
       PartitionLog.Damage damage) {}
 
@@ -57,6 +60,7 @@ public final class StoredLogs implements Closeable {
   private final SegmentReader segmentReader;
   private final Consumer<String> onDamage;
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+  private boolean hasDamagedWal;
 
   /**
    * Loads the store in {@code dataDirectory}.
@@ -82,10 +86,27 @@ public final class StoredLogs implements Closeable {
       scanner.replayFrames(state, frames, Long.MAX_VALUE, 0);
     } catch (DamagedDataException | RuntimeException e) {
       // A RuntimeException means that sectors with valid checksums hold invalid entries.
+      hasDamagedWal = true;
       onDamage.accept(
           "the WAL is unreadable after position=%d, so every log may end early: %s"
               .formatted(scanner.getCursor().position(), e.getMessage()));
     }
+  }
+
+  /** Returns whether every log may lack synced batches at its end. */
+  public boolean hasDamagedWal() {
+    return hasDamagedWal;
+  }
+
+  /** Returns the end of each leader epoch of a listed log, oldest first. */
+  public List<ReadableLog.EpochEnd> listEpochEnds(PartitionId partitionId) {
+    LogState log = Objects.requireNonNull(state.logs.get(partitionId));
+    return Stream.iterate(
+            log.epochs.findEpochEnd(log.epochs.getLastEpoch(), log.startOffset, log.endOffset),
+            end -> end.leaderEpoch() != ReadableLog.NO_EPOCH,
+            end -> log.epochs.findEpochEnd(end.leaderEpoch() - 1, log.startOffset, log.endOffset))
+        .toList()
+        .reversed();
   }
 
   /** Returns all logs, sorted by partition. */
@@ -100,6 +121,7 @@ public final class StoredLogs implements Closeable {
                     log.endOffset,
                     log.highWatermark,
                     log.epochs.getLastEpoch(),
+                    log.caughtUpEpoch,
                     log.getSizeBytes(),
                     log.getDamage())));
     summaries.sort(Comparator.comparing(Summary::partitionId));

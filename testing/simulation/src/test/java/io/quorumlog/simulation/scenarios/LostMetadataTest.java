@@ -1,12 +1,15 @@
 package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.common.PartitionId;
-import io.quorumlog.metadata.LeaderlessSummary;
+import io.quorumlog.recovery.NodeInventory;
+import io.quorumlog.recovery.RecoveredImage;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.MetadataRecoveryProcedure;
 import io.quorumlog.simulation.check.Observation;
 import io.quorumlog.simulation.client.Acks;
 import io.quorumlog.simulation.client.AdminRequests;
@@ -16,21 +19,30 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsAssignment;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** All controllers return to a backup, while the brokers keep their records. */
+/**
+ * All controllers return to a backup, while the brokers keep their records. Without the brokers'
+ * metadata logs, which stands for any lag of their syncs, the recovery has only that backup and the
+ * partition logs.
+ */
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 class LostMetadataTest {
+  @Parameter private boolean hasBrokerMetadata;
+  private final List<String> warnings = new ArrayList<>();
   private Scenario scenario =
       new Scenario(Scenario.createBuilder().brokerCount(3).setting("min.insync.replicas", 1));
   private List<ClusterNode> controllers = scenario.cluster.getControllers();
@@ -75,7 +87,7 @@ class LostMetadataTest {
     scenario.assertReplicasHold("before", "after");
   }
 
-  /** No running node knows that metadata was lost. */
+  /** No inventory shows that metadata was lost. */
   @Test
   void leadsAboveEpochsOfBrokerThatIsStillDown() throws IOException {
     backUpControllers();
@@ -90,10 +102,10 @@ class LostMetadataTest {
     scenario.produceValues("lost");
     int lostEpoch = scenario.getState().leaderEpoch();
 
-    restoreControllers(/* areClocksSetBack= */ false);
+    restoreControllersWithout(2);
     controllers.forEach(scenario::startNode);
     scenario.startBrokers(1, 3);
-    waitUntilServingClients(1, 3);
+    new RecoveryScenario(scenario).waitUntilServingClients(1, 3);
     scenario.assertStaysLeaderless();
     scenario.electUncleanLeaders(1);
     scenario.produceValues("kept");
@@ -147,7 +159,7 @@ class LostMetadataTest {
   }
 
   @Test
-  void keepsMovedPartitionLeaderlessUntilItsMoveIsRepeated() throws IOException {
+  void keepsRecordsOfMovedPartition() throws IOException {
     startSixBrokersWithDefaultMinIsr();
     scenario.produceValues("first");
     backUpControllers();
@@ -157,13 +169,9 @@ class LostMetadataTest {
     scenario.produceValues("second");
     restoreControllers(/* areClocksSetBack= */ false);
     scenario.startStoppedNodes();
-    scenario.runForMillis(5000);
-    scenario.assertStaysLeaderless();
+    scenario.assertReplicasHold("first", "second");
     crashAllNodes();
     scenario.startStoppedNodes();
-    scenario.assertStaysLeaderless();
-
-    moveToOtherBrokers();
 
     scenario.assertReplicasHold("first", "second");
   }
@@ -180,21 +188,10 @@ class LostMetadataTest {
     scenario.produceValues("second");
     restoreControllers(/* areClocksSetBack= */ false);
 
-    scenario.startStoppedNodes();
-    scenario.runForMillis(10_000);
-
-    assertThat(scenario.getState().leaderId()).isNotIn(1, 2, 3);
-    assertThat(
-            LeaderlessSummary.summarizePartitions(
-                    scenario.cluster.getImage(), List.of(scenario.partitionId))
-                .describeCause())
-        .contains("before you run `quorumlog recover`");
-    moveToOtherBrokers();
-    scenario.assertReplicasHold("first", "second");
+    assertWaitsForTargetsOfMove();
   }
 
   @Test
-  @ExpectedToFail("no assigned replica has any evidence of the move")
   void electsNoFormerReplicaIfAllWereDownWhenLostMoveCompleted() throws IOException {
     startSixBrokersWithDefaultMinIsr();
     scenario.produceValues("first");
@@ -211,10 +208,7 @@ class LostMetadataTest {
     scenario.produceValues("second");
     restoreControllers(/* areClocksSetBack= */ false);
 
-    scenario.startStoppedNodes();
-    scenario.runForMillis(10_000);
-
-    assertThat(scenario.getState().leaderId()).isNotIn(1, 2, 3);
+    assertWaitsForTargetsOfMove();
   }
 
   /** Broker 1 has a verified disk, and never halts, because it lacks the lost entries too. */
@@ -226,9 +220,7 @@ class LostMetadataTest {
     scenario.crashAndFence(1);
     scenario.waitForIsr(2, 3);
     scenario.produceValues("second");
-    rollBackControllers(/* areClocksSetBack= */ false);
-    deleteMetadata(scenario.cluster.getBroker(2));
-    deleteMetadata(scenario.cluster.getBroker(3));
+    restoreControllersWithout(1);
     controllers.forEach(scenario::startNode);
     scenario.startBrokers(2, 3);
     scenario.runForMillis(10_000);
@@ -239,27 +231,27 @@ class LostMetadataTest {
   }
 
   @Test
-  void keepsOutdatedBoundAcrossFencingOfStaleIsrMember() throws IOException {
+  void waitsForAbsentBrokerAfterStaleIsrMemberHasStarted() throws IOException {
     restoreIsrOfUnreachableBrokers();
 
     assertWaitsForBroker2();
   }
 
   @Test
-  void keepsOutdatedBoundAcrossReassignmentOfStaleIsr() throws IOException {
+  void waitsForAbsentBrokerAcrossReassignment() throws IOException {
     startSixBrokersWithDefaultMinIsr();
     restoreIsrOfUnreachableBrokers();
 
     new AdminRequests(scenario.client, 4)
         .reassignPartition(scenario.partition, List.of(3, 2, 1), _ -> {});
     scenario.cluster.waitUntil(
-        "the replicas are reordered", () -> scenario.getState().replicas()[0] == 3);
+        "the replicas are reordered", () -> scenario.getState().getTargetReplicas()[0] == 3);
 
     assertWaitsForBroker2();
   }
 
   @Test
-  void keepsOutdatedBoundWhenMinIsrOfStaleIsrIsLowered() throws IOException {
+  void waitsForAbsentBrokerWhenMinIsrIsLowered() throws IOException {
     startSixBrokersWithDefaultMinIsr();
     restoreIsrOfUnreachableBrokers();
 
@@ -268,81 +260,9 @@ class LostMetadataTest {
     assertWaitsForBroker2();
   }
 
-  /** Broker 3 cannot rejoin, so no expansion of the ISR drops the bound. */
-  @Test
-  void dropsOutdatedBoundOfServingPartition() throws IOException {
-    startSixBrokersWithDefaultMinIsr();
-    var recovery = new RecoveryScenario(scenario);
-    scenario.produceValues("first");
-    recovery.crashAndForget(3);
-
-    outdateBoundByRestartOfBroker3();
-    scenario.runForMillis(2000);
-
-    assertThat(scenario.getState().isrMask()).isEqualTo(0b011);
-    assertThat(recovery.findCommitBound()).isNull();
-  }
-
-  /** Broker 2 is a verified ELR member, but an election would wait for broker 3. */
-  @Test
-  void damagedLeaderWithOutdatedBoundResignsOnlyIfAllReplicasCanAnswer() throws IOException {
-    scenario = new Scenario(RecoveryScenario.createBuilder());
-    controllers = scenario.cluster.getControllers();
-    var recovery = new RecoveryScenario(scenario);
-    List<String> values = Scenario.createValues("value", 200);
-    scenario.produceValues(values);
-    recovery.crashAndForget(3);
-    scenario.cutLink(1, 2);
-    scenario.startProduce(1, "uncommitted");
-    scenario.runForMillis(20);
-    scenario.crashAndFence(2);
-    scenario.network.heal();
-    scenario.runForMillis(5000);
-    scenario.crashAndFence(1);
-    scenario.startBrokers(1);
-    scenario.waitForIsr(1);
-    outdateBoundByRestartOfBroker3();
-    scenario.crashAndFence(3);
-    scenario.network.heal();
-    recovery.corruptValue(1, "tail-", "uncommitted");
-
-    scenario.startBrokers(2);
-    scenario.runForMillis(20_000);
-
-    assertThat(scenario.getState().leaderId()).isEqualTo(1);
-    scenario.startBrokers(3);
-    scenario.assertReplicasHold(values);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void electsReplicaByCommitBoundIfOneBrokerLosesMetadata(boolean restartsControllers)
-      throws IOException {
-    startSixBrokersWithDefaultMinIsr();
-    var recovery = new RecoveryScenario(scenario);
-    if (restartsControllers) {
-      controllers.forEach(node -> node.getMachine().crash());
-      scenario.startStoppedNodes();
-      scenario.runForMillis(5000);
-    }
-    scenario.produceValues("first");
-    scenario.runForMillis(5000);
-    recovery.losePower(2, 3);
-    recovery.waitForCommitBound();
-    scenario.crashAndFence(1);
-    deleteMetadata(scenario.cluster.getBroker(3));
-
-    scenario.startBrokers(3);
-    waitUntilServingClients(3);
-    scenario.startBrokers(2);
-
-    scenario.waitForIsr(2, 3);
-    assertThat(recovery.fetchValues(0)).containsExactly("first");
-  }
-
   /** Broker 2 follows the restored controllers before the operator learns of the loss. */
   @Test
-  void waitsForAllReplicasIfOnlyOneHasFollowedTheActiveController() throws IOException {
+  void electsNoReplicaThatTheRestoredControllersHadElected() throws IOException {
     startSixBrokersWithDefaultMinIsr();
     var recovery = new RecoveryScenario(scenario);
     scenario.produceValues("first");
@@ -358,127 +278,138 @@ class LostMetadataTest {
     controllers.forEach(scenario::startNode);
     scenario.startBrokers(2);
     scenario.runForMillis(10_000);
-    scenario.getMachine(2).crash();
-    deleteMetadata(scenario.cluster.getBroker(2));
+    assertThat(scenario.getState().leaderId()).isEqualTo(2);
+    // Without a proof for their disks, the logs of brokers 1 and 3 are compared with that of broker
+    // 2.
+    recovery.losePower(1, 3);
 
+    recoverMetadata(Set.of());
+    controllers.forEach(scenario::startNode);
     scenario.startBrokers(2);
-    waitUntilServingClients(2);
+    new RecoveryScenario(scenario).waitUntilServingClients(2);
 
     scenario.assertStaysLeaderless();
-  }
-
-  @Test
-  void electsEligibleReplicaWithoutFormerMemberIfNoMetadataIsLost() {
-    losePowerAfterBroker3HasLeftIsr();
-
-    assertElectsLeaderWithoutBroker3();
-  }
-
-  @Test
-  void electsEligibleReplicaWithoutFormerMemberIfOneBrokerLosesMetadata() throws IOException {
-    losePowerAfterBroker3HasLeftIsr();
-    deleteMetadata(scenario.cluster.getBroker(1));
-
-    assertElectsLeaderWithoutBroker3();
-  }
-
-  @Test
-  @ExpectedToFail("restarted controllers cannot rule out that they have lost entries too")
-  void electsEligibleReplicaWithoutFormerMemberIfOneBrokerLosesMetadataInFullStop()
-      throws IOException {
-    losePowerAfterBroker3HasLeftIsr();
-    controllers.forEach(controller -> controller.getMachine().losePower());
-    deleteMetadata(scenario.cluster.getBroker(1));
-    controllers.forEach(scenario::startNode);
-
-    assertElectsLeaderWithoutBroker3();
-  }
-
-  @Test
-  void electsIntactReplicaIfOneBrokerLosesMetadataAndAnotherRestartsOnANewDisk()
-      throws IOException {
-    startSixBrokersWithDefaultMinIsr();
-    scenario.produceValues("first");
-    scenario.runForMillis(5000);
-    scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
-    deleteMetadata(scenario.cluster.getBroker(1));
-    scenario.getDisk(2).wipe();
-    scenario.cluster.getControllers().forEach(scenario::startNode);
-    scenario.startBrokers(1, 2);
-    scenario.runForMillis(10_000);
-    scenario.getMachine(2).crash();
-
     scenario.startStoppedNodes();
-    scenario.runForMillis(20_000);
-
-    assertThat(scenario.getState().leaderId()).isIn(1, 3);
-  }
-
-  @Test
-  @ExpectedToFail("the absent log looks like one that a lost move has deleted")
-  void electsCompleteReplicaIfBrokerWithoutMetadataNeverCreatedItsLog() throws IOException {
-    scenario.produceValues("first");
-    scenario.crashAndFence(3);
-    var partition = new TopicPartition("later", 0);
-    CreatableTopic topic =
-        new CreatableTopic()
-            .setName(partition.topic())
-            .setNumPartitions(-1)
-            .setReplicationFactor((short) -1);
-    topic.assignments().add(new CreatableReplicaAssignment().setBrokerIds(List.of(1, 2, 3)));
-    new AdminRequests(scenario.client, 1).createTopic(topic, _ -> {});
-    scenario.runForMillis(5000);
-    assertThat(scenario.cluster.getLeaderId(partition)).isOne();
-    scenario.cluster.getNodes().forEach(node -> node.getMachine().crash());
-    deleteMetadata(scenario.cluster.getBroker(3));
-    controllers.forEach(scenario::startNode);
-    scenario.startBrokers(3);
-    scenario.runForMillis(10_000);
-
-    scenario.startStoppedNodes();
-    scenario.runForMillis(20_000);
-
-    assertThat(scenario.cluster.getLeaderId(partition)).isIn(1, 2);
-  }
-
-  @Test
-  void startsPartitionThatIsAddedAgainWithEmptyLogs() throws IOException {
-    loseAddedPartition();
-    scenario.startStoppedNodes();
-    scenario.waitUntilConverged();
-
-    assertThat(addPartitionAndProduce("new")).isZero();
+    scenario.assertReplicasHold("first", "second");
   }
 
   @Test
   void admitsBrokerThatWasDownWhilePartitionWasAddedAgain() throws IOException {
-    loseAddedPartition();
+    backUpControllers();
+    List<SimulatedDisk.Snapshot> disks =
+        List.of(scenario.getDisk(1).takeSnapshot(), scenario.getDisk(2).takeSnapshot());
+    startNodesAndAddPartition();
+    crashAllNodes();
+    scenario.getDisk(1).restoreSnapshot(disks.getFirst());
+    scenario.getDisk(2).restoreSnapshot(disks.getLast());
+    restoreControllersWithout(3);
     controllers.forEach(scenario::startNode);
     scenario.startBrokers(1, 2);
     scenario.runForMillis(10_000);
-    addPartitionAndProduce("new");
+
+    assertThat(addPartitionAndProduce("new")).isZero();
 
     assertBroker3ReplacesLostLogAfterRestart();
   }
 
   @Test
-  void admitsBrokerThatWasDownButUnfencedWhilePartitionWasAddedAgain() throws IOException {
-    loseAddedPartition();
-    // A refused connection would fence broker 3 before its session timeout.
-    scenario.network.partition(List.of(scenario.getMachine(3)), scenario.getControllerMachines());
-    controllers.forEach(scenario::startNode);
-    scenario.startBrokers(1, 2);
-    waitUntilServingClients(1, 2);
-    addPartition();
-    assertThat(scenario.cluster.isFenced(3)).isFalse();
-    scenario.cluster.waitUntil("broker 3 is fenced", () -> scenario.cluster.isFenced(3));
-    scenario.network.heal();
-    produceToAddedPartition("new");
+  void keepsAddedPartition() throws IOException {
+    backUpControllers();
+    startNodesAndAddPartition();
 
-    assertBroker3ReplacesLostLogAfterRestart();
+    restoreControllers(/* areClocksSetBack= */ false);
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+
+    assertThat(scenario.cluster.readCommittedValues(new TopicPartition("orders", 1)))
+        .containsExactly("old");
   }
 
-  /** Leaves brokers 2 and 3 down but in the ISR, although broker 3 lacks the second value. */
+  @Test
+  void keepsCreatedTopic() throws IOException {
+    backUpControllers();
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+    TopicPartition partition = scenario.cluster.createPartition("later", List.of(1, 2, 3));
+    UUID topicId = scenario.cluster.getImage().getTopic("later").getId();
+    assertThat(scenario.cluster.produceRecord(1, partition, "first", Acks.ALL).isSuccess())
+        .isTrue();
+    scenario.runForMillis(1000);
+
+    restoreControllers(/* areClocksSetBack= */ false);
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+
+    String expectedName = hasBrokerMetadata ? "later" : "recovered-" + topicId;
+    assertThat(scenario.cluster.readCommittedValues(new TopicPartition(expectedName, 0)))
+        .containsExactly("first");
+  }
+
+  @Test
+  void savesRecordsOfEarlierHistoryIfBothHaveAcknowledgedOneOffset() throws IOException {
+    scenario.produceValues("first");
+    scenario.cluster.stopCheckingHistory();
+    controllers.forEach(node -> backups.add(node.getMachine().getDisk().takeSnapshot()));
+    scenario.crashAndFence(1);
+    scenario.waitForIsr(2, 3);
+    scenario.produceValues("earlier");
+    rollBackControllers(/* areClocksSetBack= */ false);
+    controllers.forEach(scenario::startNode);
+    scenario.startBrokers(1);
+    scenario.runForMillis(10_000);
+    scenario.produceValues("later");
+
+    recoverMetadata(Set.of());
+    scenario.startStoppedNodes();
+
+    scenario.assertReplicasHold("first", "later");
+    assertThat(new RecoveryScenario(scenario).readDivergedValues(2)).containsExactly("earlier");
+    assertThat(warnings).anyMatch(warning -> warning.contains("orders-0"));
+  }
+
+  @Test
+  void refusesToOmitBroker() {
+    backUpControllers();
+    List<ClusterNode> sources = scenario.cluster.getBrokers().subList(0, 1);
+
+    assertThatThrownBy(
+            () ->
+                MetadataRecoveryProcedure.recoverMetadata(
+                    scenario.cluster, sources, Set.of(2), warnings::add))
+        .hasMessageContaining("brokers [3]")
+        .hasMessageContaining("--without 3");
+  }
+
+  @Test
+  void haltsAbsentBrokerWithLaterMetadataUntilImageIsInstalled() throws IOException {
+    scenario.produceValues("first");
+    backUpControllers();
+    controllers.forEach(scenario::startNode);
+    scenario.startBrokers(2);
+    scenario.waitForLeaderOtherThan(1);
+    scenario.produceValues("second");
+    scenario.runForMillis(1000);
+    rollBackControllers(/* areClocksSetBack= */ false);
+    Disk disk = scenario.getDisk(2).openRoot();
+    NodeInventory expected = NodeInventory.readDirectory(disk, warnings::add);
+
+    RecoveredImage image = recoverMetadata(Set.of(2));
+    scenario.simulator.allowHalts(halt -> halt.machine().equals(scenario.getMachine(2)));
+    scenario.startStoppedNodes();
+    scenario.runForMillis(5000);
+
+    assertThat(scenario.simulator.getHalts().getFirst().cause())
+        .hasMessageContaining("the controllers have lost committed metadata");
+    assertThat(NodeInventory.readDirectory(scenario.getDisk(2).openRoot(), warnings::add))
+        .usingRecursiveComparison()
+        .ignoringFields("quorumEpoch")
+        .isEqualTo(expected);
+    image.installImage(scenario.getDisk(2).openRoot());
+    scenario.startBrokers(2);
+    scenario.assertReplicasHold("first", "second");
+  }
+
+  /** Broker 3 lacks the second value, although the restored ISR has it. */
   private void restoreIsrOfUnreachableBrokers() throws IOException {
     scenario.produceValues("first");
     scenario.cluster.stopCheckingHistory();
@@ -486,69 +417,40 @@ class LostMetadataTest {
     scenario.crashAndFence(3);
     scenario.waitForIsr(1, 2);
     scenario.produceValues("second");
-    rollBackControllers(/* areClocksSetBack= */ false);
-    // A refused connection would fence them before their session timeouts.
-    List<ClusterNode> unreachableNodes =
-        List.of(scenario.cluster.getBroker(2), scenario.cluster.getBroker(3));
-    List<ClusterNode> reachableNodes = new ArrayList<>(scenario.cluster.getNodes());
-    reachableNodes.removeAll(unreachableNodes);
-    scenario.network.partition(
-        unreachableNodes.stream().map(ClusterNode::getMachine).toList(),
-        reachableNodes.stream().map(ClusterNode::getMachine).toList());
-    for (ClusterNode broker : scenario.cluster.getBrokers()) {
-      if (!broker.equals(scenario.cluster.getBroker(3))) {
-        deleteMetadata(broker);
-      }
-    }
-    reachableNodes.forEach(scenario::startNode);
-    waitForOutdatedBound();
-    waitUntilServingClients(
-        IntStream.rangeClosed(4, scenario.cluster.getBrokers().size()).toArray());
+    restoreControllersWithout(2, 3);
+    controllers.forEach(scenario::startNode);
+    int[] brokerIds =
+        IntStream.concat(
+                IntStream.of(1), IntStream.rangeClosed(4, scenario.cluster.getBrokers().size()))
+            .toArray();
+    scenario.startBrokers(brokerIds);
+    new RecoveryScenario(scenario).waitUntilServingClients(brokerIds);
   }
 
   private void assertWaitsForBroker2() {
-    assertThat(List.of(2, 3)).allMatch(scenario.getState()::isInSync);
-    scenario.network.heal();
-    scenario.network.partition(List.of(scenario.getMachine(2)), scenario.getControllerMachines());
     scenario.startBrokers(3);
     scenario.runForMillis(15_000);
-
     scenario.assertStaysLeaderless();
-    scenario.network.heal();
     scenario.startBrokers(2);
     scenario.assertReplicasHold("first", "second");
   }
 
-  /** The stopped broker 3 registers without metadata at a controller that has never seen it. */
-  private void outdateBoundByRestartOfBroker3() throws IOException {
-    controllers.forEach(node -> node.getMachine().crash());
+  private void assertWaitsForTargetsOfMove() {
     controllers.forEach(scenario::startNode);
-    scenario.runForMillis(5000);
-    deleteMetadata(scenario.cluster.getBroker(3));
-    scenario.cutLink(1, 3);
-    scenario.startBrokers(3);
-    waitForOutdatedBound();
+    scenario.startBrokers(1, 2, 3);
+    new RecoveryScenario(scenario).waitUntilServingClients(1, 2, 3);
+    scenario.assertStaysLeaderless();
+    scenario.startStoppedNodes();
+    assertThat(scenario.waitForLeader()).isIn(4, 5, 6);
+    scenario.assertReplicasHold("first", "second");
+    assertThat(scenario.getState().replicas()).hasSize(3);
   }
 
-  private void waitForOutdatedBound() {
-    scenario.cluster.waitUntil(
-        "the commit bound is outdated",
-        () ->
-            scenario
-                .cluster
-                .getImage()
-                .getRecoveryStates()
-                .getState(scenario.partitionId)
-                .hasOutdatedBound());
-  }
-
-  private void waitUntilServingClients(int... brokerIds) {
-    scenario.cluster.waitUntil(
-        "the started brokers serve clients",
-        () ->
-            IntStream.of(brokerIds)
-                .mapToObj(brokerId -> scenario.cluster.getBroker(brokerId).findBrokerNode())
-                .allMatch(broker -> broker != null && broker.isServingClients()));
+  private void startNodesAndAddPartition() {
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+    addPartitionAndProduce("old");
+    scenario.runForMillis(1000);
   }
 
   private void assertBroker3ReplacesLostLogAfterRestart() {
@@ -558,24 +460,6 @@ class LostMetadataTest {
     var addedId = new PartitionId(scenario.partitionId.topicId(), 1);
     assertThat(scenario.cluster.getImage().getPartition(addedId).isrMask()).isEqualTo(0b111);
     assertThat(new RecoveryScenario(scenario).readDivergedValues(3)).containsExactly("old");
-  }
-
-  private void losePowerAfterBroker3HasLeftIsr() {
-    startSixBrokersWithDefaultMinIsr();
-    var recovery = new RecoveryScenario(scenario);
-    scenario.produceValues("first");
-    recovery.crashAndForget(3);
-    scenario.produceValues("second");
-    scenario.runForMillis(5000);
-    recovery.losePower(1, 2);
-  }
-
-  private void assertElectsLeaderWithoutBroker3() {
-    scenario.startBrokers(1, 2);
-    scenario.runForMillis(20_000);
-
-    assertThat(scenario.getState().leaderId()).isIn(1, 2);
-    assertThat(new RecoveryScenario(scenario).fetchValues(0)).containsExactly("first", "second");
   }
 
   private void startSixBrokersWithDefaultMinIsr() {
@@ -599,15 +483,6 @@ class LostMetadataTest {
     scenario.cluster.waitUntil(
         "the move has completed", () -> scenario.getState().getReplicaBit(1) == 0);
     scenario.runForMillis(1000);
-  }
-
-  private void loseAddedPartition() throws IOException {
-    backUpControllers();
-    scenario.startStoppedNodes();
-    scenario.waitUntilConverged();
-    addPartitionAndProduce("old");
-    scenario.runForMillis(1000);
-    restoreControllers(/* areClocksSetBack= */ false);
   }
 
   /** Adds partition 1 with the leader 1, and returns the offset of {@code value} in it. */
@@ -670,12 +545,33 @@ class LostMetadataTest {
     controllers.forEach(node -> backups.add(node.getMachine().getDisk().takeSnapshot()));
   }
 
-  /** Follows "A node holds lost metadata" in docs/emergencies.md, which takes a minute here. */
   private void restoreControllers(boolean areClocksSetBack) throws IOException {
     rollBackControllers(areClocksSetBack);
-    for (ClusterNode broker : scenario.cluster.getBrokers()) {
-      deleteMetadata(broker);
+    recoverMetadata(Set.of());
+  }
+
+  private void restoreControllersWithout(Integer... absentIds) throws IOException {
+    rollBackControllers(/* areClocksSetBack= */ false);
+    RecoveredImage image = recoverMetadata(Set.of(absentIds));
+    for (int brokerId : absentIds) {
+      image.installImage(scenario.getDisk(brokerId).openRoot());
     }
+  }
+
+  /** Follows "The controllers have lost metadata" in docs/emergencies.md. */
+  private RecoveredImage recoverMetadata(Set<Integer> absentIds) throws IOException {
+    crashAllNodes();
+    List<ClusterNode> sources = new ArrayList<>(controllers);
+    for (ClusterNode broker : scenario.cluster.getBrokers()) {
+      if (!absentIds.contains(broker.getId())) {
+        sources.add(broker);
+        if (!hasBrokerMetadata) {
+          new RecoveryScenario(scenario).deleteMetadata(broker.getId());
+        }
+      }
+    }
+    return MetadataRecoveryProcedure.recoverMetadata(
+        scenario.cluster, sources, absentIds, warnings::add);
   }
 
   private void rollBackControllers(boolean areClocksSetBack) {
@@ -687,13 +583,6 @@ class LostMetadataTest {
       if (areClocksSetBack) {
         controllers.get(index).getMachine().getClock().jumpWallClock(Duration.ofDays(-1));
       }
-    }
-  }
-
-  private static void deleteMetadata(ClusterNode broker) throws IOException {
-    Disk metadata = broker.getMachine().getDisk().openRoot().openDirectory("metadata");
-    for (String name : metadata.listFiles()) {
-      metadata.deleteFile(name);
     }
   }
 

@@ -3,15 +3,18 @@ package io.quorumlog.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.RecoveryState.CommitBound;
+import io.quorumlog.runtime.Disk;
 import io.quorumlog.simulation.ClusterBuilder;
 import io.quorumlog.simulation.check.Observation.StoredRecord;
 import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.replica.ReplicaReader;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
@@ -37,6 +40,13 @@ record RecoveryScenario(Scenario scenario) {
 
   void losePower(int... brokerIds) {
     Arrays.stream(brokerIds).forEach(brokerId -> scenario.getMachine(brokerId).losePower());
+  }
+
+  void deleteMetadata(int brokerId) throws IOException {
+    Disk metadata = scenario.getDisk(brokerId).openRoot().openDirectory("metadata");
+    for (String name : metadata.listFiles()) {
+      metadata.deleteFile(name);
+    }
   }
 
   /** Also waits until the partition has forgotten the broker as a former ISR member. */
@@ -105,6 +115,15 @@ record RecoveryScenario(Scenario scenario) {
         .getRecoveryStates()
         .getState(scenario.partitionId)
         .commitBound();
+  }
+
+  void waitUntilServingClients(int... brokerIds) {
+    scenario.cluster.waitUntil(
+        "the started brokers serve clients",
+        () ->
+            IntStream.of(brokerIds)
+                .mapToObj(brokerId -> scenario.cluster.getBroker(brokerId).findBrokerNode())
+                .allMatch(broker -> broker != null && broker.isServingClients()));
   }
 
   void waitForCommitBound() {

@@ -1,0 +1,288 @@
+package io.quorumlog.recovery;
+
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.StartupException;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.MetadataSnapshots;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.RecoveryState;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.raft.cluster.VoterSet;
+import io.quorumlog.raft.log.EpochHistory;
+import io.quorumlog.raft.log.LogPosition;
+import io.quorumlog.raft.log.Snapshot;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Builds one metadata image from the inventories of a stopped cluster. It starts from the latest
+ * metadata log, the <em>base</em>, adds the {@link LostTopics}, fences every broker, and gives each
+ * partition a {@link PartitionPlan}. It holds the images of two nodes at a time.
+ */
+public final class MetadataRecovery {
+  /**
+   * Skipped beyond every stored epoch, for those that were issued in entries which no node has
+   * synced.
+   */
+  private static final int EPOCH_MARGIN = 1000;
+
+  /** Loads the inventory of a node. */
+  public interface InventoryReader {
+    NodeInventory readInventory(int nodeId) throws IOException;
+  }
+
+  /**
+   * The operator's description of the cluster.
+   *
+   * @param inventoryIds the brokers and controllers that have an inventory
+   * @param brokerIds all brokers
+   * @param waivedIds the stopped brokers that may lack an inventory
+   */
+  public record Request(
+      Set<Integer> inventoryIds, Set<Integer> brokerIds, Set<Integer> waivedIds) {}
+
+  private final Request request;
+  private final Consumer<String> onWarning;
+  private final NodeInventory base;
+  private final ClusterImage baseImage;
+  private final LostTopics lostTopics;
+  private final Map<PartitionId, SortedMap<Integer, LogInventory>> logsByPartition =
+      new HashMap<>();
+  private final Map<Integer, UUID> directoryIdsByNodeId = new HashMap<>();
+  private final SortedSet<Integer> absentIds = new TreeSet<>();
+  private final SortedSet<Integer> divergedIds = new TreeSet<>();
+
+  /** The partitions that a diverged log assigns to a broker without an inventory. */
+  private final Set<PartitionId> unaccountedPartitions = new HashSet<>();
+
+  private EpochHistory history;
+  private VoterSet voters;
+  private int featureLevel;
+  private int quorumEpoch;
+  private long endOffset;
+  private int leaderEpoch;
+  private long brokerEpoch;
+
+  private MetadataRecovery(Request request, NodeInventory base, Consumer<String> onWarning) {
+    this.request = request;
+    this.onWarning = onWarning;
+    this.base = base;
+    baseImage = base.decodeImage();
+    lostTopics = new LostTopics(baseImage);
+    history = base.metadata().history();
+    voters = Objects.requireNonNull(base.metadata().voters());
+    absentIds.addAll(request.brokerIds());
+    baseImage.getBrokers().forEach(broker -> absentIds.add(broker.brokerId()));
+  }
+
+  /**
+   * Returns the image, and passes what the operator must check to {@code onWarning}.
+   *
+   * @throws StartupException if a needed inventory is missing, or belongs to another cluster
+   */
+  public static RecoveredImage buildImage(
+      Request request, InventoryReader reader, Consumer<String> onWarning) throws IOException {
+    SortedSet<Integer> nodeIds = new TreeSet<>(request.inventoryIds());
+    NodeInventory base = null;
+    for (int nodeId : nodeIds) {
+      NodeInventory inventory = reader.readInventory(nodeId);
+      if (inventory.clusterId() != null
+          && inventory.metadata().voters() != null
+          && (base == null
+              || inventory.metadata().position().compareTo(base.metadata().position()) > 0)) {
+        base = inventory;
+      }
+    }
+    if (base == null) {
+      throw new StartupException(
+          "none of the inventories of nodes %s has a readable metadata log: add that of a controller or of its backup"
+              .formatted(nodeIds));
+    }
+    var recovery = new MetadataRecovery(request, base, onWarning);
+    for (int nodeId : nodeIds) {
+      recovery.addInventory(reader.readInventory(nodeId));
+    }
+    recovery.checkBrokers();
+    return new RecoveredImage(Objects.requireNonNull(base.clusterId()), recovery.buildSnapshot());
+  }
+
+  private void addInventory(NodeInventory inventory) {
+    int nodeId = inventory.identity().nodeId();
+    if (inventory.clusterId() != null && !inventory.clusterId().equals(base.clusterId())) {
+      throw new StartupException(
+          "node %d belongs to cluster id %s, but node %d to cluster id %s"
+              .formatted(
+                  nodeId, inventory.clusterId(), base.identity().nodeId(), base.clusterId()));
+    }
+    directoryIdsByNodeId.put(nodeId, inventory.identity().directoryId());
+    ClusterImage image = inventory.decodeImage();
+    raiseCounters(inventory, image);
+    // Restored controllers can repeat a Raft epoch, so a matching position alone proves no prefix.
+    boolean precedesBase =
+        !base.metadata().history().contradictsPosition(inventory.metadata().position())
+            && image.getLastBrokerEpoch() <= baseImage.getLastBrokerEpoch();
+    if (!precedesBase) {
+      divergedIds.add(nodeId);
+      image.getBrokers().forEach(broker -> absentIds.add(broker.brokerId()));
+    }
+    for (LogInventory log : inventory.logs()) {
+      logsByPartition.computeIfAbsent(log.partitionId(), _ -> new TreeMap<>()).put(nodeId, log);
+      leaderEpoch = Math.max(leaderEpoch, log.getLatestEpoch());
+      lostTopics.addLog(log, image, precedesBase);
+      PartitionState state = image.getPartition(log.partitionId());
+      if (!precedesBase
+          && state != null
+          && !Arrays.stream(state.replicas()).allMatch(request.inventoryIds()::contains)) {
+        unaccountedPartitions.add(log.partitionId());
+      }
+    }
+  }
+
+  private void raiseCounters(NodeInventory inventory, ClusterImage image) {
+    Snapshot metadata = inventory.metadata();
+    history = history.mergeHistory(metadata.history());
+    if (metadata.voters() != null && metadata.voters().version() > voters.version()) {
+      voters = metadata.voters();
+    }
+    featureLevel = Math.max(featureLevel, image.getFeatures().level());
+    quorumEpoch = Math.max(quorumEpoch, inventory.quorumEpoch());
+    endOffset = Math.max(endOffset, metadata.getEndOffset());
+    brokerEpoch = Math.max(brokerEpoch, image.getLastBrokerEpoch());
+    leaderEpoch = Math.max(leaderEpoch, image.getMinLeaderEpoch());
+    for (TopicImage topic : image.getTopics()) {
+      for (int index = 0; index < topic.getPartitionCount(); index++) {
+        leaderEpoch = Math.max(leaderEpoch, topic.getPartition(index).leaderEpoch());
+      }
+    }
+  }
+
+  private void checkBrokers() {
+    absentIds.removeAll(directoryIdsByNodeId.keySet());
+    List<Integer> missingIds =
+        absentIds.stream().filter(brokerId -> !request.waivedIds().contains(brokerId)).toList();
+    if (!missingIds.isEmpty()) {
+      throw new StartupException(
+          "brokers %s are listed or registered, but have no inventory. They may hold the only copies of acknowledged records and of metadata changes. Add their inventories, or make sure that they are stopped and pass --without %s"
+              .formatted(
+                  missingIds,
+                  missingIds.stream().map(String::valueOf).collect(Collectors.joining(","))));
+    }
+    if (!divergedIds.isEmpty()) {
+      onWarning.accept(
+          "The metadata logs of nodes %s diverge from that of node %d, whose settings, users, ACLs and quotas the image has. Compare them with `quorumlog dump snapshot --replay` before you start a broker"
+              .formatted(divergedIds, base.identity().nodeId()));
+    }
+  }
+
+  private Snapshot buildSnapshot() {
+    ClusterImage image = baseImage;
+    if (featureLevel > image.getFeatures().level()) {
+      image = applyRecords(image, List.of(new MetadataRecord.SetFeatureLevel(featureLevel)));
+    }
+    image =
+        lostTopics.restoreTopics(image, partitionId -> getLogs(partitionId).keySet(), onWarning);
+    image = applyRecords(image, planRestart(image));
+    var position =
+        new LogPosition(
+            Math.addExact(quorumEpoch, EPOCH_MARGIN),
+            Math.max(endOffset + 1, image.getEndOffset()));
+    // The history contains the position of every inventory, so those nodes accept the snapshot from
+    // a controller. A node with any other entry halts.
+    return new Snapshot(
+        position, history.extendTo(position), voters, MetadataSnapshots.encode(image));
+  }
+
+  private List<MetadataRecord> planRestart(ClusterImage image) {
+    int newLeaderEpoch = Math.addExact(leaderEpoch, EPOCH_MARGIN);
+    List<MetadataRecord> records = new ArrayList<>();
+    records.add(new MetadataRecord.SkipEpochs(newLeaderEpoch, brokerEpoch + EPOCH_MARGIN));
+    Set<Integer> replacedIds = new HashSet<>();
+    for (BrokerRegistration broker : image.getBrokers()) {
+      UUID directoryId = directoryIdsByNodeId.getOrDefault(broker.brokerId(), broker.directoryId());
+      records.add(planFencing(broker, directoryId));
+      if (!directoryId.equals(broker.directoryId())) {
+        replacedIds.add(broker.brokerId());
+      }
+    }
+    List<RecoveryState> states = new ArrayList<>();
+    List<String> divergedNames = new ArrayList<>();
+    List<String> blockedNames = new ArrayList<>();
+    for (TopicImage topic : image.getTopics()) {
+      for (int index = 0; index < topic.getPartitionCount(); index++) {
+        var partitionId = new PartitionId(topic.getId(), index);
+        SortedMap<Integer, LogInventory> logs = new TreeMap<>(getLogs(partitionId));
+        Arrays.stream(topic.getPartition(index).replicas())
+            .filter(directoryIdsByNodeId::containsKey)
+            .forEach(brokerId -> logs.putIfAbsent(brokerId, LogInventory.createEmpty(partitionId)));
+        PartitionPlan plan =
+            PartitionPlan.planPartition(image, partitionId, logs, absentIds, replacedIds);
+        records.add(plan.change());
+        int uncleanEpoch = image.getRecoveryStates().getState(partitionId).uncleanLeaderEpoch();
+        if (plan.endsOtherHistories() || unaccountedPartitions.contains(partitionId)) {
+          uncleanEpoch = newLeaderEpoch;
+          divergedNames.add(topic.getName() + "-" + index);
+        }
+        states.add(new RecoveryState(partitionId, uncleanEpoch, /* commitBound= */ null));
+        if (plan.needsOperator()) {
+          blockedNames.add(topic.getName() + "-" + index);
+        }
+      }
+    }
+    records.add(new MetadataRecord.SetRecoveryStates(states));
+    reportPartitions(
+        divergedNames,
+        "may have logs that differ from the chosen one, whose brokers will keep the records that it lacks");
+    reportPartitions(
+        blockedNames,
+        "have an absent broker or no complete, intact log, and will wait for that broker or for `quorumlog recover`");
+    return records;
+  }
+
+  /** The new process is compared with the inventoried directory, whose logs the plans rely on. */
+  private static MetadataRecord planFencing(BrokerRegistration broker, UUID directoryId) {
+    return new MetadataRecord.RegisterBroker(
+        new BrokerRegistration(
+            broker.brokerId(),
+            broker.brokerEpoch(),
+            broker.incarnationId(),
+            directoryId,
+            broker.clientEndpoints(),
+            broker.internalEndpoint(),
+            broker.rack(),
+            BrokerRegistration.State.FENCED,
+            directoryId.equals(broker.directoryId()) ? broker.walPosition() : 0,
+            broker.rolledBack()));
+  }
+
+  private void reportPartitions(List<String> names, String description) {
+    if (!names.isEmpty()) {
+      onWarning.accept(
+          "%d partitions %s: %s".formatted(names.size(), description, String.join(" ", names)));
+    }
+  }
+
+  private SortedMap<Integer, LogInventory> getLogs(PartitionId partitionId) {
+    return logsByPartition.getOrDefault(partitionId, Collections.emptySortedMap());
+  }
+
+  private static ClusterImage applyRecords(ClusterImage image, List<MetadataRecord> records) {
+    return image.applyRecords(image.getEndOffset() + 1, records).image();
+  }
+}
